@@ -63,7 +63,8 @@ class SmallerHeapTest {
 
                 restart(server, LARGE_HEAP);
                 cluster.awaitReady();
-                assertThat(client.status(server.url()).path("problems").toString()).doesNotContain("lost", "heap");
+                assertThat(client.status(server.url()).path("problems").toString())
+                        .doesNotContain("lost", "heap");
                 sendOpenTicks(client, 1, Outcome.CONFLICT);
             } finally {
                 // A cluster keeps the folder of a server that has crashed.

@@ -77,8 +77,9 @@ final class ConflictRation {
     /** A vehicle that has left the log takes its accounts along, so that made-up ids cannot pile them up. */
     private void sweep(long now) {
         if (now - sweptAt > SAVED_UP_NANOS) {
-            accounts.values().forEach(own -> own.long2ObjectEntrySet()
-                    .removeIf(each -> each.getValue().isWhole(now) || !isInLog.test(each.getLongKey())));
+            accounts.values()
+                    .forEach(own -> own.long2ObjectEntrySet()
+                            .removeIf(each -> each.getValue().isWhole(now) || !isInLog.test(each.getLongKey())));
             accounts.values().removeIf(Map::isEmpty);
             sweptAt = now;
         }

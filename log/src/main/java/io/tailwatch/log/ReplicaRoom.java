@@ -66,7 +66,8 @@ public final class ReplicaRoom {
         /** Says whether it may hold so much. One that is being tried again stops short, so that it pushes out no other. */
         boolean resize(long wanted) {
             long more = wanted - Objects.requireNonNullElse(takenByShard.put(shard, wanted), 0L);
-            long total = takenByShard.values().stream().mapToLong(Long::longValue).sum();
+            long total =
+                    takenByShard.values().stream().mapToLong(Long::longValue).sum();
             long most = bytesIn(heapBytes);
             if (more <= 0 || total <= (hasLacked(shard) ? most - most / 8 : most)) {
                 return true;

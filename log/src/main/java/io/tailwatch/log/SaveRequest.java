@@ -15,7 +15,8 @@ import java.util.List;
 record SaveRequest(int shard, long sender, long toldClosed, boolean timely, List<PackedPositions> batches) {
     static SaveRequest read(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return new SaveRequest(in.unsignedInt(), in.signed(), in.signed(), in.unsigned() == 1, PackedPositions.readAll(in));
+        return new SaveRequest(
+                in.unsignedInt(), in.signed(), in.signed(), in.unsigned() == 1, PackedPositions.readAll(in));
     }
 
     List<Outcomes> all(Outcomes each) {
@@ -24,6 +25,11 @@ record SaveRequest(int shard, long sender, long toldClosed, boolean timely, List
 
     byte[] write() {
         return PackedPositions.writeAll(
-                new ByteWriter(16).unsigned(shard).signed(sender).signed(toldClosed).unsigned(timely ? 1 : 0), batches);
+                new ByteWriter(16)
+                        .unsigned(shard)
+                        .signed(sender)
+                        .signed(toldClosed)
+                        .unsigned(timely ? 1 : 0),
+                batches);
     }
 }

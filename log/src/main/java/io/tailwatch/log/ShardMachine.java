@@ -247,7 +247,9 @@ final class ShardMachine implements Machine {
             table.dropBefore(keepFrom);
             markOfSpan.headMap(TickSpans.startOf(keepFrom)).clear();
             if (strays.removeIf(stray -> stray.batch().tick() < keepFrom)) {
-                strayBytes = strays.stream().mapToLong(stray -> stray.batch().bytes()).sum();
+                strayBytes = strays.stream()
+                        .mapToLong(stray -> stray.batch().bytes())
+                        .sum();
             }
         }
     }

@@ -231,7 +231,8 @@ public final class ShardedLog implements PositionLog {
         Stream<String> leaderless = IntStream.range(0, shards.count())
                 .filter(shard -> shards.liveness().hasMajority() && shards.leader(shard) == Shards.NOBODY)
                 .mapToObj(shard -> "shard " + shard + " has no leader, so its vehicles' positions are refused");
-        return Stream.of(heap.problems(), leaderless, scratches.values().stream().flatMap(Scratch::problems))
+        return Stream.of(
+                        heap.problems(), leaderless, scratches.values().stream().flatMap(Scratch::problems))
                 .flatMap(lines -> lines)
                 .toList();
     }

@@ -127,7 +127,8 @@ class GuessingTest {
         for (int second = 0; second < 100; second++) {
             long tick = cluster.tick() + 1;
             var reports = IntStream.range(0, 3)
-                    .mapToObj(server -> cluster.log(server).save(OWNER, tick, sameVehicle(3), offsets(3 * server, 3 * server + 3)))
+                    .mapToObj(server ->
+                            cluster.log(server).save(OWNER, tick, sameVehicle(3), offsets(3 * server, 3 * server + 3)))
                     .toList();
             reports.forEach(report -> assertThat(cluster.await(report)).doesNotContain(WITHHELD));
             cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
@@ -135,7 +136,9 @@ class GuessingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a vehicle's reports renew the ration of their own token", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a vehicle's reports renew the ration of their own token",
+            withExceptions = AssertionError.class)
     void guessesWithTheVehiclesOwnTokenEnd() {
         long answered = 0;
         for (int second = 0; second < 50; second++) {
@@ -148,7 +151,9 @@ class GuessingTest {
     }
 
     private static long answered(byte[] outcomes) {
-        return IntStream.range(0, outcomes.length).filter(i -> outcomes[i] != WITHHELD).count();
+        return IntStream.range(0, outcomes.length)
+                .filter(i -> outcomes[i] != WITHHELD)
+                .count();
     }
 
     private byte[] save(int server, long tick, long... points) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.Tokens.Right;
+import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Schedule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -116,6 +117,26 @@ class AuditLogTest {
                     .asString()
                     .contains("POST /v1/positions")
                     .endsWith("\"conflicts\":{\"answered\":1,\"withheld\":0,\"vehicles\":[5]}}");
+        }
+    }
+
+    @Test
+    void eachTokenThatReadsNoPlacesHasItsOwnRationOfConflicts() {
+        Tokens.Token north = Tokens.Token.generate("north", List.of(Right.POSITIONS));
+        Tokens.Token south = Tokens.Token.generate("south", List.of(Right.POSITIONS));
+        Tokens.Token renewed = Tokens.Token.generate("north", List.of(Right.POSITIONS));
+        Tokens.Token desk = Tokens.Token.generate("desk", List.of(Right.POSITIONS, Right.VEHICLES));
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json")).with(List.of(north, south, renewed, desk));
+        try (TestGateway api =
+                new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+            for (Tokens.Token token : tokens.tokens()) {
+                String position = "{'tick':1,'positions':[{'vehicle':4,'edge':17,'offset_m':1}]}";
+                api.send("POST", "/v1/positions", position, "Authorization", "Bearer " + token.secret());
+            }
+
+            List<Long> senders = api.cluster.senders;
+            assertThat(List.of(senders.get(0), senders.get(1), senders.get(3))).doesNotHaveDuplicates();
+            assertThat(senders).endsWith(senders.getFirst(), PositionLog.TRUSTED);
         }
     }
 

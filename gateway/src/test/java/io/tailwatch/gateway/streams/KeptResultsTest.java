@@ -116,6 +116,21 @@ class KeptResultsTest {
     }
 
     @Test
+    void aServerWhoseDiskHangsIsNotTrustedWithCopiesThoughItsHeapHasRoom() {
+        SteppedGateway gateway = begin(new ResultSpace(8 * HEAP, this::copyOf, _ -> 1 << 30));
+        gateway.fileDelayMillis = 10_000;
+        gateway.run(START + 1, START + 3);
+        assertThat(gateway.stores).allMatch(store -> store.problems().isEmpty());
+
+        gateway.run(START + 4, START + 8);
+        assertThat(gateway.stores).noneMatch(store -> store.problems().isEmpty());
+
+        gateway.fileDelayMillis = 0;
+        gateway.run(START + 9, START + 13);
+        assertThat(gateway.stores).allMatch(store -> store.problems().isEmpty());
+    }
+
+    @Test
     void aServerThatHasRoomAgainKeepsCopiesAgain() {
         AtomicLong room = new AtomicLong(0);
         SteppedGateway gateway = begin(new ResultSpace(HEAP, this::copyOf, _ -> room.get()));

@@ -27,6 +27,9 @@ final class Archive {
     /** Without deadlines ticks can pass faster than a subscriber reads them, so any stays this long if it fits. */
     private static final Duration YOUTH = Duration.ofSeconds(30);
 
+    /** Reads wait behind a move, so after this long what is in the files is as good as lost. */
+    private static final Duration HUNG = Duration.ofSeconds(5);
+
     /** Each costs a little heap. */
     private static final int MOST_IN_FILES = 4096;
 
@@ -44,7 +47,8 @@ final class Archive {
     private final SequencedSet<Part> inFiles = new LinkedHashSet<>();
     private final SequencedSet<Part> unmoved = new LinkedHashSet<>();
 
-    private boolean moving;
+    private volatile boolean moving;
+    private volatile long movingSinceNanos;
     private long mostFileBytes = Long.MAX_VALUE;
     private long newestTick;
 
@@ -118,6 +122,7 @@ final class Archive {
         if (moving || heapBytes <= space.heapBytes() / 4 || searchesIn(unmoved) <= 2) {
             return;
         }
+        movingSinceNanos = platform.nanos();
         moving = true;
         Part part = unmoved.removeFirst();
         byte[] records = part.results.toArray();
@@ -179,13 +184,17 @@ final class Archive {
 
     /** Whether it can be trusted with every part that a reconnect is promised. */
     boolean keepsAll() {
-        return !shortOfRoom && space.scratch().damage().isEmpty();
+        return !isShort() && space.scratch().damage().isEmpty();
+    }
+
+    private boolean isShort() {
+        return shortOfRoom || (moving && platform.nanos() - movingSinceNanos > HUNG.toNanos());
     }
 
     /** On any thread. */
     Stream<String> problems() {
         String shortage = "the disk is too full or too slow for a minute of results, so other servers keep this one's";
-        return Stream.concat(space.scratch().problems(), Stream.of(shortage).filter(_ -> shortOfRoom));
+        return Stream.concat(space.scratch().problems(), Stream.of(shortage).filter(_ -> isShort()));
     }
 
     private void enter(Part part) {

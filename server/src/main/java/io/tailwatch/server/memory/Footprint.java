@@ -31,8 +31,8 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
     private static final int WATCH_BYTES = PredictingEngine.usualBytesPerWatch(0);
     private static final int WATCH_BYTES_PER_K = PredictingEngine.usualBytesPerWatch(1) - WATCH_BYTES;
 
-    /** A probe carries its rider's packed path, and is copied once on its way. */
-    private static final int PROBE_BYTES_PER_TICK = 4;
+    /** A probe carries its rider's packed path, at up to 7 bytes a leap. A server holds one for each query, and sends as many. */
+    private static final int PROBE_BYTES_PER_TICK = 14;
 
     /** With this many servers the control group outlives two of them, and the regions of both are shared out. */
     private static final int OUTLIVE_TWO = 5;

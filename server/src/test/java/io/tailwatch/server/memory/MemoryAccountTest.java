@@ -7,6 +7,9 @@ import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.handoff.WindowCodec;
+import io.tailwatch.roads.Point;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +57,29 @@ class MemoryAccountTest {
         assertThat(Footprint.of(zoned, foundedByThree, CITY_EDGES).bytesPerVehicle())
                 .isEqualTo(Footprint.of(survivorsAndOne, foundedByThree, CITY_EDGES)
                         .bytesPerVehicle());
+    }
+
+    @Test
+    void aLeapingRidersProbeIsChargedOnItsWayInAndOut() {
+        int window = 3600;
+        var random = new SplittableRandom(1);
+        long[] leaps = random.ints(window, 0, CITY_EDGES)
+                .mapToLong(edge -> Point.of(edge, random.nextInt(4000)))
+                .toArray();
+        var probe = new ByteWriter(window);
+        WindowCodec.write(leaps, 0, window, 0, probe);
+        var config =
+                new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, SHARDS, window, Schedule.WALL, "cost");
+        Footprint footprint = Footprint.of(network.members, config, CITY_EDGES);
+
+        assertThat(footprint.bytesPerQuery() - footprint.bytesPerVehicle()).isGreaterThan(2L * probe.size());
+    }
+
+    @Test
+    void aFleetThatWasAdmittedUnderALargerHeapTakesItsRoomFromTheRegion() {
+        MemoryAccount account = account(0, 500 << 20, 2_000_000, QueryLoad.NONE);
+        assertThat(account.regionPaths()).isPositive();
+        assertThat(account.mostRegionPaths()).isZero();
     }
 
     @Test
