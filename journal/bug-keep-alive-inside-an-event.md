@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None: the order cannot be forced from outside the loop.
+**Test.** `ResponseSinkTest`. It queues the keep-alive as the write begins, which leaves the loop in the same state as the race.
