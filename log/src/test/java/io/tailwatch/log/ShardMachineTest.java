@@ -26,6 +26,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -187,15 +189,15 @@ class ShardMachineTest {
     }
 
     @Test
-    void keepsWhatASlowResumeNeedsAndLittleMore() {
+    void keepsWhatAnArchiveNeedsAndLittleMore() {
         ClusterConfig config = config(Schedule.WALL);
         ShardMachine machine = machine(config);
         for (long tick = START; tick < START + 300; tick++) {
             save(machine, tick - 1, tick);
         }
         long sealed = machine.table().sealed();
-        assertThat(read(machine, config, sealed - 100)).isPresent();
-        assertThat(read(machine, config, sealed - 110)).isEmpty();
+        assertThat(read(machine, config, sealed - 208)).isPresent();
+        assertThat(read(machine, config, sealed - 218)).isEmpty();
     }
 
     @Test
@@ -233,7 +235,7 @@ class ShardMachineTest {
         append(machine, new Entry(10_000, false, 4, List.of()));
         assertThat(machine.table().retainedFrom()).isZero();
         append(machine, new Entry(10_000, false, 10_000, List.of()));
-        assertThat(machine.table().retainedFrom()).isGreaterThan(9_870);
+        assertThat(machine.table().retainedFrom()).isGreaterThan(9_762);
     }
 
     @Test
@@ -241,12 +243,48 @@ class ShardMachineTest {
         ClusterConfig config = config(Schedule.MANUAL);
         ShardMachine machine = machine(config);
         save(machine, -1, START);
-        for (long tick = 0; tick < 300; tick++) {
+        for (long tick = 0; tick < 408; tick++) {
             save(machine, tick - 1, tick);
         }
         Checkpoint checkpoint = machine.checkpoint().orElseThrow();
         assertThat(checkpoint.index()).isGreaterThan(index(170));
         assertThat(save(restore(config, checkpoint, machine), START, START)).isEqualTo(Outcome.ACCEPTED);
+    }
+
+    @Test
+    void aReplicaWithoutRoomServesAndForgetsNothingAndLeavesTheRoomToTheOthers() {
+        var room = new ReplicaRoom(4 << 20, () -> 0);
+        ShardMachine small = machine(config(Schedule.MANUAL), room.newShare(0));
+        ShardMachine large = machine(config(Schedule.MANUAL), room.newShare(1));
+        long[] vehicles = LongStream.range(0, 10_000).toArray();
+        LongFunction<Entry> open = tick ->
+                new Entry(-1, false, -1, List.of(PackedPositions.pack(tick, vehicles, new long[10_000], 10_000)));
+        append(small, open.apply(0));
+        append(large, open.apply(0));
+
+        assertThatThrownBy(() -> LongStream.range(1, 10).forEach(tick -> append(large, open.apply(tick))))
+                .isInstanceOf(OutOfMemoryError.class);
+
+        assertThat(large.isClosed()).isTrue();
+        assertThat(large.checkpoint()).isEmpty();
+        assertThatThrownBy(() -> save(large, -1, 0)).isSameAs(large.damage().orElseThrow());
+        assertThat(room.problems()).singleElement().asString().contains("shard 1", "memory");
+        append(small, open.apply(1));
+        assertThat(small.isClosed()).isFalse();
+    }
+
+    @Test
+    void aCheckpointThatDoesNotFitIsNotServedInPart() {
+        ShardMachine original = machine(config(Schedule.MANUAL));
+        for (long tick = START; tick < START + 100; tick++) {
+            save(original, -1, tick);
+        }
+        ShardMachine restored = machine(config(Schedule.MANUAL), new ReplicaRoom(20_000, () -> 0).newShare(0));
+
+        restored.restore(original.checkpoint().orElseThrow());
+
+        assertThat(restored.isClosed()).isTrue();
+        assertThat(restored.damage().orElseThrow()).isInstanceOf(OutOfMemoryError.class);
     }
 
     /** A log without numbers gives the same outcomes, except that a numbered batch says nothing once it is late. */
@@ -339,8 +377,12 @@ class ShardMachineTest {
     }
 
     private static ShardMachine machine(ClusterConfig config) {
+        return machine(config, new ReplicaRoom(1L << 30, () -> 0).newShare(0));
+    }
+
+    private static ShardMachine machine(ClusterConfig config, ReplicaRoom.Share room) {
         return new ShardMachine(
-                config, Town.ROADS.plane(), Scratch.NONE, new SimulatedTime(1, Instant.EPOCH), () -> {});
+                config, Town.ROADS.plane(), Scratch.NONE, room, new SimulatedTime(1, Instant.EPOCH), () -> {});
     }
 
     private static ClusterConfig config(Schedule schedule) {

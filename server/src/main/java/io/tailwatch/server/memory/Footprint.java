@@ -2,6 +2,7 @@ package io.tailwatch.server.memory;
 
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
+import io.tailwatch.log.ReplicaRoom;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.handoff.PathRoster;
@@ -30,8 +31,8 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
     private static final int WATCH_BYTES = PredictingEngine.usualBytesPerWatch(0);
     private static final int WATCH_BYTES_PER_K = PredictingEngine.usualBytesPerWatch(1) - WATCH_BYTES;
 
-    /** A probe carries its rider's packed path, and is copied once on its way. */
-    private static final int PROBE_BYTES_PER_TICK = 4;
+    /** A probe carries its rider's packed path, at up to 7 bytes a leap. A server holds one for each query, and sends as many. */
+    private static final int PROBE_BYTES_PER_TICK = 14;
 
     /** With this many servers the control group outlives two of them, and the regions of both are shared out. */
     private static final int OUTLIVE_TWO = 5;
@@ -40,9 +41,6 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
     private static final int RESULT_BYTES_PER_K = 16 * ResultSpace.ALWAYS_KEPT;
 
     private static final int EDGE_BYTES = 100;
-
-    /** Raft's buffers, recent results, request bodies and streams, each of which has a bound of its own. */
-    private static final long BUFFER_BYTES = 160L << 20;
 
     static Footprint of(List<Member> members, ClusterConfig config, int edges) {
         return new Footprint(
@@ -56,7 +54,7 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
 
     /** What a server holds whatever the load. */
     long fixedBytes() {
-        return BUFFER_BYTES + (long) EDGE_BYTES * edges;
+        return ReplicaRoom.BUFFER_BYTES + (long) EDGE_BYTES * edges;
     }
 
     long bytesPerVehicle() {
