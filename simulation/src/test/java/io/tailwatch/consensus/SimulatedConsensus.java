@@ -73,7 +73,12 @@ public final class SimulatedConsensus {
     }
 
     boolean areInTouch(int one, int other) {
-        return isAwake(one) && isAwake(other) && wires.joins(one, other);
+        return isAwake(one) && isAwake(other) && (wires.joins(one, other) || isBridged(one, other));
+    }
+
+    private boolean isBridged(int from, int to) {
+        return servers.get(from).liveness.bridgeTo(to).stream()
+                .anyMatch(bridge -> isAwake(bridge) && wires.joins(from, bridge) && wires.joins(bridge, to));
     }
 
     /** How much later than usual the server has an entry on disk and has said so. */

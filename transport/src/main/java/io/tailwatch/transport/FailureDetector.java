@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
@@ -55,6 +56,7 @@ public final class FailureDetector implements Liveness {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile Map<Integer, PeerWatch> byId = Map.of();
     private volatile long majorityUntil;
+    private volatile boolean aside;
 
     private MemberList list = new MemberList(-1, List.of());
     private List<PeerWatch> peers = List.of();
@@ -122,6 +124,18 @@ public final class FailureDetector implements Liveness {
         }
         PeerWatch peer = byId.get(server);
         return peer == null ? Verdict.LOST : peer.verdict;
+    }
+
+    @Override
+    public boolean standsAside(int server) {
+        PeerWatch peer = byId.get(server);
+        return server == self ? aside : peer != null && peer.standsAside;
+    }
+
+    @Override
+    public OptionalInt bridgeTo(int server) {
+        PeerWatch peer = byId.get(server);
+        return peer == null ? OptionalInt.empty() : peer.bridge;
     }
 
     @Override
@@ -255,6 +269,7 @@ public final class FailureDetector implements Liveness {
         BitSet accused = readReports();
         boolean changed = judge(accused);
         changed |= countMajority(now, turn, accused);
+        Bridges.choose(self, aside, peers, awake);
         if (changed) {
             Neighbours.choose(self, peers);
         }
@@ -343,11 +358,13 @@ public final class FailureDetector implements Liveness {
         long awake = stalls.awake();
         long[] ages = new long[peers.size() + 1];
         BitSet missed = new BitSet();
+        BitSet allAside = new BitSet();
         boolean alarm = false;
         for (int i = 0; i < peers.size(); i++) {
             PeerWatch peer = peers.get(i);
             ages[i] = joining.contains(peer.id) ? Long.MAX_VALUE : now - peer.inTouchAt(now);
             missed.set(peer.id, peer.verdict != Verdict.UP || peer.isFading(awake));
+            allAside.set(peer.id, peer.answersFromAside(awake));
             alarm |= missed.get(peer.id) && !report.missed().get(peer.id) && (peer.neighbour || !accused.get(peer.id));
         }
         ages[peers.size()] = joining.contains(self) ? Long.MAX_VALUE : 0;
@@ -358,14 +375,16 @@ public final class FailureDetector implements Liveness {
             time.update(now, peers, list.majority(), turn || !report.hasMajority());
         }
         enough &= !setup.needsTime() || time.isKnown(now);
-        boolean aside = verdicts.mustStandAside(peers, awake) && enough;
+        aside = verdicts.mustStandAside(peers, awake) && enough;
+        allAside.set(self, aside);
+        alarm |= !allAside.equals(report.aside());
         enough &= !aside;
         // A cluster of one needs no lease.
         majorityUntil = enough ? now - age + (peers.isEmpty() ? Long.MAX_VALUE / 2 : LEASE) : now;
 
         boolean changed = enough != report.hasMajority();
 
-        var fresh = new SelfReport(enough, stalls.allowedSilence(), missed);
+        var fresh = new SelfReport(enough, stalls.allowedSilence(), missed, allAside);
         if (!fresh.equals(report)) {
             report = fresh;
             announcements.say(SelfReport.SUBJECT, report.write(), changed || alarm);

@@ -2,6 +2,7 @@ package io.tailwatch.transport;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 
 /** What heartbeats tell this server. Thread-safe and cheap to ask. */
@@ -39,6 +40,21 @@ public interface Liveness {
 
     default Verdict verdict(int server) {
         return isUp(server) ? Verdict.UP : Verdict.LOST;
+    }
+
+    /** Whether that server, or this one, reaches a majority but has given way to servers that it cannot reach. Its replicas still vote. */
+    default boolean standsAside(int server) {
+        return false;
+    }
+
+    /** Who passes the replicas' messages on to that server, while the two are cut apart and one of them stands aside. */
+    default OptionalInt bridgeTo(int server) {
+        return OptionalInt.empty();
+    }
+
+    /** Whether that server is up, or is so by the word of the {@link #bridgeTo bridge} to it. */
+    default boolean serves(int server) {
+        return isUp(server) || (bridgeTo(server).isPresent() && !standsAside(server));
     }
 
     /** The listener is run after any verdict has changed, this server's too. It must only hand work to a loop. */

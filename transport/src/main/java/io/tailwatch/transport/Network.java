@@ -115,6 +115,7 @@ public final class Network implements Peers, AutoCloseable {
         handlers = new Handlers(self);
         callers = new Callers(loop, hello, founding, handlers, detector);
         Route.serveDetours(this);
+        Bridges.serve(handlers);
         try {
             await(this::listen);
         } catch (CompletionException e) {
@@ -177,7 +178,7 @@ public final class Network implements Peers, AutoCloseable {
                 links.follow(closed ? List.of() : detector.members());
                 links.to(to)
                         .ifPresentOrElse(
-                                route -> route.call(topic, request, timeout, beforeCopy, reply),
+                                route -> route.callOrBridge(topic, request, timeout, beforeCopy, reply),
                                 () -> reply.completeExceptionally(
                                         new NotSentException("server " + to + " is not a member")));
             });

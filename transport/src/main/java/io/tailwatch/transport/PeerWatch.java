@@ -6,6 +6,7 @@ import static io.tailwatch.transport.DetectorTimes.SILENCE;
 
 import io.tailwatch.transport.Liveness.Verdict;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ final class PeerWatch {
     final int id;
     volatile Verdict verdict = Verdict.SUSPECTED;
     volatile boolean ended;
+    volatile boolean standsAside;
+    volatile OptionalInt bridge = OptionalInt.empty();
     SelfReport report = SelfReport.NONE;
     boolean neighbour;
     String zone = "";
@@ -148,6 +151,11 @@ final class PeerWatch {
     boolean isSilent(long awake) {
         long allowed = report.allowedSilence();
         return !echoed || silence(awake) >= allowed || deafness(awake) >= allowed + SILENCE;
+    }
+
+    /** Whether it stands aside by its own word, and still answers. */
+    boolean answersFromAside(long awake) {
+        return report.aside().get(id) && !ended && !isSilent(awake);
     }
 
     /** For how long it has not answered although asked, whatever silence it has asked to be excused. */

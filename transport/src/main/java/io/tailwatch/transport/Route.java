@@ -7,6 +7,7 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class Route {
     final Link urgent;
     private final Link bulk;
     private final Links links;
+    private final int self;
 
     /** The direct echo that is awaited, if any. */
     private CompletableFuture<byte[]> echo = CompletableFuture.completedFuture(NOTHING);
@@ -48,6 +50,7 @@ final class Route {
     Route(Links links, Member peer, Hello hello) {
         this.links = links;
         this.peer = peer;
+        self = hello.server();
         var address = new PeerAddress(peer);
         urgent = new Link(links, peer, address, hello.onLink(false));
         bulk = new Link(links, peer, address, hello.onLink(true));
@@ -67,8 +70,24 @@ final class Route {
         peers.serve(Topic.ECHO, (_, _) -> CompletableFuture.completedFuture(NOTHING));
     }
 
+    /** Goes by the {@link Bridges bridge} instead, if there is one for the topic. */
+    void callOrBridge(
+            Topic topic,
+            byte[] request,
+            Duration timeout,
+            @Nullable Runnable beforeCopy,
+            CompletableFuture<byte[]> reply) {
+        OptionalInt bridge = Bridges.carries(topic) ? links.detector.bridgeTo(peer.id()) : OptionalInt.empty();
+        Optional<Route> other = bridge.isPresent() ? links.to(bridge.getAsInt()) : Optional.empty();
+        if (other.isPresent()) {
+            callThrough(other.get(), Bridges.topicFor(topic), Bridges.wrap(self, topic, request), timeout, reply);
+        } else {
+            call(topic, request, timeout, beforeCopy, reply);
+        }
+    }
+
     /** With {@code beforeCopy} a copy goes by any detour, now or later, and whichever reply comes first counts. */
-    void call(
+    private void call(
             Topic topic,
             byte[] request,
             Duration timeout,
@@ -148,16 +167,21 @@ final class Route {
         });
     }
 
-    @SuppressWarnings("EnumOrdinal")
     private CompletableFuture<byte[]> callThrough(Route other, Topic topic, byte[] request, Duration timeout) {
+        var reply = new CompletableFuture<byte[]>();
+        callThrough(other, topic, request, timeout, reply);
+        return reply;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private void callThrough(
+            Route other, Topic topic, byte[] request, Duration timeout, CompletableFuture<byte[]> reply) {
         byte[] wrapped = new ByteWriter(request.length + 24)
                 .unsigned(peer.id())
                 .unsigned(topic.ordinal())
                 .unsigned(timeout.toMillis())
                 .block(request)
                 .toArray();
-        var reply = new CompletableFuture<byte[]>();
         other.call(topic.bulk() ? Topic.BULK_DETOUR : Topic.DETOUR, wrapped, timeout, null, reply);
-        return reply;
     }
 }

@@ -23,7 +23,9 @@ public enum Topic {
     BULK_DETOUR(true),
     RESULT_COPY(true),
     CONTROL_SNAPSHOT(true),
-    IS_RETIRED(false);
+    IS_RETIRED(false),
+    BRIDGED(false),
+    BULK_BRIDGED(true);
 
     private final boolean bulk;
 

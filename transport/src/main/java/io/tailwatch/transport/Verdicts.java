@@ -13,10 +13,18 @@ import java.util.stream.IntStream;
 
 /** Every transition between {@link Verdict}s, and the one that a server passes on itself. Times are awake times. */
 final class Verdicts {
+    /** Far longer than it takes everyone to notice a crash. */
+    private static final long GIVING_WAY = 2 * LEASE;
+
+    /** Where cuts overlap, each of two ends may count itself the larger. After this long the ids alone decide. */
+    private static final long TANGLED = 3 * GIVING_WAY;
+
     private final int self;
     private final NoteLinks links;
     private long troubleAwake = -MEMORY;
     private long wholeAwake;
+    private long lowestAwake;
+    private boolean aside;
 
     Verdicts(int self, NoteLinks links) {
         this.self = self;
@@ -83,20 +91,25 @@ final class Verdicts {
     /**
      * Every server needs every other for each tick. So of two sets that cannot reach each other while both have a majority, one gives
      * way: the smaller, or else the one without the lowest id. The others then miss its servers too, and the
-     * set that stays has nothing to give way to. It waits far longer than it takes everyone to notice a crash.
+     * set that stays has nothing to give way to. A server returns only once it reaches all who serve.
      */
     boolean mustStandAside(List<PeerWatch> peers, long awake) {
         // Two majorities share a server, which vouches for the far end: only a server with a majority counts as up.
         List<PeerWatch> farEnd = peers.stream()
                 .filter(peer -> peer.verdict != Verdict.UP
                         && peers.stream()
-                                .anyMatch(other -> other.verdict == Verdict.UP
+                                .anyMatch(other -> (other.verdict == Verdict.UP || other.answersFromAside(awake))
                                         && !other.report.missed().get(peer.id)))
                 .toList();
         if (farEnd.stream().noneMatch(peer -> givesWay(peer, farEnd, peers))) {
             wholeAwake = awake;
         }
-        return awake - wholeAwake > 2 * LEASE;
+        boolean lowest = farEnd.stream().allMatch(peer -> peer.id > self);
+        lowestAwake = lowest ? awake : lowestAwake;
+        // The far end may be cut within itself too. All ends would then go together, and return together.
+        long wait = GIVING_WAY + (lowest && farEnd.size() > 1 ? LEASE / 2 : 0);
+        aside = !farEnd.isEmpty() && (aside || awake - wholeAwake > wait || awake - lowestAwake > TANGLED);
+        return aside;
     }
 
     /** This server's own end is all who miss that peer. */

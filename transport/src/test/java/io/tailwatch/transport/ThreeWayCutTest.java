@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThreeWayCutTest {
     @Test
-    @ExpectedToFail(
-            value = "three servers that are cut from each other all stand aside",
-            withExceptions = AssertionError.class)
     void oneOfThreeServersThatAreCutFromEachOtherKeepsServing() {
         var cluster = new SteppedDetectors(5, 5);
         cluster.cut = (from, to) -> from < 3 && to < 3;
@@ -23,5 +22,36 @@ class ThreeWayCutTest {
             serving.add(cluster.all.stream().filter(Liveness::hasMajority).count());
         }
         assertThat(serving).containsOnly(3L);
+    }
+
+    /** A chain, a ring, three pairs, and two cuts whose ends each count themselves the larger. */
+    @ParameterizedTest
+    @CsvSource({
+        "5, 01 04 42 23",
+        "5, 02 21 13 34 40",
+        "9, 02 03 04 05 12 13 14 15 24 25 34 35",
+        "7, 01 02 12 03 23 34 46"
+    })
+    void underOverlappingCutsThoseThatServeReachEachOtherAndStayTheSame(int servers, String links) {
+        var cluster = new SteppedDetectors(servers, 1);
+        cluster.cut = (from, to) -> links.contains(from + "" + to) || links.contains(to + "" + from);
+        cluster.time.advance(Duration.ofSeconds(15));
+        List<Integer> serving = serving(cluster);
+        assertThat(serving)
+                .hasSizeGreaterThan(1)
+                .allMatch(one -> serving.stream().noneMatch(other -> cluster.cut.test(one, other)));
+        for (int look = 0; look < 100; look++) {
+            cluster.time.advance(Duration.ofMillis(100));
+            assertThat(serving(cluster)).isEqualTo(serving);
+        }
+        cluster.cut = (_, _) -> false;
+        assertThat(cluster.millisUntil(cluster::allUp)).isLessThan(1_000);
+    }
+
+    private static List<Integer> serving(SteppedDetectors cluster) {
+        return IntStream.range(0, cluster.all.size())
+                .filter(id -> cluster.all.get(id).hasMajority())
+                .boxed()
+                .toList();
     }
 }

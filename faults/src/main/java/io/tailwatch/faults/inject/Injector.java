@@ -1,6 +1,5 @@
 package io.tailwatch.faults.inject;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.load.Load;
 import io.tailwatch.faults.load.Wire;
@@ -228,19 +227,27 @@ public final class Injector {
         history.accept(new Event.Outage(List.of(server), fromMs, System.currentTimeMillis()));
     }
 
-    /** After a power cut, the groups that need the late server's word must wait for it, and the rest must not. */
+    /** Two power cuts. The late server misses the start of the first recovery, and the whole of the second. */
     private void restartWithout(int late, Roles roles) throws IOException, InterruptedException {
-        JsonNode before = Load.status(wire);
-        List<Integer> others = roles.allBut(List.of(late));
-        bed.kill(roles.servers());
-        Thread.sleep(PAUSE);
-        for (int server : others) {
-            bed.start(server);
+        for (boolean outlastsTheWait : new boolean[] {false, true}) {
+            operator.awaitWhole();
+            List<Integer> others = roles.allBut(List.of(late));
+            var recovery = new RecoveryWithout(late, others, Load.status(wire), operator);
+            bed.kill(roles.servers());
+            Thread.sleep(PAUSE);
+            long startMs = System.currentTimeMillis();
+            for (int server : others) {
+                bed.start(server);
+            }
+            recovery.awaitAllThatNeedNotWait();
+            Thread.sleep(PAUSE);
+            recovery.awaitAllThatNeedNotWait();
+            if (outlastsTheWait) {
+                recovery.awaitExpiry(startMs, load.schedule());
+                Thread.sleep(PAUSE);
+            }
+            bed.start(late);
         }
-        operator.awaitOnlyWaitsFor(late, others, before);
-        Thread.sleep(PAUSE);
-        operator.awaitOnlyWaitsFor(late, others, before);
-        bed.start(late);
     }
 
     private void fillDisk(int server) throws IOException, InterruptedException {

@@ -7,8 +7,10 @@ import io.tailwatch.faults.load.Wire;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** What an operator does over HTTP: watches the status, and adds and retires servers. */
 public final class Operator {
@@ -27,7 +29,7 @@ public final class Operator {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LIMIT = Duration.ofMinutes(2);
-    private static final int REPLICAS = 3;
+    static final int REPLICAS = 3;
 
     private final Wire wire;
 
@@ -85,41 +87,19 @@ public final class Operator {
         return status.isOk() && Replies.json(status).path("problems").toString().contains(problem);
     }
 
-    /**
-     * Waits until just those groups have no leader whose three voters included the absent server, and each of their other
-     * voters says that it waits for that one.
-     */
-    void awaitOnlyWaitsFor(int absent, List<Integer> servers, JsonNode before)
+    /** Waits until the server's status passes the test, and gives that status. */
+    JsonNode awaitStatus(int server, String goal, Predicate<JsonNode> test)
             throws StuckException, InterruptedException {
-        await("for the groups to resume, or to name server " + absent, () -> {
-            for (int server : servers) {
-                Exchange exchange = wire.call(server, "GET", "/v1/status", TIMEOUT);
-                if (!exchange.isOk() || !waitsOnlyFor(absent, server, before, Replies.json(exchange))) {
-                    return Optional.of(exchange.toString());
-                }
+        List<JsonNode> passed = new ArrayList<>();
+        await(goal, () -> {
+            Exchange exchange = wire.call(server, "GET", "/v1/status", TIMEOUT);
+            if (!exchange.isOk() || !test.test(Replies.json(exchange))) {
+                return Optional.of(exchange.toString());
             }
+            passed.add(Replies.json(exchange));
             return Optional.empty();
         });
-    }
-
-    private static boolean waitsOnlyFor(int absent, int server, JsonNode before, JsonNode now) {
-        for (int shard = -1; shard < before.path("shards").size(); shard++) {
-            List<Integer> voters =
-                    Roles.ids(before.at(shard < 0 ? "/control_voters" : "/shards/" + shard + "/replicas"));
-            boolean led = now.at(shard < 0 ? "/control_leader" : "/shards/" + shard + "/leader")
-                    .isInt();
-            boolean mustWait = voters.size() == REPLICAS && voters.contains(absent);
-            String line =
-                    "nothing vouches for the replica of " + (shard < 0 ? "the control group" : "shard " + shard) + ":";
-            boolean saysSo = now.path("problems")
-                    .valueStream()
-                    .map(JsonNode::asText)
-                    .anyMatch(problem -> problem.startsWith(line) && problem.contains("servers [" + absent + "]"));
-            if (led == mustWait || saysSo != (mustWait && voters.contains(server))) {
-                return false;
-            }
-        }
-        return true;
+        return passed.getFirst();
     }
 
     void awaitReady(int server) throws StuckException, InterruptedException {

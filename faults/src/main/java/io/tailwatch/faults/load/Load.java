@@ -185,6 +185,10 @@ public final class Load implements AutoCloseable {
         }
     }
 
+    public Schedule schedule() {
+        return crew.schedule;
+    }
+
     /** The server that a measured subscriber is reading from. */
     public int gateway() {
         return steady.getFirst().server();
