@@ -96,10 +96,7 @@ final class Verdicts {
     boolean mustStandAside(List<PeerWatch> peers, long awake) {
         // Two majorities share a server, which vouches for the far end: only a server with a majority counts as up.
         List<PeerWatch> farEnd = peers.stream()
-                .filter(peer -> peer.verdict != Verdict.UP
-                        && peers.stream()
-                                .anyMatch(other -> (other.verdict == Verdict.UP || other.answersFromAside(awake))
-                                        && !other.report.missed().get(peer.id)))
+                .filter(peer -> peer.verdict != Verdict.UP && peers.stream().anyMatch(other -> vouches(other, peer, awake)))
                 .toList();
         if (farEnd.stream().noneMatch(peer -> givesWay(peer, farEnd, peers))) {
             wholeAwake = awake;
@@ -110,6 +107,12 @@ final class Verdicts {
         long wait = GIVING_WAY + (lowest && farEnd.size() > 1 ? LEASE / 2 : 0);
         aside = !farEnd.isEmpty() && (aside || awake - wholeAwake > wait || awake - lowestAwake > TANGLED);
         return aside;
+    }
+
+    private static boolean vouches(PeerWatch witness, PeerWatch peer, long awake) {
+        return witness.id != peer.id
+                && (witness.verdict == Verdict.UP || witness.answersFromAside(awake))
+                && !witness.report.missed().get(peer.id);
     }
 
     /** This server's own end is all who miss that peer. */
