@@ -40,9 +40,9 @@ final class Link implements Connection.Listener {
     private boolean dialling;
     private boolean refused;
     private boolean retired;
-    private long nextDialNanos = System.nanoTime();
+    private long nextDialNanos;
     private long openedNanos;
-    private long repliedNanos = System.nanoTime() - DetectorTimes.LEASE;
+    private long repliedNanos;
     private long outstandingBytes;
     private int nextCall;
     private String lastObjection = "";
@@ -52,6 +52,8 @@ final class Link implements Connection.Listener {
         this.peer = peer;
         this.address = address;
         this.hello = hello;
+        nextDialNanos = links.nanos();
+        repliedNanos = nextDialNanos - DetectorTimes.LEASE;
     }
 
     boolean isOpen() {
@@ -59,7 +61,7 @@ final class Link implements Connection.Listener {
     }
 
     boolean isQuietFor(long nanos) {
-        return System.nanoTime() - repliedNanos > nanos;
+        return links.nanos() - repliedNanos > nanos;
     }
 
     /** Whether the last attempt to connect was turned away, which silence never is. */
@@ -68,7 +70,7 @@ final class Link implements Connection.Listener {
     }
 
     void keepOpen() {
-        if (connection == null && !dialling && !retired && System.nanoTime() - nextDialNanos >= 0) {
+        if (connection == null && !dialling && !retired && links.nanos() - nextDialNanos >= 0) {
             SocketAddress target = address.forDialling();
             if (target != null) {
                 dialling = true;
@@ -94,7 +96,7 @@ final class Link implements Connection.Listener {
             reply.completeExceptionally(new NotSentException("too much is waiting for server " + peer.id()));
         } else {
             var frame = new Frame(Frame.Kind.REQUEST, topic, nextCall++, request);
-            calls.put(frame.call(), new Call(frame, System.nanoTime() + timeout.toNanos(), reply, copy));
+            calls.put(frame.call(), new Call(frame, links.nanos() + timeout.toNanos(), reply, copy));
             outstandingBytes += request.length;
             if (connection != null) {
                 connection.send(frame);
@@ -120,7 +122,7 @@ final class Link implements Connection.Listener {
 
     /** Replaces a connection that has been open for at least this long. */
     void reopenIfOlderThan(long nanos) {
-        if (connection != null && System.nanoTime() - openedNanos > nanos) {
+        if (connection != null && links.nanos() - openedNanos > nanos) {
             connection.close();
         }
     }
@@ -143,7 +145,7 @@ final class Link implements Connection.Listener {
 
     private void endDial(@Nullable String why) {
         dialling = false;
-        nextDialNanos = Math.max(nextDialNanos, System.nanoTime() + REDIAL_NANOS);
+        nextDialNanos = Math.max(nextDialNanos, links.nanos() + REDIAL_NANOS);
         failCalls(new NotSentException("server " + peer.id() + " cannot be reached: " + why));
     }
 
@@ -163,13 +165,13 @@ final class Link implements Connection.Listener {
         connection = fresh;
         dialling = false;
         lastObjection = "";
-        openedNanos = System.nanoTime();
+        openedNanos = links.nanos();
         List.copyOf(calls.values()).forEach(call -> fresh.send(call.request()));
         return true;
     }
 
     private void complain(String objection) {
-        nextDialNanos = System.nanoTime() + REDIAL_AFTER_OBJECTION_NANOS;
+        nextDialNanos = links.nanos() + REDIAL_AFTER_OBJECTION_NANOS;
         if (!objection.equals(lastObjection)) {
             lastObjection = objection;
             LOG.error("Refusing server {} at {}:{}: {}", peer.id(), peer.host(), peer.peerPort(), objection);
@@ -191,7 +193,7 @@ final class Link implements Connection.Listener {
 
     @Override
     public void receive(Connection from, Frame frame) {
-        repliedNanos = System.nanoTime();
+        repliedNanos = links.nanos();
         links.detector.answered(peer.id());
         Call call = calls.get(frame.call());
         if (call != null && frame.kind() == Frame.Kind.REPLY) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** This server's way to every other member. Network thread only. */
 final class Links implements NoteLinks {
@@ -21,6 +22,7 @@ final class Links implements NoteLinks {
     private final Vertx vertx;
     private final NetClient client;
     private final Hello hello;
+    private final LongSupplier nanos;
     private final Map<Integer, Route> byServer = new HashMap<>();
     private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
     private List<Member> members = List.of();
@@ -30,10 +32,12 @@ final class Links implements NoteLinks {
             NetClient client,
             Hello hello,
             Founding founding,
+            LongSupplier nanos,
             Function<NoteLinks, FailureDetector> newDetector) {
         this.vertx = vertx;
         this.client = client;
         this.hello = hello;
+        this.nanos = nanos;
         this.founding = founding;
         detector = newDetector.apply(this);
     }
@@ -59,6 +63,10 @@ final class Links implements NoteLinks {
         to(server).ifPresent(Route::redial);
     }
 
+    long nanos() {
+        return nanos.getAsLong();
+    }
+
     /** On any thread. It wakes none, since callers repeat it many times a tick. */
     void suspect(int server) {
         overdue.add(server);
@@ -66,7 +74,7 @@ final class Links implements NoteLinks {
 
     void step() {
         follow(detector.members());
-        long now = System.nanoTime();
+        long now = nanos();
         byServer.forEach((server, route) -> route.step(now, overdue.remove(server) && detector.isUp(server)));
     }
 

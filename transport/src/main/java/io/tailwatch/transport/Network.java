@@ -26,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,19 @@ public final class Network implements Peers, AutoCloseable {
             @Nullable Keys keys,
             InstantSource wall,
             Founding founding) {
+        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, founding, System::nanoTime);
+    }
+
+    Network(
+            Vertx vertx,
+            ClusterConfig config,
+            Member member,
+            Path dataDir,
+            String graphFingerprint,
+            @Nullable Keys keys,
+            InstantSource wall,
+            Founding founding,
+            LongSupplier nanos) {
         Context loop = ((VertxInternal) vertx).createEventLoopContext();
         thread = loop;
         self = member.id();
@@ -105,10 +119,11 @@ public final class Network implements Peers, AutoCloseable {
                 client,
                 hello,
                 founding,
+                nanos,
                 notes -> new FailureDetector(
                         new FailureDetector.Setup(
                                 member.id(), !config.schedule().manual(), memberFile.load(), save, notes),
-                        System::nanoTime,
+                        nanos,
                         wall,
                         ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)));
         detector = links.detector;

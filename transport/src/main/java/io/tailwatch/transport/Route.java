@@ -132,7 +132,7 @@ final class Route {
 
     /** Whether the links are stalled, and the server has just answered by way of another. */
     boolean hasDetour() {
-        return through != null && isSuspected() && System.nanoTime() - confirmedNanos < CONFIRMED_FOR_NANOS;
+        return through != null && isSuspected() && links.nanos() - confirmedNanos < CONFIRMED_FOR_NANOS;
     }
 
     boolean isSuspected() {
@@ -145,7 +145,7 @@ final class Route {
                 && urgent.isQuietFor(PROVEN_FOR_NANOS)
                 && bulk.isQuietFor(PROVEN_FOR_NANOS)) {
             echo = new CompletableFuture<>();
-            suspectedNanos = System.nanoTime();
+            suspectedNanos = links.nanos();
             through = null;
             call(Topic.ECHO, NOTHING, LONGEST_STALL, null, echo);
         }
@@ -153,9 +153,9 @@ final class Route {
 
     @SuppressWarnings("ReferenceEquality")
     private void scout(Route other) {
-        long leftNanos = System.nanoTime();
+        long leftNanos = links.nanos();
         var _ = callThrough(other, Topic.ECHO, NOTHING, LONGEST_STALL).thenRun(() -> {
-            long now = System.nanoTime();
+            long now = links.nanos();
             if (isSuspected() && now - suspectedNanos > SLOWER_BY * (now - leftNanos)) {
                 confirmedNanos = now;
                 if (through != other) {

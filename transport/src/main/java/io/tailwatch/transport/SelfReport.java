@@ -17,7 +17,8 @@ record SelfReport(boolean hasMajority, long allowedSilence, BitSet missed, BitSe
 
     static SelfReport read(byte[] bytes) {
         var in = new ByteReader(bytes);
-        return new SelfReport(in.unsigned() == 1, in.unsigned(), BitSet.valueOf(in.block()), BitSet.valueOf(in.block()));
+        return new SelfReport(
+                in.unsigned() == 1, in.unsigned(), BitSet.valueOf(in.block()), BitSet.valueOf(in.block()));
     }
 
     byte[] write() {

@@ -96,7 +96,8 @@ final class Verdicts {
     boolean mustStandAside(List<PeerWatch> peers, long awake) {
         // Two majorities share a server, which vouches for the far end: only a server with a majority counts as up.
         List<PeerWatch> farEnd = peers.stream()
-                .filter(peer -> peer.verdict != Verdict.UP && peers.stream().anyMatch(other -> vouches(other, peer, awake)))
+                .filter(peer ->
+                        peer.verdict != Verdict.UP && peers.stream().anyMatch(other -> vouches(other, peer, awake)))
                 .toList();
         if (farEnd.stream().noneMatch(peer -> givesWay(peer, farEnd, peers))) {
             wholeAwake = awake;

@@ -22,11 +22,12 @@ class DetourTest {
     private final Relays relays = new Relays();
     private final List<Integer> callers = new CopyOnWriteArrayList<>();
     private final AtomicInteger copies = new AtomicInteger();
+    private final SlowClock clock = new SlowClock();
     private final Peers peers;
 
     DetourTest(@TempDir Path folder) {
         networks = new LocalNetworks(folder);
-        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member));
+        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member, clock));
         networks.awaitAllUp();
         peers = networks.get(0);
         networks.get(1).serve(Topic.RESULTS, (caller, request) -> {
@@ -43,13 +44,14 @@ class DetourTest {
 
     @Test
     void onlyARepeatableCallGoesRoundAStalledLink() {
+        slowDownOnOpenLinks();
         relays.cut(0, 1);
         CompletableFuture<byte[]> once = peers.call(1, Topic.RESULTS, new byte[] {1}, TIMEOUT);
         CompletableFuture<byte[]> repeatable =
                 peers.callRepeatable(1, Topic.RESULTS, new byte[] {2}, TIMEOUT, copies::incrementAndGet);
-        peers.suspect(1);
 
-        assertThat(repeatable.join()).containsExactly(2);
+        assertThat(overdue(repeatable)).containsExactly(2);
+        clock.setSlowerBy(1);
         await("the other call's end", once::isDone);
         assertThat(once).isCompletedExceptionally();
         assertThat(callers).containsOnly(2).hasSize(copies.get());
@@ -57,11 +59,12 @@ class DetourTest {
 
     @Test
     void aLostReplyIsAskedForAgain() {
+        slowDownOnOpenLinks();
         relays.cut(1, 0);
         CompletableFuture<byte[]> reply = peers.callRepeatable(1, Topic.RESULTS, new byte[] {3}, TIMEOUT);
-        peers.suspect(1);
 
-        assertThat(reply.join()).containsExactly(3);
+        assertThat(overdue(reply)).containsExactly(3);
+        await("the first copy", () -> callers.contains(0));
         assertThat(callers).containsOnly(0, 2);
     }
 
@@ -80,11 +83,34 @@ class DetourTest {
 
     @Test
     void aLinkThatStaysBrokenStillCountsAsDown() {
+        clock.setSlowerBy(5);
         relays.cut(0, 1);
         await("1 down", () -> {
             peers.suspect(1);
             return !networks.get(0).liveness().isUp(1);
         });
         assertThat(networks.get(0).liveness().isUp(2)).isTrue();
+    }
+
+    /** A detour has one second by the servers' clocks to be found, and must be three times as quick as the wait so far. */
+    private void slowDownOnOpenLinks() {
+        clock.setSlowerBy(25);
+        for (int[] link : new int[][] {{0, 1}, {0, 2}, {2, 1}}) {
+            networks.get(link[1]).serve(Topic.PROBE, (_, request) -> CompletableFuture.completedFuture(request));
+            await(
+                    "an open link",
+                    () -> networks.get(link[0])
+                            .call(link[1], Topic.PROBE, new byte[0], TIMEOUT)
+                            .handle((_, failure) -> failure == null)
+                            .join());
+        }
+    }
+
+    private byte[] overdue(CompletableFuture<byte[]> reply) {
+        await("the reply", () -> {
+            peers.suspect(1);
+            return reply.isDone();
+        });
+        return reply.join();
     }
 }

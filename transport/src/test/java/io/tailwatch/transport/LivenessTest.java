@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,9 +23,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LivenessTest {
+    /** Where no healthy server may be suspected. The allowed silence then lasts longer than a busy machine stalls. */
+    private static final int SLOWER_BY = 5;
+
     private final ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.WALL);
     private final LocalNetworks networks;
     private final Relays relays = new Relays();
+    private final SlowClock clock = new SlowClock();
 
     LivenessTest(@TempDir Path folder) {
         networks = new LocalNetworks(folder);
@@ -63,9 +66,10 @@ class LivenessTest {
 
     @Test
     void oneWayLossCostsTheMajorityAndHeals() {
-        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member));
+        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member, clock));
         for (boolean deaf : new boolean[] {true, false}) {
             networks.awaitAllUp();
+            clock.setSlowerBy(SLOWER_BY);
             for (int other = 1; other < 3; other++) {
                 relays.cut(deaf ? other : 0, deaf ? 0 : other);
             }
@@ -75,6 +79,7 @@ class LivenessTest {
                             && !liveness(0).isUp(1)
                             && !liveness(1).isUp(0));
             assertThat(liveness(1).isUp(2)).isTrue();
+            clock.setSlowerBy(1);
             relays.heal();
         }
         networks.awaitAllUp();
@@ -82,14 +87,46 @@ class LivenessTest {
 
     @Test
     void oneEndOfABrokenLinkStandsAsideUntilItHeals() {
-        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member));
+        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member, clock));
         networks.awaitAllUp();
+        clock.setSlowerBy(SLOWER_BY);
         relays.cut(0, 2);
         await("2 aside", () -> !liveness(2).hasMajority() && !liveness(1).isUp(2));
         assertThat(liveness(0).hasMajority()).isTrue();
         assertThat(liveness(1).isUp(0)).isTrue();
+        clock.setSlowerBy(1);
         relays.heal();
         networks.awaitAllUp();
+    }
+
+    @Test
+    void onlyTheReplicasMessagesCrossACutAndTheyKeepTheirCaller() {
+        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member, clock));
+        networks.awaitAllUp();
+        relays.cut(0, 2);
+        for (int from : new int[] {0, 2}) {
+            int to = 2 - from;
+            for (Topic topic : List.of(Topic.REPLICAS, Topic.REPLICA_SEEDS, Topic.SAVE_POSITIONS)) {
+                networks.get(to)
+                        .serve(topic, (caller, _) -> CompletableFuture.completedFuture(new byte[] {(byte) caller}));
+            }
+            await("a bridge", () -> liveness(from).bridgeTo(to).isPresent());
+            await("an answer", () -> callerSeenBy(to, from, Topic.REPLICAS) == from);
+            await("a bulk answer", () -> callerSeenBy(to, from, Topic.REPLICA_SEEDS) == from);
+            assertThat(callerSeenBy(to, from, Topic.SAVE_POSITIONS)).isEqualTo(-1);
+            assertThat(liveness(from).isUp(to)).isFalse();
+        }
+        relays.cut(1, 2);
+        await(
+                "no bridge",
+                () -> liveness(0).bridgeTo(2).isEmpty() && !liveness(0).standsAside(2));
+    }
+
+    private int callerSeenBy(int server, int caller, Topic topic) {
+        return networks.get(caller)
+                .call(server, topic, new byte[0], Duration.ofSeconds(1))
+                .handle((reply, failure) -> failure == null ? (int) reply[0] : -1)
+                .join();
     }
 
     @Test
@@ -142,14 +179,11 @@ class LivenessTest {
     @Test
     void oneWrongOrSteppingClockMovesNobodysTime() {
         var errorMillis = new AtomicLong(5000);
-        start(1);
-        start(2);
+        // The time is only as good as the round trips are quick.
+        clock.setSlowerBy(25);
+        config.members().subList(1, 3).forEach(member -> networks.start(config, member, clock));
         networks.start(
-                config,
-                config.members().get(0),
-                "graph",
-                null,
-                () -> Instant.now().plusMillis(errorMillis.get()));
+                config, config.members().get(0), clock, () -> clock.instant().plusMillis(errorMillis.get()));
         networks.awaitAllUp();
         for (int round = 0; round < 3; round++) {
             errorMillis.set(-errorMillis.get());
@@ -167,9 +201,9 @@ class LivenessTest {
                             .filter(heard -> Arrays.equals(heard, mark))
                             .isPresent());
             for (int id = 0; id < 2; id++) {
-                long before = System.currentTimeMillis();
+                long before = clock.millis();
                 long time = liveness(id).nowMillis();
-                assertThat(time).isBetween(before - 100, System.currentTimeMillis() + 100);
+                assertThat(time).isBetween(before - 100, clock.millis() + 100);
             }
         }
     }

@@ -78,6 +78,23 @@ public final class LocalNetworks implements AutoCloseable {
                 vertx(self.id()), config, self, dataDir(self.id()), "graph", null, InstantSource.system(), founding));
     }
 
+    Network start(ClusterConfig config, Member self, SlowClock clock) {
+        return start(config, self, clock, clock);
+    }
+
+    Network start(ClusterConfig config, Member self, SlowClock clock, InstantSource wall) {
+        return run(new Network(
+                vertx(self.id()),
+                config,
+                self,
+                dataDir(self.id()),
+                "graph",
+                null,
+                wall,
+                new Founding(null),
+                clock::nanos));
+    }
+
     private Network run(Network network) {
         running.put(network.self(), network);
         return network;

@@ -22,8 +22,8 @@ record RecoveryWithout(int absent, List<Integer> others, JsonNode before, Operat
             operator.awaitStatus(
                     server,
                     "for the groups to resume, or to name server " + absent,
-                    now -> groups().allMatch(group -> isLed(group, now) != mustWait(group)
-                            && namesAbsent(group, now) == waitsOn(server, group)));
+                    now -> groups().allMatch(group ->
+                            isLed(group, now) != mustWait(group) && namesAbsent(group, now) == waitsOn(server, group)));
             if (groups().noneMatch(group -> waitsOn(server, group))) {
                 operator.awaitReady(server);
             }

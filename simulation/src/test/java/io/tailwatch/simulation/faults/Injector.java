@@ -78,6 +78,13 @@ public final class Injector {
         world.after(millis, set(cluster.servers(), host -> host.overload = factor, host -> host.overload = 1));
     }
 
+    /** Cuts links between servers of which all keep a majority. No seed draws this, since that would change every seed's plan. */
+    public void cutApart(Wires.Cut cut, double millis) {
+        witness.disturbance("a cut", Disturbance.EVERY_SERVER).toMs = world.millis() + (long) millis;
+        wires.cut(cut);
+        world.after(millis, during(cluster.ids(), () -> wires.mend(cut)));
+    }
+
     public void heal() {
         healed = true;
         cures.forEach(Runnable::run);
