@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `FailuresTest`, `LivenessTest.aBugOnTheNetworkThreadIsUncaught`. The closing has no test of its own.
+**Tests.** `FailuresTest`, `LivenessTest.aBugOnTheNetworkThreadIsUncaught` and `ConnectionTest`.

@@ -7,6 +7,6 @@ Found by an independent check by a model that wrote none of the product. Zones a
 **Fix.** One witness is enough: two majorities share a server, and a server counts another as up only while that has a majority. The smaller end gives way, or the one without the lowest id.
 The old tie-break compared single ids, which with interleaved zones would have sent parts of both ends aside. `tailwatch faults` has the fault as `zones-apart`.
 
-**Cost.** None. [Two other cuts](bug-cuts-that-standing-aside-does-not-mend.md) are still open.
+**Cost.** None. [Two other cuts](bug-cuts-that-standing-aside-does-not-mend.md) needed more.
 
 **Test.** `FailureDetectorTest.ofTwoSetsThatAreCutFromEachOtherOneStandsAside`, on 3 to 100 servers.
