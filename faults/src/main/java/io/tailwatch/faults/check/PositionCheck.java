@@ -48,6 +48,9 @@ final class PositionCheck {
         @Nullable
         Exchange unknown;
 
+        @Nullable
+        Exchange expired;
+
         long firstChanceMs = Long.MAX_VALUE;
 
         @Nullable
@@ -144,7 +147,8 @@ final class PositionCheck {
             case LATE -> story.late = Objects.requireNonNullElse(story.late, exchange);
             case CONFLICT -> story.conflict = Objects.requireNonNullElse(story.conflict, exchange);
             case UNKNOWN -> story.unknown = Objects.requireNonNullElse(story.unknown, exchange);
-            case INVALID, EARLY, EXPIRED, UNAVAILABLE -> {}
+            case EXPIRED -> story.expired = Objects.requireNonNullElse(story.expired, exchange);
+            case INVALID, EARLY, UNAVAILABLE -> {}
         }
         if (outcome == Outcome.ACCEPTED || outcome == Outcome.UNKNOWN) {
             story.firstChanceMs = Math.min(story.firstChanceMs, exchange.sentMs());
@@ -168,7 +172,11 @@ final class PositionCheck {
         stories.forEach((position, story) -> {
             if (story.isDoubtful() && !winners.containsKey(position.vehicle())) {
                 doubtful.add(position.vehicle());
-                findings.breach(Rule.NO_OUTCOME, "tick %d %s: %s", tick, position, String.valueOf(story.unknown));
+                if (wasWaitedOut(tick, story.expired)) {
+                    findings.count("positions in doubt that expired while their shard waited for proof", 1);
+                } else {
+                    findings.breach(Rule.NO_OUTCOME, "tick %d %s: %s", tick, position, String.valueOf(story.unknown));
+                }
             }
         });
         int retried = 0;
@@ -195,6 +203,13 @@ final class PositionCheck {
         findings.count("positions saved", saved.size());
         findings.count("positions not saved, most of them on purpose", stories.size() - saved.size());
         return new Tick(saved.build(), doubtful, retried, refused);
+    }
+
+    private boolean wasWaitedOut(long tick, @Nullable Exchange expired) {
+        return expired != null
+                && evidence.all(Event.WaitedOut.class).stream()
+                        .anyMatch(wait -> expired.repliedMs() > wait.fromMs()
+                                && tick <= schedule.tickAt(wait.toMs()) + MAX_TICKS_AHEAD);
     }
 
     private void checkAccepted(long tick, Position position, Story story) {

@@ -233,6 +233,7 @@ public final class Injector {
             operator.awaitWhole();
             List<Integer> others = roles.allBut(List.of(late));
             var recovery = new RecoveryWithout(late, others, Load.status(wire), operator);
+            long killedMs = System.currentTimeMillis();
             bed.kill(roles.servers());
             Thread.sleep(PAUSE);
             long startMs = System.currentTimeMillis();
@@ -243,6 +244,7 @@ public final class Injector {
             Thread.sleep(PAUSE);
             recovery.awaitAllThatNeedNotWait();
             if (outlastsTheWait) {
+                history.accept(new Event.WaitedOut(killedMs, System.currentTimeMillis()));
                 recovery.awaitExpiry(startMs, load.schedule());
                 Thread.sleep(PAUSE);
             }
