@@ -151,6 +151,18 @@ class CheckerTest {
     }
 
     @Test
+    void anOutcomeMayExpireUnknownOnlyIfItsShardWaitedItOut() throws IOException {
+        events.add(new Event.WaitedOut(START_MS - 9000, START_MS - 3000));
+        send(TICK, 4, 0, START_MS, "unknown");
+        send(TICK, 4, 0, START_MS + 200_000, "expired");
+        assertThat(broken()).containsExactly(Rule.NO_OUTCOME);
+        events.add(new Event.WaitedOut(START_MS, START_MS + 9000));
+        assertThat(broken()).isEmpty();
+        send(TICK, 5, 0, START_MS, "unknown");
+        assertThat(broken()).containsExactly(Rule.NO_OUTCOME);
+    }
+
+    @Test
     void findsATickClosedEarly() throws IOException {
         send(TICK, 4, 0, START_MS, "late");
         assertThat(broken()).containsExactly(Rule.WRONG_REASON);
