@@ -36,10 +36,16 @@ final class Callers implements Connection.Listener {
     /** A caller that is refused stays connected for a moment, so that it can log the reason. */
     @Override
     public boolean greeted(Connection connection, Hello theirs) {
-        if (hello.objectionTo(theirs).or(() -> founding.objectionTo(theirs)).isPresent()) {
+        if (hello.objectionTo(theirs).isPresent()) {
             return false;
         }
-        Hello caller = theirs.from(null);
+        if (founding.objectionTo(theirs).isPresent()) {
+            if (Objects.equals(theirs.misses(), hello.server())) {
+                founding.noteDisplaced();
+            }
+            return false;
+        }
+        Hello caller = theirs.from(null).missing(null);
         // A connection abandoned during a partition is never seen to close from this side.
         open.keySet().stream()
                 .filter(old -> caller.equals(open.get(old)))

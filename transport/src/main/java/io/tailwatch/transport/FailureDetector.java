@@ -370,7 +370,9 @@ public final class FailureDetector implements Liveness {
         ages[peers.size()] = joining.contains(self) ? Long.MAX_VALUE : 0;
         Arrays.sort(ages);
         long age = ages[Math.min(list.majority() - 1, peers.size())];
-        boolean enough = age < LEASE && peers.size() < list.members().size();
+        boolean enough = age < LEASE
+                && peers.size() < list.members().size()
+                && !setup.links().isDisplaced();
         if (enough) {
             time.update(now, peers, list.majority(), turn || !report.hasMajority());
         }

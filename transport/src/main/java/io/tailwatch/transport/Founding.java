@@ -18,6 +18,7 @@ public final class Founding {
 
     private final AtomicReference<@Nullable String> id;
     private final Map<Integer, Long> strangerMetAt = new ConcurrentSkipListMap<>();
+    private volatile long displacedAt = System.nanoTime() - REMEMBERED_NANOS;
 
     public Founding(@Nullable String id) {
         this.id = new AtomicReference<>(id);
@@ -42,7 +43,20 @@ public final class Founding {
                 ? Optional.empty()
                 : Optional.of("servers " + strangers + " have another history: the cluster was founded twice, and the"
                         + " two take nothing from each other. Stop the servers of the one that is not wanted, and"
-                        + " start them with empty data folders");
+                        + " start them with empty data folders"
+                        + (isDisplaced() ? ". This server serves nothing meanwhile, since it was one of theirs" : ""));
+    }
+
+    /**
+     * Whether a working cluster of another founding counts this server, at this address, as its own. The server ran there
+     * first, so its present founding is the mistake. A stray server, or a cluster that only tries to add it, stops nothing.
+     */
+    boolean isDisplaced() {
+        return System.nanoTime() - displacedAt < REMEMBERED_NANOS;
+    }
+
+    void noteDisplaced() {
+        displacedAt = System.nanoTime();
     }
 
     /** Takes the other's founding if this server has none. */

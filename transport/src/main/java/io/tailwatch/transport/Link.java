@@ -74,7 +74,8 @@ final class Link implements Connection.Listener {
             SocketAddress target = address.forDialling();
             if (target != null) {
                 dialling = true;
-                links.dial(target, hello, this).onFailure(this::dialFailed);
+                links.dial(target, hello.missing(links.counts(peer.id()) ? peer.id() : null), this)
+                        .onFailure(this::dialFailed);
             }
         }
     }

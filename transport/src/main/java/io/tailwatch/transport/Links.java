@@ -67,6 +67,16 @@ final class Links implements NoteLinks {
         return nanos.getAsLong();
     }
 
+    @Override
+    public boolean isDisplaced() {
+        return founding.isDisplaced();
+    }
+
+    /** Whether this server has a majority of members among which that one is counted. */
+    boolean counts(int server) {
+        return detector.hasMajority() && detector.counted().stream().anyMatch(member -> member.id() == server);
+    }
+
     /** On any thread. It wakes none, since callers repeat it many times a tick. */
     void suspect(int server) {
         overdue.add(server);

@@ -8,6 +8,11 @@ public interface NoteLinks {
     /** Whether that server's machine turns connections away, as it does once the process has ended. */
     boolean refuses(int server);
 
+    /** See {@link Founding#isDisplaced}. */
+    default boolean isDisplaced() {
+        return false;
+    }
+
     /** The server is slow to answer. True if it has just answered by way of another. */
     default boolean tryDetour(int server) {
         return false;

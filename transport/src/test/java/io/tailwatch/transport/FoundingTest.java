@@ -46,6 +46,45 @@ class FoundingTest {
     }
 
     @Test
+    void aSecondFoundingStopsWhileTheFirstWorksAndCountsItsServer() {
+        Network second = startAlone();
+        Network first = networks.start(config, config.members().get(1), new Founding("first"));
+        await("the report", () -> second.founding().problem().isPresent());
+        assertThat(second.founding().isDisplaced()).as("by a stray server").isFalse();
+
+        networks.start(config, config.members().get(2), new Founding("first"));
+        await("its stop", () -> !second.liveness().hasMajority());
+        assertThat(second.founding().problem().orElseThrow()).contains("serves nothing");
+        await("the first goes on", () -> first.liveness().hasMajority());
+        networks.stop(1);
+        networks.stop(2);
+        await("its return", () -> second.liveness().hasMajority());
+    }
+
+    @Test
+    void aClusterThatOnlyAddsAServersAddressDoesNotStopIt() {
+        Network real = startAlone();
+        var strays = List.of(
+                config.members().get(0).withJoining(true), config.members().get(1));
+        Network stray = networks.start(config, strays.getLast(), new Founding("stray"));
+        stray.liveness().setMembers(1, strays);
+        await("the stray's majority", () -> stray.liveness().hasMajority());
+
+        long until = System.nanoTime() + Duration.ofSeconds(3).toNanos();
+        await("some more calls", () -> {
+            assertThat(real.founding().isDisplaced()).isFalse();
+            return real.founding().problem().isPresent() && System.nanoTime() - until > 0;
+        });
+    }
+
+    private Network startAlone() {
+        Network alone = networks.start(config, config.members().get(0), new Founding("alone"));
+        alone.liveness().setMembers(1, config.members().subList(0, 1));
+        await("its majority", () -> alone.liveness().hasMajority());
+        return alone;
+    }
+
+    @Test
     void aServerWithoutAHistoryJoinsOnlyOne() {
         Network empty = networks.start(config, config.members().get(0));
         networks.start(config, config.members().get(1), new Founding("first"));
