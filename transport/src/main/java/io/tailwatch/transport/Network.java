@@ -26,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,19 @@ public final class Network implements Peers, AutoCloseable {
             @Nullable Keys keys,
             InstantSource wall,
             Founding founding) {
+        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, founding, System::nanoTime);
+    }
+
+    Network(
+            Vertx vertx,
+            ClusterConfig config,
+            Member member,
+            Path dataDir,
+            String graphFingerprint,
+            @Nullable Keys keys,
+            InstantSource wall,
+            Founding founding,
+            LongSupplier nanos) {
         Context loop = ((VertxInternal) vertx).createEventLoopContext();
         thread = loop;
         self = member.id();
@@ -105,16 +119,18 @@ public final class Network implements Peers, AutoCloseable {
                 client,
                 hello,
                 founding,
+                nanos,
                 notes -> new FailureDetector(
                         new FailureDetector.Setup(
                                 member.id(), !config.schedule().manual(), memberFile.load(), save, notes),
-                        System::nanoTime,
+                        nanos,
                         wall,
                         ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)));
         detector = links.detector;
         handlers = new Handlers(self);
         callers = new Callers(loop, hello, founding, handlers, detector);
         Route.serveDetours(this);
+        Bridges.serve(handlers);
         try {
             await(this::listen);
         } catch (CompletionException e) {
@@ -177,7 +193,7 @@ public final class Network implements Peers, AutoCloseable {
                 links.follow(closed ? List.of() : detector.members());
                 links.to(to)
                         .ifPresentOrElse(
-                                route -> route.call(topic, request, timeout, beforeCopy, reply),
+                                route -> route.callOrBridge(topic, request, timeout, beforeCopy, reply),
                                 () -> reply.completeExceptionally(
                                         new NotSentException("server " + to + " is not a member")));
             });
