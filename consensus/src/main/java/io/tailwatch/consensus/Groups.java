@@ -42,7 +42,7 @@ public interface Groups {
     /** The best guess at the servers with a caught-up replica of the group, known on every server. */
     List<Integer> replicas(int group);
 
-    /** Whether more than half of the group's voters are up, as far as this server knows. */
+    /** Whether more than half of the group's voters are up or stand aside, as far as this server knows. */
     boolean hasQuorum(int group);
 
     /** How far this server's replica has applied the log. It is never behind what the machine has been given. */

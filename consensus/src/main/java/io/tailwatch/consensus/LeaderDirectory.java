@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +83,17 @@ final class LeaderDirectory {
     }
 
     boolean hasQuorum(int group) {
+        return hasQuorum(group, server -> liveness.serves(server) || liveness.standsAside(server));
+    }
+
+    /** Whether the voters that serve are too few, so that the newest entries may be only on servers that stand aside. */
+    boolean restsOnThoseAside(int group) {
+        return !hasQuorum(group, liveness::serves);
+    }
+
+    private boolean hasQuorum(int group, Predicate<Integer> counts) {
         List<Integer> voters = voters(group);
-        return voters.stream().filter(liveness::isUp).count() > voters.size() / 2;
+        return voters.stream().filter(counts).count() > voters.size() / 2;
     }
 
     List<Integer> voters(int group) {

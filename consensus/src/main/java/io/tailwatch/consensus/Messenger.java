@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -52,7 +53,10 @@ final class Messenger {
 
     private final Liveness liveness;
 
-    Messenger(Peers peers, Liveness liveness) {
+    private final IntPredicate restsOnThoseAside;
+
+    Messenger(Peers peers, Liveness liveness, IntPredicate restsOnThoseAside) {
+        this.restsOnThoseAside = restsOnThoseAside;
         this.liveness = liveness;
         this.peers = peers;
     }
@@ -113,7 +117,10 @@ final class Messenger {
 
     private CompletableFuture<byte[]> call(int server, Kind kind, int group, byte[] request) {
         // A leader that stands aside still reaches its followers, and would hold the group while taking no entries.
-        if ((kind == Kind.APPEND || kind == Kind.VOTE) && !liveness.hasMajority()) {
+        // But if it may have the longest log, it must pass that on before it hands over.
+        boolean mayLead =
+                liveness.hasMajority() || (liveness.standsAside(peers.self()) && restsOnThoseAside.test(group));
+        if ((kind == Kind.APPEND || kind == Kind.VOTE) && !mayLead) {
             return CompletableFuture.failedFuture(new NotSentException("this server has no majority"));
         }
         ByteBuffer.wrap(request).put((byte) Arrays.binarySearch(KINDS, kind)).putInt(group);

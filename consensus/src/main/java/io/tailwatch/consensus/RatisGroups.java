@@ -83,13 +83,14 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         this.peers = peers;
         Liveness liveness = network.liveness();
         folder = dataDir.resolve(FOLDER);
+        directory = new LeaderDirectory(config, liveness);
         try {
             DiskRecord diskRecord = new DiskRecord(folder, config.clusterId(), network.self());
             local = new LocalServer(
                     config,
                     network.self(),
                     liveness,
-                    new Messenger(peers, liveness),
+                    new Messenger(peers, liveness, directory::restsOnThoseAside),
                     diskRecord,
                     new History(network.founding(), diskRecord, liveness),
                     new AcceptedLoss(folder, config.shards() + 1),
@@ -105,7 +106,6 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                 .toList();
         diskCheck = new DiskCheck(
                 local, new Founder(new FoundingRecord(configFolder, config.clusterId()), dataDir), folders);
-        directory = new LeaderDirectory(config, liveness);
         placement = new TargetPlacement(config, liveness, tuning.replaceAfter());
     }
 

@@ -101,7 +101,7 @@ final class ReplicaGate {
                 RatisNames.server(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
         return admits(request)
                 && writing.isDone()
-                && (local.liveness().hasMajority() || local.liveness().isUp(voter));
+                && (local.liveness().hasMajority() || local.liveness().serves(voter));
     }
 
     byte[] vote(Replica replica, byte[] bytes) throws IOException {

@@ -92,7 +92,7 @@ final class ReplicaMover {
                 successor(replica, wanted, local.tuning().steadyAfter().toMillis());
         if (!local.liveness().hasMajority()) {
             if (now - majorityAt >= MINORITY_MILLIS && voters.size() > 1) {
-                begin(replica.handOver(successor));
+                begin(replica.handOver(successor.isPresent() ? successor : successor(replica, wanted, 0)));
             }
             return;
         }
@@ -133,7 +133,8 @@ final class ReplicaMover {
     private OptionalInt successor(Replica leader, List<Integer> wanted, long steadyMillis) {
         return Stream.concat(wanted.stream(), leader.voters().stream())
                 .filter(server -> leader.voters().contains(server)
-                        && Drain.accepts(local.liveness(), server, Drain.Work.LEADS)
+                        && local.liveness().serves(server)
+                        && !Drain.of(local.liveness(), server).givesUp(Drain.Work.LEADS)
                         && leader.keptUpMillis(server) >= steadyMillis)
                 .mapToInt(server -> server)
                 .findFirst();

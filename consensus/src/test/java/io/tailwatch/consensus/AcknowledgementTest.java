@@ -60,7 +60,7 @@ class AcknowledgementTest {
                 config,
                 SELF,
                 allUp,
-                new Messenger(new NoPeers(SELF), allUp),
+                new Messenger(new NoPeers(SELF), allUp, _ -> false),
                 record,
                 new History(new Founding(null), record, allUp),
                 new AcceptedLoss(disk, 2),

@@ -166,10 +166,12 @@ final class TestCluster implements AutoCloseable {
     }
 
     void cutOff(int server) {
-        for (Member other : members) {
-            relays.cut(server, other.id());
-            relays.cut(other.id(), server);
-        }
+        members.forEach(other -> cut(server, other.id()));
+    }
+
+    void cut(int one, int other) {
+        relays.cut(one, other);
+        relays.cut(other, one);
     }
 
     /** Runs on the thread of each replica that is being opened. */

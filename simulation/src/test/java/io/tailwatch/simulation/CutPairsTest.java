@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts among five servers without zones, after which most of a shard's replicas stand aside. */
 class CutPairsTest {
@@ -22,7 +21,6 @@ class CutPairsTest {
 
     /** The pair with the lowest id stays, and has the shard's third replica. */
     @Test
-    @ExpectedToFail(value = "replicas that stand aside do not count as a quorum", withExceptions = AssertionError.class)
     void everyShardKeepsALeaderWhenTwoPairsOfFiveServersAreCutApart() {
         assertThreeServe(ids -> {
             List<Integer> staying = List.of(ids.get(0), ids.get(3));
@@ -33,7 +31,6 @@ class CutPairsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "replicas that stand aside do not count as a quorum", withExceptions = AssertionError.class)
     void aShardWhoseThreeReplicasAreCutFromEachOtherGoesOn() {
         assertThreeServe(ids -> (from, to) -> ids.indexOf(from) < 3 && ids.indexOf(to) < 3);
     }
