@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,10 +56,12 @@ final class AddServerCommand implements Callable<Integer> {
                                 : "this cluster has no zones: give them to its servers with set-zones first");
             }
             String name = zone == null ? "" : Zones.requireName(zone);
-            Optional<Member> recorded = recorded(folder);
+            Optional<Member> recorded = recorded(folder, status);
             Member member = recorded.isPresent() ? recorded.get() : next(folder, status);
             try {
-                if (folder.usesTls() && (recorded.isEmpty() || !Files.exists(Credentials.keyOf(folder, member)))) {
+                // The keys of a server that is no member are not renewed.
+                if (folder.usesTls()
+                        && (!folder.members().contains(member) || !Files.exists(Credentials.keyOf(folder, member)))) {
                     deleteKeys(folder, member);
                     Credentials.issue(folder, member);
                 }
@@ -73,6 +76,7 @@ final class AddServerCommand implements Callable<Integer> {
             if (recorded.isEmpty()) {
                 folder.add(member);
             }
+            folder.reinstate(member.id());
             System.out.printf("Added server %d at %s.%n", member.id(), folder.url(member));
             if (folder.usesTls()) {
                 System.out.printf(
@@ -86,10 +90,11 @@ final class AddServerCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** The member at this address, if an earlier run has added it. */
-    private Optional<Member> recorded(ClusterFolder folder) throws IOException {
+    /** The member at this address, if an earlier run has added it, or else the last one there that a restore has left out. */
+    private Optional<Member> recorded(ClusterFolder folder, JsonNode status) throws IOException {
         List<Member> founders = folder.config().members();
-        return folder.members().stream()
+        return Stream.concat(folder.members().stream(), folder.everyMember().reversed().stream())
+                .filter(member -> !Roster.hasRetired(status, member.id()))
                 .filter(member -> founders.stream().noneMatch(founder -> founder.id() == member.id()))
                 .filter(member -> member.inZone("").equals(Addresses.member(member.id(), host)))
                 .findFirst();

@@ -37,7 +37,7 @@ final class BenchMoveOptions {
             }
             return null;
         }
-        ClientOptions next = Credentials.clientOptions(new ClusterFolder(cluster));
+        ClientOptions next = Roster.clientOptions(new ClusterFolder(cluster));
         return new BenchMove(
                 old,
                 old.withServers(next.servers()).withCredentials(next.caCert(), next.token()),

@@ -49,7 +49,8 @@ final class ConnectOptions {
             URI local = URI.create("http://127.0.0.1:" + ClusterSettings.DEFAULT_PORT);
             return ClientOptions.of(urls.isEmpty() ? List.of(local) : urls).withCredentials(caCert, token);
         }
-        ClientOptions stored = Credentials.clientOptions(new ClusterFolder(folder));
+        var cluster = new ClusterFolder(folder);
+        ClientOptions stored = urls.isEmpty() ? Roster.clientOptions(cluster) : Credentials.clientOptions(cluster);
         return ClientOptions.of(urls.isEmpty() ? stored.servers() : urls)
                 .withCredentials(caCert == null ? stored.caCert() : caCert, token == null ? stored.token() : token);
     }

@@ -18,8 +18,15 @@ final class FolderOption {
             description = "The folder made by init or cluster.")
     private Path path;
 
+    private boolean updated;
+
     ClusterFolder folder() {
-        return new ClusterFolder(path);
+        var folder = new ClusterFolder(path);
+        if (!updated) {
+            updated = true;
+            Roster.update(folder);
+        }
+        return folder;
     }
 
     ClientOptions clientOptions() throws IOException {

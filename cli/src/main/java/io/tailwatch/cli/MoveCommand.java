@@ -114,7 +114,7 @@ final class MoveCommand implements Callable<Integer> {
     }
 
     private static TailwatchClient connect(Path folder) throws IOException {
-        return new TailwatchClient(Credentials.clientOptions(new ClusterFolder(folder))
+        return new TailwatchClient(Roster.clientOptions(new ClusterFolder(folder))
                 .withPatience(PATIENCE)
                 .withGiveUpAfter(Duration.ofSeconds(30)));
     }

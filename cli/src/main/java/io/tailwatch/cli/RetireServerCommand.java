@@ -71,6 +71,6 @@ final class RetireServerCommand implements Callable<Integer> {
 
     /** That a server does not list it says nothing, since that one may never have heard of it. */
     private boolean hasLeft(JsonNode status) {
-        return status.path("retired").valueStream().anyMatch(retired -> retired.asInt() == id);
+        return Roster.hasRetired(status, id);
     }
 }

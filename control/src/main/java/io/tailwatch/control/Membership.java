@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /**
  * The cluster's servers.
  *
- * @param version counts the changes to {@code members}
+ * @param version rises with each change to {@code members}, and leaps to the time when the cluster resumes
  * @param retiring members that are handing over their work
  * @param retired ids that may not be used again
  */
@@ -24,10 +24,14 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         return members.stream().anyMatch(member -> member.id() == id);
     }
 
-    /** Why no server can be added with that id or address, whatever else the cluster does. */
+    /** Why no server can be added with that id or address now. */
     public Optional<String> objectionTo(Member joiner) {
         if (joiner.id() > Member.MAX_ID) {
             return Optional.of("a server's id is at most " + Member.MAX_ID);
+        }
+        if (retiring.contains(joiner.id()) && isMember(joiner)) {
+            return Optional.of("server %d is retiring at that address: add a new one when retire-server has returned"
+                    .formatted(joiner.id()));
         }
         if (joiner.httpPort() == joiner.peerPort()) {
             return Optional.of("a server needs two different ports");
@@ -116,19 +120,23 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
     }
 
     /**
-     * The command that makes these the members by which servers count, if a restore may have left them others.
+     * The command that puts these members ahead of any list from a history that may have been given up. A restore from
+     * volume snapshots looks like any start, so each start counts. That of a lone server does not: its disk may be from
+     * before the cluster grew, and it must then give way.
      *
+     * @param startedAtMillis when the leader's server first had a majority
      * @param brokenAtMillis see {@code Groups.brokenAtMillis}
      */
-    public Optional<Command> reconciliation(MemberList heard, long brokenAtMillis) {
-        return isOutdated(heard.version(), brokenAtMillis)
-                ? Optional.of(new Command.ReconcileMembers(heard.version(), heard.members(), brokenAtMillis))
+    public Optional<Command> reconciliation(MemberList heard, long startedAtMillis, long brokenAtMillis) {
+        boolean alone = members.stream().filter(member -> !member.joining()).count() == 1;
+        long resumedAt = alone ? brokenAtMillis : Math.max(startedAtMillis, brokenAtMillis);
+        return isOutdated(heard.version(), resumedAt)
+                ? Optional.of(new Command.ReconcileMembers(heard.version(), heard.members(), resumedAt))
                 : Optional.empty();
     }
 
-    /** The founders' list stays at version 0, so that servers still take it from their configuration. */
     private boolean isOutdated(long heardVersion, long brokenAtMillis) {
-        return heardVersion > version || (version > 0 && brokenAtMillis > version);
+        return heardVersion > version || brokenAtMillis > version;
     }
 
     /** A server that has just been added stays, though no list has it yet. */

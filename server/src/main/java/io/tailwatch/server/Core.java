@@ -199,13 +199,18 @@ public final class Core implements Admin {
      * then lag only when others are in trouble.
      */
     public synchronized boolean ready() {
-        caughtUp = liveness.hasMajority()
-                && (caughtUp || (groups.ready() && !view.clusterState().plans().isEmpty()));
+        caughtUp = liveness.hasMajority() && (caughtUp || hasCaughtUp());
 
         if (caughtUp) {
             firstReady.complete(null);
         }
         return caughtUp && !view.isLeftBehind();
+    }
+
+    /** Servers that were not restored are started once the others are ready, so the restored members must have won by then. */
+    private boolean hasCaughtUp() {
+        ClusterState state = view.clusterState();
+        return groups.ready() && !state.plans().isEmpty() && state.membership().version() >= groups.brokenAtMillis();
     }
 
     /** Whether this server has had a region since it started, or has waited for one long enough. */

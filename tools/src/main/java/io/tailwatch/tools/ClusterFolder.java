@@ -89,6 +89,13 @@ public record ClusterFolder(Path path) {
         DurableFiles.replace(retiredMark(id), new byte[0]);
     }
 
+    /** A restore can undo a retirement, and a server that it has left out can be added again. */
+    public void reinstate(int id) throws IOException {
+        if (Files.deleteIfExists(retiredMark(id))) {
+            DurableFiles.sync(path);
+        }
+    }
+
     public URI url(Member member) {
         try {
             return new URI(usesTls() ? "https" : "http", null, member.host(), member.httpPort(), null, null, null);

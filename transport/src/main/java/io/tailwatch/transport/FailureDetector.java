@@ -73,7 +73,7 @@ public final class FailureDetector implements Liveness {
         this.nanos = nanos;
         this.run = run;
         self = setup.self();
-        newestList = new AtomicReference<>(setup.members().withoutLargeIds());
+        newestList = new AtomicReference<>(located(setup.members()));
         time = new Timekeeper(nanos, wall);
         announcements = new Announcements(self, run);
         verdicts = new Verdicts(self, setup.links());
@@ -102,7 +102,7 @@ public final class FailureDetector implements Liveness {
     @Override
     public void setMembers(long version, List<Member> members) {
         if (version > newestList().version()) {
-            var offered = new MemberList(version, members).withoutLargeIds();
+            var offered = located(new MemberList(version, members));
             setup.save().accept(newestList.updateAndGet(own -> version > own.version() ? offered : own));
         }
     }
@@ -219,15 +219,18 @@ public final class FailureDetector implements Liveness {
         stalls.expect(2 * SILENCE / 3 + STEP);
     }
 
+    /** A retired server runs on, and its list may be from a history that a restore has given up. */
+    void offer(int sender, MemberList offered) {
+        if (offered.has(sender)) {
+            setMembers(offered.version(), offered.members());
+        }
+    }
+
     public void receive(int sender, byte[] note) {
         long now = nanos.getAsLong();
         Beat beat = Beat.read(note);
         if (beat.members().length > 0 && beat.membersVersion() > newestList().version()) {
-            List<Member> offered = Json.read(beat.members(), MemberList.class).members();
-            // A retired server runs on, and its list may be from a history that a restore has given up.
-            if (offered.stream().anyMatch(member -> member.id() == sender)) {
-                setMembers(beat.membersVersion(), offered);
-            }
+            offer(sender, Json.read(beat.members(), MemberList.class));
         }
         followMembers(now);
         PeerWatch peer = byId.get(sender);
@@ -372,6 +375,7 @@ public final class FailureDetector implements Liveness {
         long age = ages[Math.min(list.majority() - 1, peers.size())];
         boolean enough = age < LEASE
                 && peers.size() < list.members().size()
+                && setup.links().knowsTheMembers()
                 && !setup.links().isDisplaced();
         if (enough) {
             time.update(now, peers, list.majority(), turn || !report.hasMajority());
@@ -441,6 +445,13 @@ public final class FailureDetector implements Liveness {
                 peer.neighbour ? announcements.count() : 0,
                 announcements.write(confirmed, peer.id, !relays));
         setup.links().send(peer.id, beat.write());
+    }
+
+    private MemberList located(MemberList given) {
+        return new MemberList(
+                        given.version(),
+                        given.members().stream().map(setup.links()::locate).toList())
+                .withoutLargeIds();
     }
 
     private MemberList newestList() {

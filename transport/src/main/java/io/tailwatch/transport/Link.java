@@ -168,6 +168,9 @@ final class Link implements Connection.Listener {
         lastObjection = "";
         openedNanos = links.nanos();
         List.copyOf(calls.values()).forEach(call -> fresh.send(call.request()));
+        if (!hello.bulk()) {
+            links.rollCall.ask(peer.id(), this);
+        }
         return true;
     }
 

@@ -18,10 +18,12 @@ import java.util.function.LongSupplier;
 final class Links implements NoteLinks {
     final FailureDetector detector;
     final Founding founding;
+    final RollCall rollCall;
 
     private final Vertx vertx;
     private final NetClient client;
     private final Hello hello;
+    private final List<Member> founders;
     private final LongSupplier nanos;
     private final Map<Integer, Route> byServer = new HashMap<>();
     private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
@@ -32,6 +34,8 @@ final class Links implements NoteLinks {
             NetClient client,
             Hello hello,
             Founding founding,
+            List<Member> founders,
+            List<Member> known,
             LongSupplier nanos,
             Function<NoteLinks, FailureDetector> newDetector) {
         this.vertx = vertx;
@@ -39,7 +43,9 @@ final class Links implements NoteLinks {
         this.hello = hello;
         this.nanos = nanos;
         this.founding = founding;
+        this.founders = founders;
         detector = newDetector.apply(this);
+        rollCall = new RollCall(this, hello, known);
     }
 
     @Override
@@ -72,6 +78,21 @@ final class Links implements NoteLinks {
         return founding.isDisplaced();
     }
 
+    @Override
+    public boolean knowsTheMembers() {
+        return rollCall.hasHeardEnough();
+    }
+
+    /** On any thread. A founder is where the configuration says, which is how a cluster moves to other hosts. */
+    @Override
+    public Member locate(Member member) {
+        return founders.stream()
+                .filter(founder -> founder.id() == member.id())
+                .findFirst()
+                .map(founder -> founder.inZone(member.zone()).withJoining(member.joining()))
+                .orElse(member);
+    }
+
     /** Whether this server has a majority of members among which that one is counted. */
     boolean counts(int server) {
         return detector.hasMajority() && detector.counted().stream().anyMatch(member -> member.id() == server);
@@ -86,6 +107,7 @@ final class Links implements NoteLinks {
         follow(detector.members());
         long now = nanos();
         byServer.forEach((server, route) -> route.step(now, overdue.remove(server) && detector.isUp(server)));
+        rollCall.step(members);
     }
 
     Optional<Route> to(int server) {

@@ -7,6 +7,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +24,9 @@ final class MemberFile {
     private final Path folder;
     private final Path file;
 
+    /** Every server that has been in a list, for {@link RollCall}. */
+    private final Path knownFile;
+
     /** Where releases up to 0.3.0 kept it. */
     private final Path formerFile;
 
@@ -30,6 +36,7 @@ final class MemberFile {
     MemberFile(Path dataDir, ClusterConfig config) {
         folder = dataDir.resolve("raft");
         file = folder.resolve("members.json");
+        knownFile = folder.resolve("known-servers.json");
         formerFile = dataDir.resolve("members.json");
         this.config = config;
     }
@@ -41,6 +48,18 @@ final class MemberFile {
         MemberList former = read(formerFile);
         save(former);
         return former;
+    }
+
+    /** The founders, and the servers of every list that was saved, retired or not. */
+    List<Member> everyKnown() {
+        return knownWith(List.of());
+    }
+
+    private List<Member> knownWith(List<Member> later) {
+        Map<Integer, Member> byId = new TreeMap<>();
+        List.of(read(knownFile).members(), read(file).members(), later, config.members())
+                .forEach(members -> members.forEach(member -> byId.put(member.id(), member)));
+        return List.copyOf(byId.values());
     }
 
     private MemberList read(Path from) {
@@ -64,6 +83,10 @@ final class MemberFile {
         }
         try {
             DurableFiles.createFolder(folder);
+            List<Member> known = knownWith(list.members());
+            if (known.size() > list.members().size()) {
+                DurableFiles.replace(knownFile, Json.write(stored(new MemberList(list.version(), known))));
+            }
             DurableFiles.replace(file, Json.write(stored(list)));
             savedVersion = list.version();
             Files.deleteIfExists(formerFile);

@@ -11,6 +11,10 @@ public record MemberList(long version, List<Member> members) {
         members = members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
     }
 
+    public boolean has(int id) {
+        return members.stream().anyMatch(member -> member.id() == id);
+    }
+
     int majority() {
         return (int) members.stream().filter(member -> !member.joining()).count() / 2 + 1;
     }

@@ -119,6 +119,8 @@ public final class Network implements Peers, AutoCloseable {
                 client,
                 hello,
                 founding,
+                config.members(),
+                memberFile.everyKnown(),
                 nanos,
                 notes -> new FailureDetector(
                         new FailureDetector.Setup(
@@ -131,6 +133,7 @@ public final class Network implements Peers, AutoCloseable {
         callers = new Callers(loop, hello, founding, handlers, detector);
         Route.serveDetours(this);
         Bridges.serve(handlers);
+        RollCall.serve(handlers, detector);
         try {
             await(this::listen);
         } catch (CompletionException e) {
@@ -219,6 +222,7 @@ public final class Network implements Peers, AutoCloseable {
             thread.owner().cancelTimer(stepTimer);
             detector.stop();
             links.follow(List.of());
+            links.rollCall.close();
             return server.close().eventually(client::close).onComplete(_ -> callers.closeAll());
         });
         CompletableFuture.runAsync(() -> {}, memberWriter)

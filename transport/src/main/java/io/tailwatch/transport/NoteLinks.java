@@ -13,6 +13,16 @@ public interface NoteLinks {
         return false;
     }
 
+    /** See {@link RollCall#hasHeardEnough}. */
+    default boolean knowsTheMembers() {
+        return true;
+    }
+
+    /** The member at the address where this server finds it. */
+    default Member locate(Member member) {
+        return member;
+    }
+
     /** The server is slow to answer. True if it has just answered by way of another. */
     default boolean tryDetour(int server) {
         return false;

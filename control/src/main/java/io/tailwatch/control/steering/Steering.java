@@ -80,6 +80,9 @@ public final class Steering {
     private Role role = Role.FOLLOWING;
     private boolean rehearsed;
 
+    /** When this server first had a majority, and so knew the time. */
+    private long startedAtMillis;
+
     public Steering(Parts parts) {
         this.parts = parts;
         loop = parts.platform.newLoop("steering");
@@ -132,6 +135,9 @@ public final class Steering {
     }
 
     private void step() {
+        if (startedAtMillis == 0 && parts.liveness.hasMajority()) {
+            startedAtMillis = parts.liveness.nowMillis();
+        }
         if (!parts.groups.leads(Groups.CONTROL) || !parts.liveness.hasMajority()) {
             role = Role.FOLLOWING;
             return;
@@ -151,15 +157,16 @@ public final class Steering {
     }
 
     private void lead(ClusterState state) {
-        attend(Duty.MAPS, () -> maps.next(state, parts.platform.nanos()).map(this::makeMap));
-        attend(Duty.TICKS, () -> nextTick(state).map(this::commit));
+        // First, so that a server which has a region after a restart also has the members.
         attend(
                 Duty.MEMBERS,
                 () -> state.membership()
-                        .reconciliation(parts.liveness.memberList(), parts.groups.brokenAtMillis())
+                        .reconciliation(parts.liveness.memberList(), startedAtMillis, parts.groups.brokenAtMillis())
                         .or(() -> joined(state))
                         .or(() -> retired(state))
                         .map(this::commit));
+        attend(Duty.MAPS, () -> maps.next(state, parts.platform.nanos()).map(this::makeMap));
+        attend(Duty.TICKS, () -> nextTick(state).map(this::commit));
     }
 
     /**

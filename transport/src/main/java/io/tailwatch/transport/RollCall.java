@@ -1,0 +1,100 @@
+package io.tailwatch.transport;
+
+import static io.tailwatch.transport.DetectorTimes.STEP;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.Json;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks other servers for a newer list of members. Nobody sends beats to a server that a restore has left out, and it
+ * could go on with its like for ever. So it asks on each new connection, and then one member after another. As it starts
+ * it also asks the former members, since the backup may be theirs. Network thread only.
+ */
+final class RollCall {
+    private static final Duration ASK_EVERY = Duration.ofSeconds(1);
+    private static final long STEPS_BETWEEN_ASKS = ASK_EVERY.toNanos() / STEP;
+
+    /** For how long a silent server is awaited at the start. It is counted in steps, so a pause does not use it up. */
+    private static final long FIRST_STEPS = Duration.ofSeconds(3).toNanos() / STEP;
+
+    private final Links links;
+    private final Map<Integer, Link> formerMembers = new HashMap<>();
+    private final Set<Integer> answered = new HashSet<>();
+    private long steps;
+    private boolean heardEnough;
+
+    /** @param known every server that has been a member, as far as this one knows */
+    RollCall(Links links, Hello hello, List<Member> known) {
+        this.links = links;
+        List<Member> members = links.detector.members();
+        for (Member server : known) {
+            if (server.id() != hello.server()
+                    && members.stream().noneMatch(member -> member.id() == server.id() || member.clashesWith(server))) {
+                formerMembers.put(server.id(), new Link(links, server, new PeerAddress(server), hello));
+            }
+        }
+    }
+
+    static void serve(Handlers handlers, Liveness liveness) {
+        handlers.put(Topic.MEMBERS, (_, version) -> {
+            MemberList own = liveness.memberList();
+            return CompletableFuture.completedFuture(
+                    own.version() > new ByteReader(version).signed() ? Json.write(own) : new byte[0]);
+        });
+    }
+
+    /** Until then this server may count no majority. */
+    boolean hasHeardEnough() {
+        return heardEnough;
+    }
+
+    void ask(int server, Link link) {
+        byte[] version =
+                new ByteWriter(10).signed(links.detector.memberList().version()).toArray();
+        var reply = new CompletableFuture<byte[]>();
+        var _ = reply.thenAccept(newer -> {
+            if (newer.length > 0) {
+                links.detector.offer(server, Json.read(newer, MemberList.class));
+            }
+            answered.add(server);
+        });
+        link.call(Topic.MEMBERS, version, ASK_EVERY, reply, () -> {});
+    }
+
+    void step(List<Member> members) {
+        if (++steps % STEPS_BETWEEN_ASKS == 0 && !members.isEmpty()) {
+            int server = members.get((int) (steps / STEPS_BETWEEN_ASKS % members.size()))
+                    .id();
+            links.to(server).filter(route -> route.urgent.isOpen()).ifPresent(route -> ask(server, route.urgent));
+        }
+        if (steps >= FIRST_STEPS) {
+            heardEnough = true;
+            close();
+        }
+        formerMembers.values().forEach(Link::keepOpen);
+        // A member that is up has been through this itself.
+        heardEnough = heardEnough
+                || members.stream().anyMatch(member -> links.detector.isUp(member.id()))
+                || !awaitsAnyOf(members);
+    }
+
+    void close() {
+        formerMembers.values().forEach(Link::retire);
+        formerMembers.clear();
+    }
+
+    private boolean awaitsAnyOf(List<Member> members) {
+        Map<Integer, Link> awaited = new HashMap<>(formerMembers);
+        members.forEach(member -> links.to(member.id()).ifPresent(route -> awaited.put(member.id(), route.urgent)));
+        awaited.keySet().removeAll(answered);
+        return !awaited.values().stream().allMatch(Link::refused);
+    }
+}
