@@ -28,8 +28,13 @@ public final class Archiver {
     private static final String FIRST_QUERY = "/v1/queries/history?limit=1";
     private static final String TOO_OLD = "the cluster is of an earlier release; use that release's archive";
 
-    /** The log keeps two windows, and over this many ticks more. */
+    /** The log keeps two windows of at least this many ticks, and over {@link #SPARE_TICKS} more. */
+    private static final int LEAST_WINDOW = 60;
+
     private static final int SPARE_TICKS = 80;
+
+    /** An export outlasts a short outage in silence. No cluster is stopped, restored and started in less than this. */
+    private static final Duration QUICKEST_RESTORE = Duration.ofSeconds(2);
 
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration CHORES_EVERY = Duration.ofSeconds(10);
@@ -49,6 +54,7 @@ public final class Archiver {
     private ArchiveFolder folder;
 
     private ArchiveWriter writer;
+    private LastWitness witness = new LastWitness();
 
     /** That cluster's id and history, as each export and list of queries must name them. */
     private String source = "";
@@ -108,11 +114,16 @@ public final class Archiver {
             Thread.sleep(PAUSE.dividedBy(10));
             return;
         }
+        Duration patience = QUICKEST_RESTORE.plusMillis(status.path("tick_ms").asLong());
         for (boolean searched = false; ; searched = true) {
             try (PositionExport export = client.export(nextTick, Query.FOREVER)) {
-                while (true) {
+                for (long dueNanos = System.nanoTime(); ; ) {
                     PositionBatch tick = export.next();
                     requireSource(export.source());
+                    if (System.nanoTime() - dueNanos >= 0 && hasGoneBack(client)) {
+                        return;
+                    }
+                    dueNanos = System.nanoTime() + patience.toNanos();
                     archive(client, tick);
                 }
             } catch (ClientException e) {
@@ -130,10 +141,28 @@ public final class Archiver {
         }
     }
 
+    /** A restore of volume snapshots leaves {@code history} as it was, so nothing is taken on trust after a pause. */
+    private boolean hasGoneBack(TailwatchClient client) throws IOException, InterruptedException {
+        forgetQueries();
+        if (!witness.contradicts(client)) {
+            return false;
+        }
+        JsonNode status = client.status();
+        requireSource(sourceOf(status));
+        turnTo(histories.begin(origin(status, tickAt(status, "now_ms"))));
+        return true;
+    }
+
+    private void forgetQueries() throws IOException {
+        writer.forgetQueries();
+        queriesThrough = -1;
+    }
+
     private void open(ArchiveFolder history) throws IOException {
         writer.close();
         folder = history;
         writer = new ArchiveWriter(history);
+        witness = new LastWitness(history);
         lastTick = history.lastTick();
         nextTick = lastTick.orElse(-1) + 1;
         queriesThrough = -1;
@@ -152,17 +181,26 @@ public final class Archiver {
         requireSource(sourceOf(status));
         // In a new archive no other history has a claim to any tick, but the log may reach back before a restore.
         boolean isNew = !histories.first().exists();
-        ArchiveFolder claimed = histories.claim(new ArchiveFolder.Origin(
+        ArchiveFolder claimed =
+                histories.claim(origin(status, isNew ? firstTickOfHistory(status) : tickAt(status, "now_ms")));
+        if (!claimed.equals(folder)) {
+            turnTo(claimed);
+        }
+    }
+
+    private void turnTo(ArchiveFolder history) throws IOException {
+        open(history);
+        out.accept("The cluster has been restored or upgraded. This history of it is kept in " + history.path());
+    }
+
+    private static ArchiveFolder.Origin origin(JsonNode status, long servedFrom) {
+        return new ArchiveFolder.Origin(
                 ArchiveFolder.FORMAT,
-                clusterId,
+                status.path("cluster_id").asText(),
                 status.path("graph").asText(),
                 status.path("window").asInt(),
-                history,
-                isNew ? firstTickOfHistory(status) : tickAt(status, "now_ms")));
-        if (!claimed.equals(folder)) {
-            open(claimed);
-            out.accept("The cluster has been restored or upgraded. This history of it is kept in " + claimed.path());
-        }
+                status.path("history").asText(),
+                servedFrom);
     }
 
     private static long firstTickOfHistory(JsonNode status) {
@@ -212,13 +250,14 @@ public final class Archiver {
             readQueries(client, tick.tick());
         }
         writer.append(tick);
+        witness.note(tick);
         if (lastTick.isPresent() && tick.tick() > lastTick.getAsLong() + 1) {
             out.accept("Missed %s, which had left the cluster's log"
                     .formatted(ArchiveFolder.describe(lastTick.getAsLong() + 1, tick.tick() - 1)));
         }
         if (ticksWritten++ == 0 || waiting) {
             out.accept("Archiving from tick %d. If stopped, it loses nothing for %d ticks"
-                    .formatted(tick.tick(), 2 * folder.origin().window() + SPARE_TICKS));
+                    .formatted(tick.tick(), 2 * Math.max(folder.origin().window(), LEAST_WINDOW) + SPARE_TICKS));
             waiting = false;
         } else if (ticksWritten % TICKS_BETWEEN_REPORTS == 0) {
             out.accept("Archived through tick " + tick.tick() + ": " + writer.describeSize());
@@ -240,8 +279,7 @@ public final class Archiver {
                     forgotten.accept(page.path("forgotten_through").asLong());
                 });
         if (queriesThrough >= 0 && forgotten.getMax() >= from) {
-            writer.forgetQueries();
-            queriesThrough = -1;
+            forgetQueries();
             return;
         }
         if (queriesThrough < 0 && forgotten.getMax() >= wantedTick) {

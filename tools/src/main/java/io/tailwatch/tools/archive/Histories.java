@@ -45,13 +45,16 @@ public record Histories(ArchiveFolder first) {
             throw new BadInputException(
                     first.path() + " is the archive of another cluster; give each a folder of its own");
         }
-        NavigableMap<Integer, ArchiveFolder> all = all();
-        for (ArchiveFolder folder : all.values()) {
+        for (ArchiveFolder folder : all().descendingMap().values()) {
             if (Objects.equals(folder.origin().history(), cluster.history())) {
                 return folder;
             }
         }
-        ArchiveFolder next = new ArchiveFolder(first.path().resolve("history-" + (all.lastKey() + 1)));
+        return begin(cluster);
+    }
+
+    ArchiveFolder begin(ArchiveFolder.Origin cluster) throws IOException {
+        ArchiveFolder next = new ArchiveFolder(first.path().resolve("history-" + (all().lastKey() + 1)));
         next.create(cluster);
         return next;
     }

@@ -1,0 +1,61 @@
+package io.tailwatch.tools.archive;
+
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.PositionExport;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.PositionBatch;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest archived tick that has positions. A cluster cannot tell that all its volumes went back to one moment, but it
+ * then lacks those positions.
+ */
+final class LastWitness {
+    private @Nullable PositionBatch witness;
+
+    LastWitness() {}
+
+    LastWitness(ArchiveFolder folder) throws IOException {
+        long until = Long.MAX_VALUE;
+        for (long first : folder.files().descendingKeySet()) {
+            folder.readTicks(first, until, this::note);
+            if (witness != null) {
+                return;
+            }
+            until = first - 1;
+        }
+    }
+
+    void note(PositionBatch archived) {
+        if (archived.size() > 0) {
+            witness = archived;
+        }
+    }
+
+    /** False also once the tick has left the cluster's log. */
+    boolean contradicts(TailwatchClient client) throws InterruptedException {
+        PositionBatch archived = witness;
+        if (archived == null) {
+            return false;
+        }
+        try (PositionExport export = client.export(archived.tick(), archived.tick())) {
+            return digest(export.next()) != digest(archived);
+        } catch (ClientException e) {
+            if (e.status() != 404) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    /** In any order of vehicles. */
+    private static long digest(PositionBatch tick) {
+        return IntStream.range(0, tick.size())
+                .mapToLong(i -> HashCommon.murmurHash3(HashCommon.murmurHash3(~tick.vehicles()[i])
+                        ^ ((long) tick.edgeIds()[i] << Integer.SIZE | tick.offsetsDm()[i])))
+                .sum();
+    }
+}
