@@ -158,20 +158,22 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | Entry | What went wrong | Fixed? |
 | --- | --- | --- |
 | [add-server-took-the-majority](bug-add-server-took-the-majority.md) | `add-server` stopped a serving cluster, and a refused one stayed in its folder | Yes |
+| [addition-raced-the-end-of-its-feed](bug-addition-raced-the-end-of-its-feed.md) | In a move, an addition that raced the end of its feed was lost or revived | Yes |
 | [alert-silenced-by-one-server](bug-alert-silenced-by-one-server.md) | One restarted server silenced the alert that results had stopped | Yes |
+| [archive-across-a-snapshot-restore](bug-archive-across-a-snapshot-restore.md) | After a restore of volume snapshots, `incident` gave another rider's results | In part |
 | [archive-lost-ended-queries](bug-archive-lost-ended-queries.md) | An archive that was down for 150 ticks lost queries for good | Yes |
 | [archive-mixed-histories](bug-archive-mixed-histories.md) | An archive mixed clusters and histories, and incident then wrote wrong results | Yes |
 | [archive-on-a-full-disk](bug-archive-on-a-full-disk.md) | An archive whose disk had filled never ran again | Yes |
-| [archive-with-a-small-window](bug-archive-with-a-small-window.md) | With a small window, an archive that is away for under 200 ticks loses some | No |
+| [archive-with-a-small-window](bug-archive-with-a-small-window.md) | With a small window, an archive that was away for under 200 ticks lost some | Yes |
 | [audit-flood-pushed-out-another-token](bug-audit-flood-pushed-out-another-token.md) | A token that flooded the audit log pushed out another token's lines | Yes |
-| [backends-at-different-steps](bug-backends-at-different-steps.md) | In a move, backends that are at different steps can refuse each other, or skip old ticks | No |
+| [backends-at-different-steps](bug-backends-at-different-steps.md) | In a move, backends that are at different steps can refuse each other | No |
 | [backup-did-not-restore](bug-backup-did-not-restore.md) | Backups made as the manual said did not start, or started under another graph | Yes |
 | [bearings-and-datum](bug-bearings-and-datum.md) | Bearings in radians, and positions in another datum, gave exact and wrong results | Yes |
 | [client-calls-never-ended](bug-client-calls-never-ended.md) | Calls of the Java client could wait for ever | Yes |
 | [client-repaired-from-a-stale-cluster](bug-client-repaired-from-a-stale-cluster.md) | In a move the client undid other backends' changes, and could not leave a dead cluster | Yes |
 | [clusters-ended-a-query-at-different-ticks](bug-clusters-ended-a-query-at-different-ticks.md) | In a move, listeners got a tick after the last one that `endQuery` returned | No |
 | [coordinates-waited-for-the-warm-up](bug-coordinates-waited-for-the-warm-up.md) | A ready server with one thread refused timely coordinates as late | Yes |
-| [cuts-that-standing-aside-does-not-mend](bug-cuts-that-standing-aside-does-not-mend.md) | Two kinds of partial cut still stop results, although a working majority could be chosen | No |
+| [cuts-that-standing-aside-does-not-mend](bug-cuts-that-standing-aside-does-not-mend.md) | Two kinds of partial cut stopped results, although a working majority could be chosen | Yes |
 | [early-position-during-a-leap](bug-early-position-during-a-leap.md) | A clock that leapt during the check of an early position gave it another outcome | Yes |
 | [empty-folder-condemned-disk](bug-empty-folder-condemned-disk.md) | One start on an empty folder made the real disk count as lost | Yes |
 | [ended-riders](bug-ended-riders.md) | Riders of ended queries got past the limit on vehicles | Yes |
@@ -179,6 +181,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [failing-disk-kept-its-replicas](bug-failing-disk-kept-its-replicas.md) | A server whose disk failed outright stayed ready, and kept its dead replicas | Yes |
 | [feed-end-left-a-repeated-query](bug-feed-end-left-a-repeated-query.md) | Ending a feed succeeded, and left a query whose `PUT` had just been repeated | Yes |
 | [feed-left-out-forgotten-queries](bug-feed-left-out-forgotten-queries.md) | A feed's old ticks left out ended queries, with nothing marked | Yes |
+| [feed-listing-left-out-booked-queries](bug-feed-listing-left-out-booked-queries.md) | A feed's listing left out the queries that were yet to start | Yes |
 | [forest-test-limit](bug-forest-test-limit.md) | A test's limit had been set to the figure that the code gave | Yes |
 | [founded-twice](bug-founded-twice.md) | Founders with empty disks founded the cluster again | Yes |
 | [fresh-configuration-founds](bug-fresh-configuration-founds.md) | A replaced machine with a fresh, writable configuration founded the cluster again | Yes |
@@ -190,6 +193,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [handover-wedged-a-shard](bug-handover-wedged-a-shard.md) | A handover that failed at once left a shard refusing every position, while all looked well | Yes |
 | [https-chain-not-reloaded](bug-https-chain-not-reloaded.md) | A mended https.pem with the same leaf was never taken up | Yes |
 | [https-ignored-when-listening-everywhere](bug-https-ignored-when-listening-everywhere.md) | A server that listened on every address ignored https.pem for its own host | Yes |
+| [hung-disk-trusted-with-results](bug-hung-disk-trusted-with-results.md) | A server whose disk hung was still trusted with copies of results | Yes |
 | [import-misread-the-map](bug-import-misread-the-map.md) | graph import dropped open roads, cut the wrong ones, and retired ids of unchanged roads | Yes |
 | [incident-view-wrong-vehicles](bug-incident-view-wrong-vehicles.md) | The incident view showed the wrong vehicles, and a silent rider as present | Yes |
 | [joiner-died-while-fed](bug-joiner-died-while-fed.md) | A server that died while it was fed a replica blocked that leader's moves for good | Yes |
@@ -199,14 +203,15 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [large-member-id](bug-large-member-id.md) | One request with a large member id ended every server, and every restart | Yes |
 | [largest-addition-was-refused](bug-largest-addition-was-refused.md) | The largest valid request to add queries got 503, and a feed's name could be half a character | Yes |
 | [largest-part-hid-a-wrong-graph](bug-largest-part-hid-a-wrong-graph.md) | largest-part turned a graph that the checks refuse into one that passes | Yes |
+| [leaping-probes-undercharged](bug-leaping-probes-undercharged.md) | The probes of riders that leap were charged a third of their size | Yes |
 | [listener-got-the-next-rider](bug-listener-got-the-next-rider.md) | A listener was given the results of the next rider who had its query's id | Yes |
 | [listeners-froze-the-client](bug-listeners-froze-the-client.md) | On Java 21, listeners that called the client froze it, and one that threw got the same tick for ever | Yes |
 | [lists-passed-unchecked](bug-lists-passed-unchecked.md) | token list and certificate list said that every server had files which none had | Yes |
-| [log-larger-than-the-heap](bug-log-larger-than-the-heap.md) | A server whose saved log does not fit its heap cannot start | No |
+| [log-larger-than-the-heap](bug-log-larger-than-the-heap.md) | A server whose saved log does not fit its heap could not start | Yes |
 | [lone-founder-rolled-back](bug-lone-founder-rolled-back.md) | A lone founder that is rolled back to before the cluster grew serves alone | No |
 | [long-close-delay-fills-the-heap](bug-long-close-delay-fills-the-heap.md) | With a long close delay, an admitted fleet ran all servers out of heap | Yes |
 | [loops-waited-for-the-disk](bug-loops-waited-for-the-disk.md) | One hung disk stopped a server's loops | Yes |
-| [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reports its lost queries only in its log | No |
+| [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reported its lost queries only in its log | Yes |
 | [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | No |
 | [map-counted-unknown-ticks](bug-map-counted-unknown-ticks.md) | The live map counted time in the list across unknown ticks | Yes |
 | [map-dropped-the-alarm](bug-map-dropped-the-alarm.md) | In an outage the live map dropped a silent rider's alarm | Yes |
@@ -221,6 +226,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [move-revived-an-ended-query](bug-move-revived-an-ended-query.md) | Repeating move started an ended query again | Yes |
 | [move-saw-an-old-only-change](bug-move-saw-an-old-only-change.md) | move saw a backend change only the old cluster, and said Ready | Yes |
 | [network-assumptions](bug-network-assumptions.md) | Three things were wrongly assumed of Vert.x and Netty | Yes |
+| [new-archive-after-a-restore](bug-new-archive-after-a-restore.md) | An archive that was first started after a restore gave wrong evidence | Yes |
 | [nginx-said-not-saved](bug-nginx-said-not-saved.md) | Behind the documented nginx, positions that were answered "not saved" were saved | Yes |
 | [numbers-misread](bug-numbers-misread.md) | Thousands were read as fractions, and ticks with three decimals were dropped | Yes |
 | [old-feed-reads-hold-up-resumes](bug-old-feed-reads-hold-up-resumes.md) | Streams that read a large feed from long ago kept a rider's resume stale | Yes |
@@ -235,28 +241,34 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [phone-token-revived](bug-phone-token-revived.md) | A deleted query's token worked again when the same ride was booked again | Yes |
 | [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version can undo a later change | No |
 | [positions-stayed-on-disk](bug-positions-stayed-on-disk.md) | Positions stayed on a running server's disk for over eight minutes | Yes |
+| [ready-with-an-old-view](bug-ready-with-an-old-view.md) | A server was ready, and answered, with an old copy of the control state | Yes |
 | [refused-addition-started-later](bug-refused-addition-started-later.md) | A delayed copy of an addition that had been refused started its queries | Yes |
 | [region-without-room](bug-region-without-room.md) | An admitted fleet in one district ran the servers out of heap, one after another | Yes |
+| [repair-hid-a-copy](bug-repair-hid-a-copy.md) | A backup that needed repair passed for the original at its second start | Yes |
 | [repeats-far-ahead-fill-the-heap](bug-repeats-far-ahead-fill-the-heap.md) | On the manual clock, repeating one saved batch filled every heap | Yes |
 | [replaced-secrets-kept-working](bug-replaced-secrets-kept-working.md) | Removed secrets kept working while the tokens file was broken, blank or missing | Yes |
 | [replay-waited-for-itself](bug-replay-waited-for-itself.md) | replay waited for ticks that only its own close would admit | Yes |
 | [reply-over-a-message](bug-reply-over-a-message.md) | A region could need more from one shard than a message holds, and probes were not charged | Yes |
+| [restored-cluster-gave-a-version-again](bug-restored-cluster-gave-a-version-again.md) | A restored cluster gave an `added_version` out again, to another rider's query | Yes |
 | [resumes-exhaust-heap](bug-resumes-exhaust-heap.md) | Twelve resumes of a large feed ran a server out of heap | Yes |
 | [retire-server-early-or-never](bug-retire-server-early-or-never.md) | `retire-server` returned early or never, and `set-zones` could return early | Yes |
 | [retired-founders-awaited](bug-retired-founders-awaited.md) | A server with an empty disk waited for founders that had retired | Yes |
 | [rolled-back-disk](bug-rolled-back-disk.md) | A rolled-back volume voted, and acknowledged data was lost | Yes |
 | [rolling-restart-piles-up](bug-rolling-restart-piles-up.md) | A rolling restart by the manual piled the whole city on the last server | Yes |
 | [score-over-2-60](bug-score-over-2-60.md) | An exact result left out a vehicle whose score was over 2^60 | Yes |
+| [second-founding-served-on](bug-second-founding-served-on.md) | A second founding served on after it had met the first | Yes |
 | [short-export-replayed](bug-short-export-replayed.md) | An export that was too short replayed as exact | Yes |
 | [sole-voter-unfenced](bug-sole-voter-unfenced.md) | A replica that took itself for the sole voter led without a fence | Yes |
 | [stale-view-after-restore](bug-stale-view-after-restore.md) | A server that ran through a restore kept the lost queries | Yes |
 | [status-names-vehicles](bug-status-names-vehicles.md) | The status gave any token some vehicles and their exact places | Yes |
 | [stop-leaves-a-shard-without-majority](bug-stop-leaves-a-shard-without-majority.md) | A stopping server left at once although its shard's other replica was down | Yes |
+| [subscription-skipped-the-ticks-before-a-copy](bug-subscription-skipped-the-ticks-before-a-copy.md) | After a move, a subscription skipped the ticks before its query was copied | Yes |
 | [terms-leapt-alike](bug-terms-leapt-alike.md) | After a restore, a group's term could be one that it had used before | Yes |
 | [thread-for-every-batch](bug-thread-for-every-batch.md) | On Java 17 a dead cluster cost a thread for every batch, and small batches were given up too soon | Yes |
 | [truncation-and-closing](bug-truncation-and-closing.md) | A truncated log was not synced, and closing a replica could hang | Yes |
 | [two-add-servers-lose-keys](bug-two-add-servers-lose-keys.md) | Of two `add-server` commands at once, the refused one deleted the other's keys | Yes |
 | [two-zones-cut-apart](bug-two-zones-cut-apart.md) | A broken link between two zones made every result stale until it was mended | Yes |
+| [unreadable-scratch-page](bug-unreadable-scratch-page.md) | A scratch page that could not be read was not taken for damage | Yes |
 | [waiting-exports-take-all-connections](bug-waiting-exports-take-all-connections.md) | Exports of a future tick took every connection of a server | Yes |
 | [warm-up-exhausts-heap](bug-warm-up-exhausts-heap.md) | The warm-up exhausted a heap that the server had just accepted | Yes |
 | [zeros-hid-ids-from-the-audit-log](bug-zeros-hid-ids-from-the-audit-log.md) | Zeros before an id hid from the audit log what was read | Yes |
