@@ -642,6 +642,7 @@ components:
         survives_zone_loss: {type: boolean, description: Whether every group would now keep a majority without any one zone.}
         cluster_id: {type: string}
         history: {type: [string, 'null'], description: 'Opaque. It changes when the cluster is founded, is restored, or goes on after an accepted loss.'}
+        restored_ms: {type: integer, format: int64, description: 'When the cluster was last restored or accepted a loss, or 0.'}
         graph: {type: string, description: The fingerprint of the graph's files.}
         tokens_digest: {type: [string, 'null'], description: Equal on servers that have loaded the same tokens.}
         certificates: {type: array, items: {type: object, required: [role, serial, expires_ms]}}
