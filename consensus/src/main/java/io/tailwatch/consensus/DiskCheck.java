@@ -34,9 +34,6 @@ final class DiskCheck {
     private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
     private static final String SUBJECT = "disk";
 
-    /** Clears any counter of a former disk that only an absent server has seen. */
-    private static final long COUNTER_LEAP = 1_000_000;
-
     private final LocalServer local;
     private final DiskRecord diskRecord;
     private final Founding founding;
@@ -144,19 +141,22 @@ final class DiskCheck {
     }
 
     /**
+     * It leaps to the time of every {@link UnprovenRestart}, past all that others saw in a history that is given up.
      * In {@link Solitude} it stands still, so that it never overtakes what others saw of a later disk. Only a restore or an
      * accepted loss does, since the others must then give way.
      */
     private long nextCounter() {
         if (!local.solitude().lasts()) {
-            return diskRecord.counter() + 1;
+            return Math.max(diskRecord.counter() + 1, diskRecord.lastRestartMillis());
         }
         long brokenAt = diskRecord.brokenAtMillis();
         return Math.max(diskRecord.counter(), local.countsOnlyItself() ? brokenAt : 0);
     }
 
+    /** The time also clears any counter of a former disk that only an absent server has seen. */
     private long counterPast(Collection<Long> ahead) {
-        return ahead.stream().map(seen -> seen + COUNTER_LEAP).reduce(nextCounter(), Math::max);
+        long now = local.liveness().nowMillis();
+        return ahead.stream().map(seen -> Math.max(seen + 1, now)).reduce(nextCounter(), Math::max);
     }
 
     private Optional<String> obstacleToFounding(Map<Integer, Hello> hellos, Optional<String> ownObjection) {

@@ -212,6 +212,14 @@ final class DiskRecord {
         onUrgent.run();
     }
 
+    long lastRestartMillis() {
+        return restarts.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(restart -> UnprovenRestart.millisOf(restart.term()))
+                .max()
+                .orElse(0);
+    }
+
     void forgetRestarts(int group) {
         restarts.remove(group);
     }

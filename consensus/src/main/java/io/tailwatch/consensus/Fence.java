@@ -120,8 +120,13 @@ record Fence(long term, TermIndex last, Leeway leeway) {
     }
 
     Fence leapt(long heardTerm, long nowMillis) {
+        long highest = Math.max(term, heardTerm);
         return new Fence(
-                UnprovenRestart.leap(Math.max(term, heardTerm), nowMillis, leeway == Leeway.EXPIRED), last, leeway);
+                proven()
+                        ? UnprovenRestart.leapVouchedFor(highest, nowMillis)
+                        : UnprovenRestart.leap(highest, nowMillis, leeway == Leeway.EXPIRED),
+                last,
+                leeway);
     }
 
     static ReplicaStatus newest(Collection<ReplicaStatus> statuses) {

@@ -128,8 +128,9 @@ final class FenceFinder {
             return;
         }
         statuses.put(local.self(), own.get());
+        statuses.values().forEach(status -> patience.noteTerm(status.term()));
         try {
-            decide(asked, statuses, leeway);
+            decide(asked, statuses, leeway == Fence.Leeway.EXPIRED ? patience.leeway() : leeway);
         } catch (IOException e) {
             failures.note(e);
         }
@@ -195,7 +196,14 @@ final class FenceFinder {
     private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) throws IOException {
         LOG.debug("The replica of {} has {}", Groups.name(group), fence);
         if (fence.proven()) {
-            keeper.gate().setFence(fence);
+            if (!resumesFromDisks(fence, statuses)) {
+                keeper.gate().setFence(fence);
+            } else if (local.liveness().hasMajority() || local.liveness().standsAside(local.self())) {
+                Fence leapt =
+                        fence.leapt(directory.term(group), local.liveness().nowMillis());
+                raiseTerm(replica, leapt.term());
+                keeper.gate().setFence(leapt);
+            }
             return;
         }
         if (keeper.gate().fence().filter(held -> held.reachedBy(fence.last())).isPresent()) {
@@ -216,6 +224,16 @@ final class FenceFinder {
                 fence.last().getIndex(),
                 unheard(replica.voters(), statuses),
                 fence.leeway().reason());
+    }
+
+    /**
+     * Volume snapshots of one moment are proof for each other, and a server that is away may hold what came after them,
+     * in the very terms that would come next. A new group has no such past, and a sole voter has {@link Solitude}.
+     */
+    private boolean resumesFromDisks(Fence fence, Map<Integer, ReplicaStatus> statuses) {
+        return statuses.values().stream().noneMatch(ReplicaStatus::fenced)
+                && fence.last().getIndex() > 0
+                && !local.solitude().lasts();
     }
 
     /** A voter whose fence has leapt refuses every candidate of an earlier term without a word. */

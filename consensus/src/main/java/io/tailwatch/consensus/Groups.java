@@ -68,6 +68,14 @@ public interface Groups {
         return 0;
     }
 
+    /**
+     * When the group last resumed from restarted replicas only, as far as this server's has applied, or 0. That may have been
+     * a power cut or any kind of restore. Never waits.
+     */
+    default long resumedAtMillis(int group) {
+        return UnprovenRestart.millisOf(applied(group).term());
+    }
+
     /** What an operator should know, such as a disk that nothing vouches for. Empty when all is well. */
     List<String> problems();
 }

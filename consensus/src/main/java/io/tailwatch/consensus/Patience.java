@@ -26,6 +26,8 @@ final class Patience {
     /** By the majority's time, once that is known. */
     private volatile OptionalLong silentSinceMillis = OptionalLong.empty();
 
+    private volatile long highestTerm;
+
     Patience(LocalServer local, int group, LeaderDirectory directory) {
         this.local = local;
         this.group = group;
@@ -50,6 +52,10 @@ final class Patience {
         }
     }
 
+    void noteTerm(long term) {
+        highestTerm = Math.max(highestTerm, term);
+    }
+
     Fence.Leeway leeway() {
         if (local.acceptedLoss().excuses(group)) {
             return Fence.Leeway.ACCEPT_LOSS;
@@ -69,6 +75,9 @@ final class Patience {
         long lastInDoubt = schedule.tickAt(silentSinceMillis.orElse(now)) + TICKS_AHEAD;
         int window = Math.max(local.config().window(), LEAST_WINDOW);
         long expiresAt = schedule.closeMillis(lastInDoubt + 2L * window + Schedule.KEPT_TICKS);
-        return OptionalLong.of(Math.max(0, expiresAt - now));
+        // The next term says as of when to expire. After a leap under a clock that was ahead, it would name live
+        // positions.
+        long termAllowsAt = UnprovenRestart.earliestLeapMillis(Math.max(highestTerm, directory.term(group)));
+        return OptionalLong.of(Math.max(0, Math.max(expiresAt, termAllowsAt) - now));
     }
 }

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -64,26 +67,50 @@ final class RatisInternals {
                 Object role = field(replica, "role");
                 method(role, "setLeaderElectionPause", boolean.class).invoke(role, paused);
                 if (replica.getInfo().isCandidate()) {
-                    method(
-                                    replica,
-                                    "changeToFollower",
-                                    long.class,
-                                    boolean.class,
-                                    boolean.class,
-                                    Object.class,
-                                    AtomicBoolean.class)
-                            .invoke(
-                                    replica,
-                                    replica.getInfo().getCurrentTerm(),
-                                    true,
-                                    false,
-                                    "paused",
-                                    new AtomicBoolean());
+                    var _ = changeToFollower(replica, replica.getInfo().getCurrentTerm(), "paused");
                 }
             } catch (ReflectiveOperationException e) {
                 throw new IOException("cannot pause the elections of " + replica, e);
             }
         }
+    }
+
+    /** Ratis's own steps for a vote, but only in a term that is new to the replica. */
+    static boolean grantVote(RaftServer.Division replica, RaftPeerId candidate, long term, BooleanSupplier logIsAhead)
+            throws IOException {
+        CompletableFuture<?> changed;
+        synchronized (replica) {
+            DivisionInfo info = replica.getInfo();
+            if (info.getLifeCycleState() != LifeCycle.State.RUNNING
+                    || info.getCurrentTerm() >= term
+                    || info.isLeader()
+                    || !logIsAhead.getAsBoolean()) {
+                return false;
+            }
+            try {
+                changed = changeToFollower(replica, term, "candidate:" + candidate);
+                Object state = field(replica, "state");
+                method(state, "grantVote", RaftPeerId.class).invoke(state, candidate);
+                method(state, "persistMetadata").invoke(state);
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("cannot vote in " + replica, e);
+            }
+        }
+        changed.join();
+        return true;
+    }
+
+    private static CompletableFuture<?> changeToFollower(RaftServer.Division replica, long term, String reason)
+            throws ReflectiveOperationException {
+        return (CompletableFuture<?>) method(
+                        replica,
+                        "changeToFollower",
+                        long.class,
+                        boolean.class,
+                        boolean.class,
+                        Object.class,
+                        AtomicBoolean.class)
+                .invoke(replica, term, true, false, reason, new AtomicBoolean());
     }
 
     /** Ratis's public call declines after a term without a leader, so a failed election would cost a second or more. */

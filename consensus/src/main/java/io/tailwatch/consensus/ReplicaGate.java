@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** Stands between a replica and the others, and lets through only what its {@link Fence} allows. */
 final class ReplicaGate {
     private static final CompletableFuture<byte[]> REFUSED = CompletableFuture.completedFuture(Messenger.REFUSED);
+
+    /** As for Ratis's own timer. */
+    private static final int LEADER_SILENT_MILLIS = 1_000;
 
     private final LocalServer local;
     private final ReplicaFolder folder;
@@ -109,13 +114,50 @@ final class ReplicaGate {
         if (!admits(request)) {
             return Messenger.REFUSED;
         }
-        replica.wakeFor(RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
-        RequestVoteReplyProto reply = replica.server().requestVote(request);
+        var candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+        replica.wakeFor(candidate);
+        RequestVoteReplyProto reply =
+                !replica.voters().contains(RatisNames.server(candidate)) && grantsStranger(replica, candidate, request)
+                        ? granted(replica, request)
+                        : replica.server().requestVote(request);
         if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
             folder.syncVote();
             noteHeard();
         }
         return reply.toByteArray();
+    }
+
+    /**
+     * Ratis refuses a candidate that is not among the voters that it knows. But one with a longer log may have become a voter
+     * in entries that only a leader can bring here, and may be the only one that can win.
+     */
+    private boolean grantsStranger(Replica replica, RaftPeerId candidate, RequestVoteRequestProto request)
+            throws IOException {
+        BooleanSupplier isAhead =
+                () -> TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(replica.last()) > 0;
+        if (!request.getPreVote()) {
+            return RatisInternals.grantVote(replica.division(), candidate, request.getCandidateTerm(), isAhead);
+        }
+        int leader = replica.leader().orElse(RatisNames.server(candidate));
+        return isAhead.getAsBoolean()
+                && !replica.info().isLeader()
+                && (leader == RatisNames.server(candidate)
+                        || !local.liveness().isUp(leader)
+                        || silentMillis() >= LEADER_SILENT_MILLIS);
+    }
+
+    private static RequestVoteReplyProto granted(Replica replica, RequestVoteRequestProto request) {
+        var asked = request.getServerRequest();
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(asked.getRequestorId())
+                        .setReplyId(asked.getReplyId())
+                        .setRaftGroupId(asked.getRaftGroupId())
+                        .setCallId(asked.getCallId())
+                        .setSuccess(true))
+                .setTerm(replica.info().getCurrentTerm())
+                .setLastEntry(replica.last().toProto())
+                .build();
     }
 
     byte[] campaign(Replica replica, byte[] bytes) throws IOException {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,15 +109,15 @@ final class ReplicaKeeper {
             return closed == Closed.FOR_NOW ? Optional.empty() : Optional.of(ReplicaStatus.ABSENT);
         }
         TermIndex last = open.last();
+        Optional<Fence> fence = gate.fence();
         return Optional.of(new ReplicaStatus(
                 local.diskRecord().mark(group).doubt(),
-                Math.max(
-                        open.info().getCurrentTerm(),
-                        gate.fence().map(Fence::term).orElse(0L)),
+                Math.max(open.info().getCurrentTerm(), fence.map(Fence::term).orElse(0L)),
                 last.getTerm(),
                 last.getIndex(),
                 open.voterSets(),
                 open.votersIndex(),
+                fence.isPresent(),
                 open.leads() && open.votersSettled(),
                 missesLeader(open),
                 open.isReplaying(),
@@ -207,8 +208,13 @@ final class ReplicaKeeper {
         if (undoing.isEmpty()) {
             return false;
         }
-        Optional<UnprovenRestart> loss =
-                undoing.stream().filter(restart -> !restart.followsExpiry()).findFirst();
+        // What had expired was not lost to a power cut that came later.
+        long firstIndex =
+                undoing.stream().mapToLong(UnprovenRestart::index).min().orElseThrow();
+        Optional<UnprovenRestart> loss = undoing.stream()
+                .filter(restart ->
+                        !restart.followsExpiry() && (!restart.wasVouchedFor() || restart.index() == firstIndex))
+                .findFirst();
         try {
             close();
             if (loss.isEmpty()) {
@@ -339,8 +345,10 @@ final class ReplicaKeeper {
         if (!holdsReplacedFiles) {
             return;
         }
-        if (term - folder.damagedInTerm().orElse(term) >= UnprovenRestart.LEAST_LEAP
-                && !new UnprovenRestart(term, 0).followsExpiry()) {
+        long damagedIn = folder.damagedInTerm().orElse(Long.MAX_VALUE);
+        if (Stream.concat(local.diskRecord().restarts(group).stream(), Stream.of(new UnprovenRestart(term, 0)))
+                .filter(restart -> restart.term() - damagedIn >= UnprovenRestart.LEAST_LEAP)
+                .anyMatch(restart -> !restart.followsExpiry() && !restart.wasVouchedFor())) {
             folder.setAsideReplaced(term);
         } else {
             folder.deleteReplaced();

@@ -25,6 +25,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
@@ -218,6 +219,27 @@ class AcknowledgementTest {
         assertThat(Syncs.during(() -> assertThatIOException().isThrownBy(() -> rpc.requestVote(own))))
                 .as("for itself")
                 .contains(log);
+    }
+
+    @Test
+    void aCandidateThatIsNoKnownVoterNeedsALongerLogAndGetsTheTermsOnlyVote() throws IOException {
+        append(2, TermIndex.valueOf(1, 0), entries(2, 1, 3)).join();
+
+        assertThat(votesFor(8, 30, TermIndex.valueOf(2, 3))).isFalse();
+        assertThat(votesFor(8, 30, TermIndex.valueOf(2, 4))).isTrue();
+        assertThat(folder.vote())
+                .hasBinaryContent(VoteFile.encode(30, RatisNames.peerId(8).toString()));
+        assertThat(votesFor(9, 30, TermIndex.valueOf(2, 5))).isFalse();
+        assertThat(votesFor(1, 30, TermIndex.valueOf(2, 5))).isFalse();
+    }
+
+    private boolean votesFor(int candidate, long term, TermIndex last) throws IOException {
+        var request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(address(candidate, SELF))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(last.toProto());
+        byte[] reply = keeper.gate().vote(replica(), Messenger.serialize(Messenger.HEADER, request.build()));
+        return RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
     }
 
     /** {@link Appender} sends the leader's whole commit index, and relies on Ratis to cap it. */

@@ -66,6 +66,6 @@ class FenceTest {
     }
 
     private static ReplicaStatus status(Doubt doubt, long lastIndex, List<List<Integer>> voterSets) {
-        return new ReplicaStatus(doubt, 3, 3, lastIndex, voterSets, 0, false, false, false, List.of());
+        return new ReplicaStatus(doubt, 3, 3, lastIndex, voterSets, 0, false, false, false, false, List.of());
     }
 }

@@ -101,6 +101,75 @@ class RestoreTest {
         }
     }
 
+    /** With one restart both histories would go on in the same term, and with more the lost one has the later. */
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(ints = {1, 3})
+    void whatFollowsARestoreOfSnapshotsOutlivesTheServerThatHadNone(int restarts) throws IOException {
+        int group = Groups.CONTROL;
+        try (var cluster = new TestCluster(folder, 5, 1, TestCluster.WHOLE_LOG)) {
+            int[] all = IntStream.range(0, 5).toArray();
+            cluster.startAll();
+            cluster.commit(group, 5, 8);
+            cluster.awaitWhole(group, all);
+            cluster.stop(all);
+            List<Path> snapshots = new ArrayList<>();
+            for (int server = 0; server < 4; server++) {
+                snapshots.add(cluster.snapshot(server));
+            }
+            for (int restart = 0; restart < restarts; restart++) {
+                cluster.startAll();
+                cluster.commit(group, 10, 8);
+                cluster.awaitWhole(group, all);
+                cluster.stop(all);
+            }
+            for (int server = 0; server < 4; server++) {
+                cluster.rollBack(server, snapshots.get(server));
+            }
+
+            long restoredAt = System.currentTimeMillis();
+            cluster.start(0, 1, 2, 3);
+            cluster.forgetAfter(group, 5);
+            cluster.commit(group, 2, 8);
+            cluster.start(4);
+            await("the report", () -> cluster.reports(4, "lost-group-0-"));
+            await(
+                    "one history",
+                    () -> IntStream.of(all)
+                            .allMatch(id -> cluster.tally(id, group).count() == 7));
+            assertThat(IntStream.range(0, 4)).noneMatch(server -> cluster.reports(server, "was lost"));
+            assertThat(cluster.get(0).resumedAtMillis(group)).isGreaterThan(restoredAt - 1_000);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aPowerCutAfterARestoreCondemnsNoDisk() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            List<Path> backups = List.of(backUp(cluster, 0), backUp(cluster, 1));
+            // An hour goes by.
+            var third = new DiskRecord(cluster.disk(2), cluster.config.clusterId(), 2);
+            for (int server = 0; server < 2; server++) {
+                restore(cluster, server, backups.get(server));
+                third.saw(server, SHARD, third.counter() + 7_200);
+            }
+            third.save();
+            acceptLossAndStart(cluster, 0, 1);
+            cluster.commit(SHARD, 5, 8);
+            cluster.start(2);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+
+            cluster.stop(0, 1, 2);
+            cluster.start(2, 0);
+            await("the check of its disk", () -> cluster.waits(0));
+            assertThat(cluster.reports(0, "shard 0: " + Doubt.NONE.reason())).isTrue();
+            cluster.start(1);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
     @Test
     @Execution(CONCURRENT)
     void anAcceptedLossExcusesNoLaterOne() throws IOException {

@@ -76,6 +76,22 @@ class RollbackTest {
         }
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aTermFromAClockThatWasAheadExpiresNoLivePosition() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG, new Schedule(false, 25, 10))) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            long ahead = UnprovenRestart.leapVouchedFor(0, System.currentTimeMillis() + 15_000);
+            new ReplicaFolder(cluster.disk(1), cluster.config.clusterId(), SHARD).restoreVote(ahead);
+
+            cluster.start(1, 2);
+            cluster.commit(SHARD, 1, 8);
+            assertThat(cluster.tally(cluster.leader(SHARD), SHARD).expiredAsOf())
+                    .isBetween(1L, System.currentTimeMillis() + 1_000);
+        }
+    }
+
     /** Nothing tells this from a power cut that server 0 did not survive. */
     @Test
     @Execution(CONCURRENT)

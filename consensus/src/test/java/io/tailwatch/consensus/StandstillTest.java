@@ -204,6 +204,46 @@ class StandstillTest {
         }
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aReplicaVotesForAVoterThatItHasNotHeardOf() throws IOException {
+        try (var cluster = started(1)) {
+            int leader = cluster.leader(SHARD);
+            int stale = (leader + 1) % 3;
+            Replica leading = replica(cluster, leader, SHARD);
+            cluster.mute(stale);
+            cluster.add();
+            cluster.all().forEach(server -> server.place(Set.of((leader + 2) % 3), Set.of()));
+            await("four voters", () -> leading.voters().size() == 4 && leading.votersSettled());
+            var _ = leading.setVoters(List.of(leader, stale, 3));
+            await("three again", () -> leading.voters().size() == 3 && leading.votersSettled());
+            cluster.commit(SHARD, 5, 8);
+            cluster.stop(leader);
+            cluster.unmute(stale);
+
+            cluster.commit(SHARD, 1, 8);
+            await("every entry", () -> cluster.tally(stale, SHARD).count() == 11);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aFounderRefilledFromBeforeTheSecondServerVotesForIt() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            cluster.add();
+            cluster.awaitWhole(SHARD, 0, 1);
+            cluster.commit(SHARD, 5, 8);
+            cluster.stop(0);
+            DurableFiles.deleteTree(cluster.disk(0));
+
+            cluster.start(0);
+            cluster.commit(SHARD, 1, 8);
+            await("every entry", () -> cluster.tally(0, SHARD).count() == 11);
+        }
+    }
+
     /** A vote holds Ratis's lock for as long as the disk hangs. */
     @Test
     @Execution(CONCURRENT)
