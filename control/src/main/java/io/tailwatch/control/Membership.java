@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.MemberList;
 import java.util.Comparator;
@@ -121,18 +122,22 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
 
     /**
      * The command that puts these members ahead of any list from a history that may have been given up. A restore from
-     * volume snapshots looks like any start, so each start counts. That of a lone server does not: its disk may be from
-     * before the cluster grew, and it must then give way.
-     *
-     * @param startedAtMillis when the leader's server first had a majority
-     * @param brokenAtMillis see {@code Groups.brokenAtMillis}
+     * volume snapshots looks like a power cut, so that counts too.
      */
-    public Optional<Command> reconciliation(MemberList heard, long startedAtMillis, long brokenAtMillis) {
-        boolean alone = members.stream().filter(member -> !member.joining()).count() == 1;
-        long resumedAt = alone ? brokenAtMillis : Math.max(startedAtMillis, brokenAtMillis);
+    public Optional<Command> reconciliation(MemberList heard, Groups groups) {
+        long resumedAt = resumedAtMillis(groups);
         return isOutdated(heard.version(), resumedAt)
                 ? Optional.of(new Command.ReconcileMembers(heard.version(), heard.members(), resumedAt))
                 : Optional.empty();
+    }
+
+    /** Whether no list from before the cluster last resumed can outdate this one, as far as this server knows. */
+    public boolean isSettled(Groups groups) {
+        return version >= resumedAtMillis(groups);
+    }
+
+    private static long resumedAtMillis(Groups groups) {
+        return Math.max(groups.brokenAtMillis(), groups.resumedAtMillis(Groups.CONTROL));
     }
 
     private boolean isOutdated(long heardVersion, long brokenAtMillis) {

@@ -2,29 +2,30 @@ package io.tailwatch.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.MemberList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
     @Test
-    void theFoundersListLeapsOnceToTheTimeOfARestoreOrAStart() {
+    void theFoundersListLeapsOnceToTheTimeOfARestore() {
         Membership founders = founders(3);
-        assertThat(resumed(founders, 1_000, 2_000).version()).isEqualTo(2_000);
+        assertThat(founders.reconciliation(listOf(founders), new Resumed(0, 0))).isEmpty();
 
-        Membership started = resumed(founders, 3_000, 0);
-        assertThat(started).isEqualTo(new Membership(3_000, founders.members(), Set.of(), Set.of()));
-        assertThat(started.reconciliation(listOf(started), 2_990, 2_000)).isEmpty();
-    }
-
-    @Test
-    void aLoneServerOutdatesOthersOnlyAfterARestore() {
-        Membership lone = founders(1);
-        assertThat(lone.reconciliation(listOf(lone), 3_000, 0)).isEmpty();
-        assertThat(resumed(lone, 3_000, 2_000).version()).isEqualTo(2_000);
+        for (Groups groups : List.of(new Resumed(2_000, 1_000), new Resumed(0, 2_000))) {
+            assertThat(founders.isSettled(groups)).isFalse();
+            Membership restored = founders.reconciled((Command.ReconcileMembers)
+                    founders.reconciliation(listOf(founders), groups).orElseThrow());
+            assertThat(restored).isEqualTo(new Membership(2_000, founders.members(), Set.of(), Set.of()));
+            assertThat(restored.isSettled(groups)).isTrue();
+            assertThat(restored.reconciliation(listOf(restored), groups)).isEmpty();
+        }
     }
 
     @Test
@@ -35,10 +36,41 @@ class MembershipTest {
         assertThat(four.startingToRetire(3).objectionTo(last).orElse("")).contains("is retiring");
     }
 
-    private static Membership resumed(Membership from, long startedAtMillis, long brokenAtMillis) {
-        return from.reconciled(
-                (Command.ReconcileMembers) from.reconciliation(listOf(from), startedAtMillis, brokenAtMillis)
-                        .orElseThrow());
+    private record Resumed(long brokenAtMillis, long controlResumedAtMillis) implements Groups {
+        @Override
+        public long resumedAtMillis(int group) {
+            return controlResumedAtMillis;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> propose(int group, byte[] entry) {
+            return CompletableFuture.failedFuture(new NotProposedException("no leader"));
+        }
+
+        @Override
+        public boolean leads(int group) {
+            return false;
+        }
+
+        @Override
+        public OptionalInt leader(int group) {
+            return OptionalInt.empty();
+        }
+
+        @Override
+        public List<Integer> replicas(int group) {
+            return List.of();
+        }
+
+        @Override
+        public boolean hasQuorum(int group) {
+            return false;
+        }
+
+        @Override
+        public List<String> problems() {
+            return List.of();
+        }
     }
 
     private static MemberList listOf(Membership membership) {

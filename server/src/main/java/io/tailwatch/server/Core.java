@@ -210,7 +210,7 @@ public final class Core implements Admin {
     /** Servers that were not restored are started once the others are ready, so the restored members must have won by then. */
     private boolean hasCaughtUp() {
         ClusterState state = view.clusterState();
-        return groups.ready() && !state.plans().isEmpty() && state.membership().version() >= groups.brokenAtMillis();
+        return groups.ready() && !state.plans().isEmpty() && state.membership().isSettled(groups);
     }
 
     /** Whether this server has had a region since it started, or has waited for one long enough. */

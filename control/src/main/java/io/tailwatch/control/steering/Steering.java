@@ -80,9 +80,6 @@ public final class Steering {
     private Role role = Role.FOLLOWING;
     private boolean rehearsed;
 
-    /** When this server first had a majority, and so knew the time. */
-    private long startedAtMillis;
-
     public Steering(Parts parts) {
         this.parts = parts;
         loop = parts.platform.newLoop("steering");
@@ -135,9 +132,6 @@ public final class Steering {
     }
 
     private void step() {
-        if (startedAtMillis == 0 && parts.liveness.hasMajority()) {
-            startedAtMillis = parts.liveness.nowMillis();
-        }
         if (!parts.groups.leads(Groups.CONTROL) || !parts.liveness.hasMajority()) {
             role = Role.FOLLOWING;
             return;
@@ -161,7 +155,7 @@ public final class Steering {
         attend(
                 Duty.MEMBERS,
                 () -> state.membership()
-                        .reconciliation(parts.liveness.memberList(), startedAtMillis, parts.groups.brokenAtMillis())
+                        .reconciliation(parts.liveness.memberList(), parts.groups)
                         .or(() -> joined(state))
                         .or(() -> retired(state))
                         .map(this::commit));
