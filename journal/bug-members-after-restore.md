@@ -8,6 +8,6 @@ If a founder had been replaced too, two restored servers dropped the third and w
 **Cause.** Servers take any list of members with a higher version, from anyone. The restored control group's own versions were lower, so its changes were ignored.
 
 **Fix.** A list is taken only from a server that is in it. Other servers that were not restored may hold replicas, so the control leader takes up a list that is newer than its own. After a restore it also
-raises the version to the time of the restore, which no list from before can reach.
+raises the version to the time of the restore, which no list from before can reach. That was [not enough](bug-servers-added-after-the-backup.md).
 
 **Tests.** `FoundingTest.aRetiredServersListIsNotTaken`, `RestoredClusterTest.theControlGroupTakesUpMembersThatOnlyTheServersRemember`.
