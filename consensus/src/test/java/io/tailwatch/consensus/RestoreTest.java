@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -139,6 +140,38 @@ class RestoreTest {
                             .allMatch(id -> cluster.tally(id, group).count() == 7));
             assertThat(IntStream.range(0, 4)).noneMatch(server -> cluster.reports(server, "was lost"));
             assertThat(cluster.get(0).resumedAtMillis(group)).isGreaterThan(restoredAt - 1_000);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aShardRestoredFromSnapshotsOutlivesTheReplicaThatItGotLater() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            List<Path> snapshots = List.of(cluster.snapshot(0), cluster.snapshot(1), cluster.snapshot(2));
+            cluster.startAll();
+            cluster.add();
+            cluster.all().forEach(server -> server.place(Set.of(2), Set.of()));
+            cluster.awaitWhole(SHARD, 3);
+            cluster.stop(0, 1, 2, 3);
+            cluster.startAll();
+            cluster.all().forEach(server -> server.place(Set.of(2), Set.of()));
+            cluster.commit(SHARD, 10, 8);
+            cluster.awaitWhole(SHARD, 3);
+            cluster.stop(0, 1, 2, 3);
+            for (int server = 0; server < 3; server++) {
+                cluster.rollBack(server, snapshots.get(server));
+            }
+
+            IntStream.range(0, 3).forEach(cluster::startUnaware);
+            cluster.forgetAfter(SHARD, 20);
+            cluster.commit(SHARD, 2, 8);
+            cluster.start(3);
+            await("the report", () -> cluster.reports(3, "lost-group-1-"));
+            cluster.commit(SHARD, 1, 8);
+            assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isEqualTo(23);
+            assertThat(IntStream.range(0, 3)).noneMatch(server -> cluster.reports(server, "was lost"));
         }
     }
 
