@@ -110,25 +110,7 @@ class MembersTest {
 
     @Test
     void aRestoreBringsBackItsOwnMembersThoughAllWereReplaced() throws IOException, InterruptedException {
-        ClusterFolder cluster = startThree();
-        stop(0, 1, 2);
-        for (int id = 0; id < 3; id++) {
-            copy(raft(id), folder.resolve("backup-" + id));
-        }
-        start(cluster, 0, 1, 2);
-        for (int id = 3; id < 6; id++) {
-            Run.succeeding(folder, "add-server --cluster @/c --host " + host(id));
-            start(cluster, id);
-        }
-        for (int id = 0; id < 3; id++) {
-            Run.succeeding(folder, "retire-server --cluster @/c --id " + id);
-        }
-        stop(0, 1, 2, 3, 4, 5);
-        for (int id = 0; id < 3; id++) {
-            DurableFiles.deleteTree(raft(id));
-            copy(folder.resolve("backup-" + id), raft(id));
-        }
-
+        ClusterFolder cluster = replaceAllAndPutTheBackupInPlace();
         try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
             start(cluster, 0, 1, 2);
             awaitReady(client, cluster, 0);
@@ -151,6 +133,29 @@ class MembersTest {
                             .path("problems")
                             .toString())
                     .doesNotContain("not a member");
+        }
+    }
+
+    /** Their disks hold every replica of each group, and would vouch for each other. */
+    @Test
+    void serversThatAreAddedAgainAndStartTogetherGiveUpTheirHistory() throws IOException, InterruptedException {
+        ClusterFolder cluster = replaceAllAndPutTheBackupInPlace();
+        start(cluster, 0, 1, 2);
+        try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
+            awaitReady(client, cluster, 0);
+            for (int id = 3; id < 6; id++) {
+                Run.succeeding(folder, "add-server --cluster @/c --host " + host(id));
+            }
+            start(cluster, 3, 4, 5);
+            for (int id = 3; id < 6; id++) {
+                awaitReady(client, cluster, id);
+            }
+            for (Member server : cluster.everyMember()) {
+                assertThat(client.status(cluster.url(server)).path("retired")).isEmpty();
+            }
+            for (int id = 3; id < 6; id++) {
+                awaitText(client, cluster, id, "/problems", "lost-group-0");
+            }
         }
     }
 
@@ -180,6 +185,28 @@ class MembersTest {
         Run.succeeding(folder, "init --clock manual --shards 1 --out @/c --hosts " + host(0));
         ClusterFolder cluster = new ClusterFolder(folder.resolve("c"));
         start(cluster, 0);
+        return cluster;
+    }
+
+    private ClusterFolder replaceAllAndPutTheBackupInPlace() throws IOException, InterruptedException {
+        ClusterFolder cluster = startThree();
+        stop(0, 1, 2);
+        for (int id = 0; id < 3; id++) {
+            copy(raft(id), folder.resolve("backup-" + id));
+        }
+        start(cluster, 0, 1, 2);
+        for (int id = 3; id < 6; id++) {
+            Run.succeeding(folder, "add-server --cluster @/c --host " + host(id));
+            start(cluster, id);
+        }
+        for (int id = 0; id < 3; id++) {
+            Run.succeeding(folder, "retire-server --cluster @/c --id " + id);
+        }
+        stop(0, 1, 2, 3, 4, 5);
+        for (int id = 0; id < 3; id++) {
+            DurableFiles.deleteTree(raft(id));
+            copy(folder.resolve("backup-" + id), raft(id));
+        }
         return cluster;
     }
 
