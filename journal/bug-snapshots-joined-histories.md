@@ -12,8 +12,11 @@ With equal terms the two logs were spliced in silence. A server that was added a
 
 A term also says as of when a shard expires what is in doubt. After a leap under a clock that was ahead, that would have been a time to come, and live positions would have gone. Such a shard now waits until that time, or for its voters.
 
-**Cost.** One more write of the vote for each group after a power cut, and a second election if two replicas leap at once. There is room for 262,144 elections between two leaps, not 524,288.
+**Fix that failed.** At first a replica asked only its own voters before it leapt. Voters that had all been added after a backup then leapt past the restored group, and acknowledged queries were lost.
+Now it asks every server first, and does not leap while a leader is known.
+
+**Cost.** After a power cut a group asks every server once, and waits up to 5 s for one that is up and silent. It writes its vote once more, and has a second election if two replicas leap at once. There is room for 262,144 elections between two leaps, not 524,288.
 
 **Not covered.** If the lost history resumed under a clock that was ahead of the time of the restore, it still has the later term.
 
-**Tests.** `RestoreTest.whatFollowsARestoreOfSnapshotsOutlivesTheServerThatHadNone` and `aShardRestoredFromSnapshotsOutlivesTheReplicaThatItGotLater`; `RollbackTest.aTermFromAClockThatWasAheadExpiresNoLivePosition`.
+**Tests.** `RestoreTest.whatFollowsARestoreOfSnapshotsOutlivesTheServerThatHadNone` and `aShardRestoredFromSnapshotsOutlivesTheReplicaThatItGotLater`, and `votersThatARestoreLeftBehindDoNotResumeAmongThemselves`; `RollbackTest.aTermFromAClockThatWasAheadExpiresNoLivePosition`.

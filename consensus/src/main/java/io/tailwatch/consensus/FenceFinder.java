@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.runtime.Futures;
+import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ final class FenceFinder {
     private static final int DROPPED_MILLIS = 300;
 
     private static final int RECHECK_MILLIS = 1_000;
+    private static final int SILENT_SERVER_MILLIS = 5_000;
     private static final int STRANGER_MILLIS = 15_000;
 
     private final LocalServer local;
@@ -36,6 +38,12 @@ final class FenceFinder {
 
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
     private long askAllAt;
+
+    /** Only the word of the servers that are no voters is missing, so the next survey asks them all. */
+    private boolean wouldResume;
+
+    private long wouldResumeAt;
+
     private long contentAt = LocalServer.millis();
     private volatile @Nullable String problem;
     private List<Integer> awaited = List.of();
@@ -82,7 +90,8 @@ final class FenceFinder {
             Set<Integer> servers = new HashSet<>(replica == null ? List.of() : replica.voters());
             boolean alone = servers.equals(Set.of(local.self()));
             Fence.Leeway leeway = now >= askAllAt ? widen(servers, now) : Fence.Leeway.NONE;
-            if (alone) {
+            directory.leader(group).ifPresent(servers::add);
+            if (alone || (unfenced && wouldResume)) {
                 servers.addAll(local.members());
             }
             asking = Futures.after(
@@ -103,6 +112,7 @@ final class FenceFinder {
     void restartWait() {
         contentAt = LocalServer.millis();
         askAllAt = contentAt + local.tuning().vouchWait().toMillis();
+        wouldResume = false;
         problem = null;
     }
 
@@ -198,7 +208,9 @@ final class FenceFinder {
         if (fence.proven()) {
             if (!resumesFromDisks(fence, statuses)) {
                 keeper.gate().setFence(fence);
-            } else if (local.liveness().hasMajority() || local.liveness().standsAside(local.self())) {
+            } else if (!goesOnNowhereElse(statuses)) {
+                wouldResume = true;
+            } else {
                 Fence leapt =
                         fence.leapt(directory.term(group), local.liveness().nowMillis());
                 raiseTerm(replica, leapt.term());
@@ -234,6 +246,23 @@ final class FenceFinder {
         return statuses.values().stream().noneMatch(ReplicaStatus::fenced)
                 && fence.last().getIndex() > 0
                 && !local.solitude().lasts();
+    }
+
+    /**
+     * Voters that a restore has left behind are proof for each other too, and their leap would beat the restored group on
+     * other servers. One that is up and silent is awaited for a while only, since its disk may hang.
+     */
+    private boolean goesOnNowhereElse(Map<Integer, ReplicaStatus> statuses) {
+        Liveness liveness = local.liveness();
+        List<Integer> counted = local.counted();
+        boolean allAnswer = counted.stream().filter(statuses::containsKey).count() > counted.size() / 2
+                && counted.stream().filter(liveness::isUp).allMatch(statuses::containsKey);
+        if (!wouldResume) {
+            wouldResumeAt = LocalServer.millis();
+        }
+        return (liveness.hasMajority() || liveness.standsAside(local.self()))
+                && directory.leader(group).isEmpty()
+                && (allAnswer || LocalServer.millis() - wouldResumeAt >= SILENT_SERVER_MILLIS);
     }
 
     /** A voter whose fence has leapt refuses every candidate of an earlier term without a word. */

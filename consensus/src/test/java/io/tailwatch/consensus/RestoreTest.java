@@ -177,6 +177,44 @@ class RestoreTest {
 
     @Test
     @Execution(CONCURRENT)
+    void votersThatARestoreLeftBehindDoNotResumeAmongThemselves() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            List<Path> backups = List.of(backUp(cluster, 0), backUp(cluster, 1), backUp(cluster, 2));
+            cluster.startAll();
+            IntStream.range(0, 3).forEach(_ -> cluster.add());
+            cluster.all().forEach(server -> server.place(Set.of(0, 1, 2), Set.of()));
+            await("the move", () -> cluster.get(3).voters(SHARD).equals(List.of(3, 4, 5)));
+            cluster.commit(SHARD, 10, 8);
+            cluster.awaitWhole(SHARD, 3, 4, 5);
+            cluster.stop(0, 1, 2, 3, 4, 5);
+            for (int server = 0; server < 3; server++) {
+                restore(cluster, server, backups.get(server));
+            }
+            IntStream.range(0, 3).forEach(cluster::startUnaware);
+            cluster.forgetAfter(SHARD, 20);
+            cluster.commit(SHARD, 2, 8);
+            cluster.all().forEach(server -> server.place(Set.of(3, 4, 5), Set.of()));
+
+            // They hear each other first.
+            cluster.lose((server, request) -> server < 3 && Messenger.kind(request) == Messenger.Kind.STATUS);
+            cluster.start(3, 4, 5);
+            long until = LocalServer.millis() + 3_000;
+            await("some surveys", () -> {
+                assertThat(IntStream.range(3, 6))
+                        .noneMatch(server -> cluster.get(server).leads(SHARD));
+                return LocalServer.millis() > until;
+            });
+            cluster.lose((_, _) -> false);
+            await("the reports", () -> IntStream.range(3, 6).allMatch(id -> cluster.reports(id, "lost-group-1-")));
+            cluster.commit(SHARD, 1, 8);
+            assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isEqualTo(23);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aPowerCutAfterARestoreCondemnsNoDisk() throws IOException {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             begin(cluster);
