@@ -10,10 +10,13 @@ history, once the count had passed it again, let a delayed change undo a later o
 **Fix.** The leader begins every entry of the control log with a `Leap` to its time in microseconds, whose last three digits come from the cluster's id. The time is in the entry, so replicas agree. A version never falls, and
 no clock takes it past 2^53. Servers that follow the log are told which version each command applies to, where they used to count.
 
+**Fix that was not enough.** An independent check let the leader's clock leap an hour ahead. Versions never fall, so for that hour they only counted, and a restore repeated them. The state now keeps such a lead
+and adds it to each later `Leap`, so versions rise with the time all the same.
+
 **Not chosen.** A leap only when the history changes needs the leader to have heard of the change before its first entry. One at each takeover leaves room for a client's change just before it.
 
-**What it rests on.** If the clocks are set back across a restore, to a time in the lost history, a version can come again if the same id is added in the very same millisecond.
+**What it rests on.** If the clocks are set back across a restore, or one leapt ahead after the backup was made, the lost versions lie ahead. One can then come again only if the same id is added in the very same millisecond.
 
-**Cost.** About 45 bytes in each entry, and 5 for each query in a checkpoint. The checkpoint's format is as it was. Versions have 16 digits.
+**Cost.** About 45 bytes in each entry, and 5 for each query in a checkpoint. The checkpoint has format 7. Versions have 16 digits.
 
 **Test.** `LostHistoryTest`.

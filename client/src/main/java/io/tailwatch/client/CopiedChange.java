@@ -1,9 +1,11 @@
 package io.tailwatch.client;
 
+import io.tailwatch.client.QueryChange.Ended;
 import io.tailwatch.model.Query;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -32,18 +34,22 @@ record CopiedChange(Cluster old, QueryChange change) {
         }
     }
 
-    private Optional<Query> standingInOld(long id, Optional<Query> ifLeft) throws InterruptedException {
+    private boolean standsInOld(ShownQuery copy, boolean ifLeft) throws InterruptedException {
         return inOld(
-                cluster -> ShownQuery.read(cluster, id, null, change.backoff)
-                        .filter(query -> !query.wasCutShort())
-                        .map(ShownQuery::stated),
+                cluster -> ShownQuery.read(cluster, copy.query(), null, change.backoff)
+                        .filter(query -> !query.wasCutShort() && query.stated().equals(copy.stated()))
+                        .isPresent(),
                 () -> ifLeft);
     }
 
-    /** Whether another backend has added it since the old cluster ended the id's query. */
-    boolean standsAgain(ShownQuery copy) throws InterruptedException {
-        return !copy.wasCutShort()
-                && standingInOld(copy.query(), Optional.empty()).equals(Optional.of(copy.stated()));
+    /** Leaves it if another backend has added it since the old cluster ended the id's query. */
+    Optional<Ended> end(ShownQuery copy) throws InterruptedException {
+        return change.endUnless(copy, () -> !copy.wasCutShort() && standsInOld(copy, false));
+    }
+
+    private Optional<ShownQuery> standingCopy(Query query) throws InterruptedException {
+        return ShownQuery.read(change.cluster, query.id(), null, change.backoff)
+                .filter(found -> !found.wasCutShort() && found.stated().equals(query));
     }
 
     /**
@@ -56,12 +62,9 @@ record CopiedChange(Cluster old, QueryChange change) {
             return;
         }
         for (Query query : added) {
-            // In this order, so that a copy which another backend has just added stands in the old cluster too.
-            Optional<ShownQuery> copy = ShownQuery.read(change.cluster, query.id(), null, change.backoff)
-                    .filter(found -> !found.wasCutShort() && found.stated().equals(query));
-            Optional<Query> same = Optional.of(query);
-            if (copy.isPresent() && !standingInOld(query.id(), same).equals(same)) {
-                change.end(copy.get());
+            Optional<ShownQuery> copy = standingCopy(query);
+            if (copy.isPresent()) {
+                change.endUnless(copy.get(), () -> standsInOld(copy.get(), true));
             }
         }
     }
@@ -69,23 +72,32 @@ record CopiedChange(Cluster old, QueryChange change) {
     /** Leaves those that were added to the old cluster after its end of the feed. Returns the last tick of the others. */
     long endFeed(String feed, Call call) throws InterruptedException {
         // A copy that the end would reach was added before its version, and so to the old cluster before this look.
-        while (ofFeedInOld(feed).isEmpty()) {
+        Map<Long, Query> later = ofFeedInOld(feed);
+        for (; later.isEmpty(); later = ofFeedInOld(feed)) {
             Optional<byte[]> reply = change.attempt(call);
             if (reply.isPresent()) {
                 return Queries.lastTickOfFeed(reply.get());
             }
         }
-        Map<Long, Query> copies = ShownQuery.standing(change.cluster, change.backoff);
-        Map<Long, Query> later = ofFeedInOld(feed);
-        long lastTick = -1;
-        for (Query copy : copies.values()) {
-            if (copy.feed().equals(feed) && !copy.equals(later.get(copy.id()))) {
-                Optional<ShownQuery> found = ShownQuery.read(change.cluster, copy.id(), null, change.backoff);
-                if (found.isPresent() && found.get().stated().equals(copy) && !standsAgain(found.get())) {
-                    lastTick =
-                            Math.max(lastTick, change.end(found.get()).after().last());
-                }
+        // One request ends all that came before the first of the later ones.
+        long firstLater = Long.MAX_VALUE;
+        for (ShownQuery copy : ShownQuery.list(change.cluster, change.backoff)) {
+            if (copy.stated().equals(later.get(copy.query()))) {
+                firstLater = Math.min(firstLater, Objects.requireNonNullElse(copy.addedVersion(), 0L));
             }
+        }
+        long lastTick = firstLater == 0
+                ? -1
+                : change.attemptAsOf(call, firstLater - 1)
+                        .map(Queries::lastTickOfFeed)
+                        .orElse(-1L);
+        Map<Long, Query> rest = ShownQuery.standing(change.cluster, change.backoff);
+        later = ofFeedInOld(feed);
+        for (Query query : rest.values()) {
+            boolean isDue = query.feed().equals(feed) && !query.equals(later.get(query.id()));
+            Optional<ShownQuery> copy = isDue ? standingCopy(query) : Optional.empty();
+            Optional<Ended> ended = copy.isPresent() ? end(copy.get()) : Optional.empty();
+            lastTick = Math.max(lastTick, ended.map(life -> life.after().last()).orElse(lastTick));
         }
         return lastTick;
     }

@@ -4,6 +4,7 @@ import io.tailwatch.model.PositionBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 
 /**
@@ -40,7 +41,7 @@ record Destinations(List<Cluster> all, Cluster serving) {
                 .exceptionally(refused -> Receipt.unknown(batch));
         return served.exceptionallyCompose(failure -> serving.isLeft()
                         ? CompletableFuture.completedFuture(Receipt.unknown(batch))
-                        : CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(besideACopy(failure)))
                 .thenCompose(own -> (serving.isLeft() ? copy : awaitBriefly(standby, copy, batch)).thenApply(other -> {
                     if (serving.isLeft() || standby.isLeft()) {
                         // The move has ended meanwhile, and only the cluster that stays counts.
@@ -51,6 +52,12 @@ record Destinations(List<Cluster> all, Cluster serving) {
                     }
                     return oldServes ? Receipt.ofBoth(own, other) : Receipt.ofBoth(other, own);
                 }));
+    }
+
+    /** The standby may have saved what the serving cluster refuses. */
+    private static Throwable besideACopy(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof ClientException refusal ? refusal.afterAnEffect() : failure;
     }
 
     private static CompletableFuture<Receipt> awaitBriefly(

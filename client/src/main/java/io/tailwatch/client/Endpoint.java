@@ -22,6 +22,7 @@ final class Endpoint {
     final URI url;
     final Turnstile connections;
     final Turnstile openings;
+    volatile boolean untrusted;
     final AtomicBoolean beingProbed = new AtomicBoolean();
     /** Whether it has been asked for a sign of life since it last answered. */
     final AtomicBoolean beingAsked = new AtomicBoolean();

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowedQuery {
     final long id;
+    private final BiPredicate<Router, ShownQuery> mayBe;
     private final Map<Router, Long> versions = new HashMap<>();
     private @Nullable Long rider;
 
-    FollowedQuery(long id) {
+    /** @param mayBe whether a cluster's query can be this one, for as long as no tick has been delivered */
+    FollowedQuery(long id, BiPredicate<Router, ShownQuery> mayBe) {
         this.id = id;
+        this.mayBe = mayBe;
     }
 
     /** Does nothing if it is known already. */
@@ -27,6 +31,10 @@ final class FollowedQuery {
                 versions.put(cluster, version);
             }
         }
+    }
+
+    private synchronized boolean isIdentified() {
+        return rider != null;
     }
 
     synchronized @Nullable Long versionIn(Router cluster) {
@@ -52,9 +60,9 @@ final class FollowedQuery {
             // A release before 0.4.0 does not say.
             return true;
         }
-        if (versionIn(cluster) == null && (itsRider == null || lastDelivered.isPresent())) {
+        if (versionIn(cluster) == null && (itsRider == null || lastDelivered.isPresent() || isIdentified())) {
             Optional<ShownQuery> shown = ShownQuery.read(cluster, id, version, backoff);
-            if (shown.isEmpty()) {
+            if (shown.isEmpty() || (lastDelivered.isEmpty() && !mayBe.test(cluster, shown.get()))) {
                 return false;
             }
             if (shown.get().first() > lastDelivered.orElse(Long.MAX_VALUE)) {

@@ -83,7 +83,7 @@ final class Leg implements Runnable {
         } catch (EOFException e) {
             subscription.ended(this, Reply.streamEnded(endpoint.url));
         } catch (IOException e) {
-            subscription.ended(this, Reply.failed(endpoint.url, e));
+            subscription.ended(this, cluster.judgeTrust(endpoint, Reply.failed(endpoint.url, e)));
         } catch (RuntimeException | Error e) {
             subscription.failed(this, e);
         } finally {
@@ -96,7 +96,7 @@ final class Leg implements Runnable {
             return Reply.noTurn(endpoint.url);
         }
         try (StreamConnection connection = ask()) {
-            Reply reply = subscription.answered(this, connection);
+            Reply reply = cluster.judgeTrust(endpoint, subscription.answered(this, connection));
             if (reply.status() != 200) {
                 return reply;
             }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,36 +20,10 @@ final class Queries {
 
     private record EndedFeed(long lastTick) {}
 
-    /** The added version of each in each cluster, as far as it is known. Where it is not, a copy is known by its body. */
-    private final Map<StandingQuery, Map<Router, Long>> versions = new WeakHashMap<>();
+    private final Copies copies;
 
-    private final Router firstCluster;
-
-    Queries(Router firstCluster) {
-        this.firstCluster = firstCluster;
-    }
-
-    /** The version to name in that cluster. One that this client did not give out is taken for its first cluster's. */
-    @Nullable
-    synchronized Long versionIn(Router cluster, StandingQuery standing) {
-        return versionsOf(standing).get(cluster);
-    }
-
-    private Map<Router, Long> versionsOf(StandingQuery standing) {
-        boolean hasOne = standing.addedVersion() != StandingQuery.NO_VERSION;
-        return versions.getOrDefault(standing, hasOne ? Map.of(firstCluster, standing.addedVersion()) : Map.of());
-    }
-
-    private synchronized void noteAdded(StandingQuery standing, Map<Router, Long> known) {
-        // An equal key would stay, and take the entry with it when it is collected.
-        versions.remove(standing);
-        versions.put(standing, Map.copyOf(known));
-    }
-
-    private synchronized void noteFound(StandingQuery standing, Router cluster, long version) {
-        Map<Router, Long> known = new HashMap<>(versionsOf(standing));
-        known.put(cluster, version);
-        versions.put(standing, Map.copyOf(known));
+    Queries(Copies copies) {
+        this.copies = copies;
     }
 
     List<StandingQuery> add(Destinations clusters, List<Query> queries) throws InterruptedException {
@@ -83,8 +56,7 @@ final class Queries {
                     known.put(starts.change().cluster, its);
                 }
             }
-            noteAdded(standing, known);
-            added.add(standing);
+            added.add(copies.note(standing, known));
         }
         return added;
     }
@@ -147,25 +119,28 @@ final class Queries {
     private Optional<Ended> endIn(
             QueryChange change, long id, @Nullable StandingQuery standing, @Nullable CopiedChange copy)
             throws InterruptedException {
-        Long version = standing == null ? null : versionIn(change.cluster, standing);
-        Optional<ShownQuery> found = ShownQuery.read(change.cluster, id, version, change.backoff);
-        if (found.isEmpty()) {
-            if (version == null) {
+        Long version = standing == null ? null : copies.versionIn(change.cluster, standing);
+        Optional<ShownQuery> found =
+                version == null ? Optional.empty() : ShownQuery.read(change.cluster, id, version, change.backoff);
+        if (found.isEmpty() && (standing == null || copies.mayHaveCopy(change.cluster, standing))) {
+            found = ShownQuery.read(change.cluster, id, null, change.backoff);
+            if (found.isEmpty()) {
                 change.keepFree(id);
             }
+        }
+        if (found.isEmpty()) {
             return Optional.empty();
         }
         ShownQuery query = found.get();
-        boolean isAnother = (standing != null && !query.stated().equals(standing.query()))
-                || (copy != null && copy.standsAgain(query));
-        if (isAnother) {
+        if (standing != null && !copies.isSame(change.cluster, standing, query)) {
             return Optional.empty();
         }
+        Optional<Ended> ended = copy == null ? change.endUnless(query, () -> false) : copy.end(query);
         Long itsVersion = query.addedVersion();
-        if (standing != null && itsVersion != null) {
-            noteFound(standing, change.cluster, itsVersion);
+        if (standing != null && itsVersion != null && ended.isPresent()) {
+            copies.note(standing, Map.of(change.cluster, itsVersion));
         }
-        return Optional.of(change.end(query));
+        return ended;
     }
 
     /** If two clusters end it at different ticks, only up to the earlier can either serve it. */

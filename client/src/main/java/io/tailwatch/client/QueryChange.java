@@ -30,6 +30,10 @@ final class QueryChange {
         version = readVersion();
     }
 
+    long version() {
+        return version.version();
+    }
+
     private Version readVersion() throws InterruptedException {
         return Json.read(
                 cluster.lastReply(Call.of("GET", "/v1/queries/version"), backoff)
@@ -81,19 +85,24 @@ final class QueryChange {
         return (reply.isOvertaken() ? reply.hidingOutcome() : reply).bodyOfChange();
     }
 
-    /** Names the query's added version, so that no number of copies or new starts can end another. */
-    Ended end(ShownQuery query) throws InterruptedException {
-        Call call = ShownQuery.call("DELETE", query.query(), query.addedVersion());
-        byte[] reply = query.addedVersion() == null ? makeOnce(call) : repeat(call);
-        return new Ended(cluster, query, Json.read(reply, ShownQuery.class));
+    interface Doubt {
+        boolean holds() throws InterruptedException;
     }
 
-    private byte[] repeat(Call call) throws InterruptedException {
-        for (boolean hidden = false; ; ) {
+    /**
+     * Names the query's added version, so that no number of copies or new starts can end another. It is left if the doubt
+     * holds, which is asked under each version.
+     */
+    Optional<Ended> endUnless(ShownQuery query, Doubt doubt) throws InterruptedException {
+        Call call = ShownQuery.call("DELETE", query.query(), query.addedVersion());
+        for (boolean hidden = false; !doubt.holds(); ) {
+            if (query.addedVersion() == null) {
+                return ended(query, makeOnce(call));
+            }
             Reply reply = send(call);
             hidden |= reply.hidesOutcome();
             if (!reply.isOvertaken() || !backoff.pauseAfter(reply)) {
-                return (hidden ? reply.hidingOutcome() : reply).bodyOfChange();
+                return ended(query, (hidden ? reply.hidingOutcome() : reply).bodyOfChange());
             }
             try {
                 version = readVersion();
@@ -101,6 +110,17 @@ final class QueryChange {
                 throw hidden ? failure.afterAnEffect() : failure;
             }
         }
+        return Optional.empty();
+    }
+
+    private Optional<Ended> ended(ShownQuery before, byte[] reply) {
+        return Optional.of(new Ended(cluster, before, Json.read(reply, ShownQuery.class)));
+    }
+
+    /** Names that version if it is older than its own. Empty if it is overtaken. */
+    Optional<byte[]> attemptAsOf(Call call, long older) throws InterruptedException {
+        Reply reply = send(call, Math.min(older, version()));
+        return reply.isOvertaken() ? Optional.empty() : Optional.of(reply.bodyOfChange());
     }
 
     /** For an id that had no query after the version was read. The cluster then turns away an addition that is on its way. */
@@ -112,7 +132,11 @@ final class QueryChange {
     }
 
     private Reply send(Call call) throws InterruptedException {
+        return send(call, version());
+    }
+
+    private Reply send(Call call, long since) throws InterruptedException {
         Call timed = afterTick.isPresent() ? call.with("after_tick", afterTick.getAsLong()) : call;
-        return cluster.lastReply(timed.with(UNCHANGED_SINCE, version.version()), backoff);
+        return cluster.lastReply(timed.with(UNCHANGED_SINCE, since), backoff);
     }
 }

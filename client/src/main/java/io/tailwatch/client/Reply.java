@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param hidesOutcome whether the request may have taken effect without this reply saying so
  */
 record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
-    /** Stands for a server whose certificate is not trusted, which no retry will mend. */
+    /** Stands for a server whose certificate is not trusted, which no retry there will mend. */
     private static final int UNTRUSTED = 495;
 
     /** Stands for a request that cannot be made, as after the client's close, or a reply that cannot be read. */
@@ -79,6 +79,15 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
     /** Whether another attempt, here or elsewhere, could end differently. */
     boolean isWorthRepeating() {
         return blamesServer() || status == COME_AGAIN || isOverload();
+    }
+
+    boolean isUntrusted() {
+        return status == UNTRUSTED;
+    }
+
+    /** The same failure, as one of this server alone. */
+    Reply blamingServer() {
+        return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome);
     }
 
     boolean isOvertaken() {

@@ -49,6 +49,7 @@ final class Router implements AutoCloseable {
     private final ExecutorService threads = NewerJava.requestThreads();
     private final LongSupplier nanos;
     private volatile long lastReplyNanos;
+    private volatile boolean hasTrustedOne;
 
     Router(ClientOptions options) {
         this(options, System::nanoTime);
@@ -124,6 +125,21 @@ final class Router implements AutoCloseable {
     private Endpoint bestForRequest() {
         int run = Math.min(endpoints.size() / SERVERS_FOR_EACH_IN_A_RUN, Endpoint.mostInFlight(endpoints.size()) / 2);
         return best(requests.getAndIncrement() / Math.max(1, run));
+    }
+
+    /** A certificate that is not trusted is one server's fault, unless no other's is trusted or still may be. */
+    Reply judgeTrust(Endpoint endpoint, Reply reply) {
+        if (!reply.isUntrusted()) {
+            if (reply.isSuccess()) {
+                endpoint.untrusted = false;
+                hasTrustedOne = true;
+            }
+            return reply;
+        }
+        endpoint.untrusted = true;
+        return endpoints.stream().anyMatch(other -> !other.untrusted && (hasTrustedOne || !other.isSuspect()))
+                ? reply.blamingServer()
+                : reply;
     }
 
     /** Avoids a server until it answers again. */
@@ -249,7 +265,7 @@ final class Router implements AutoCloseable {
 
     private Reply send(Endpoint endpoint, Call call, Duration timeout) throws InterruptedException {
         long sentNanos = nanos.getAsLong();
-        Reply reply = http.send(endpoint.url, call, timeout);
+        Reply reply = judgeTrust(endpoint, http.send(endpoint.url, call, timeout));
         if (reply.blamesServer()) {
             suspect(endpoint);
         } else {

@@ -3,6 +3,7 @@ package io.tailwatch.client;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +51,17 @@ record ShownQuery(
 
     /** By id, all that stand or are yet to start. */
     static Map<Long, Query> standing(Router cluster, Backoff backoff) throws InterruptedException {
-        Call first = Call.of("GET", "/v1/queries").with("limit", Query.MAX_PER_REQUEST);
         Map<Long, Query> all = new HashMap<>();
+        list(cluster, backoff).forEach(query -> all.put(query.query(), query.stated()));
+        return all;
+    }
+
+    static List<ShownQuery> list(Router cluster, Backoff backoff) throws InterruptedException {
+        Call first = Call.of("GET", "/v1/queries").with("limit", Query.MAX_PER_REQUEST);
+        List<ShownQuery> all = new ArrayList<>();
         for (Call call = first; ; ) {
             Page page = Json.read(cluster.lastReply(call, backoff).bodyOfRead(), Page.class);
-            page.queries().forEach(query -> all.put(query.query(), query.stated()));
+            all.addAll(page.queries());
             Long after = page.nextAfter();
             if (after == null) {
                 return all;

@@ -35,7 +35,8 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     private final Subscriptions subscriptions = new Subscriptions();
-    private final Queries queries;
+    private final Copies copies = new Copies();
+    private final Queries queries = new Queries(copies);
 
     /** Held for each whole step of a move. Not a monitor, as a listener may wait for it. */
     private final Lock steps = new ReentrantLock();
@@ -48,7 +49,6 @@ public final class TailwatchClient implements AutoCloseable {
 
     public TailwatchClient(ClientOptions options) {
         clusters = Destinations.only(new Cluster(options));
-        queries = new Queries(router());
     }
 
     /** A client whose move from the old cluster to the new one has {@link #beginMove begun}. */
@@ -75,7 +75,9 @@ public final class TailwatchClient implements AutoCloseable {
             if (clusters.isMoving()) {
                 throw new IllegalStateException("a move has already begun; finish or abandon it first");
             }
-            clusters = new Destinations(List.of(clusters.serving(), new Cluster(newCluster)), clusters.serving());
+            Cluster next = new Cluster(newCluster);
+            copies.beginMove(next.router);
+            clusters = new Destinations(List.of(clusters.serving(), next), clusters.serving());
         }
     }
 
@@ -92,7 +94,9 @@ public final class TailwatchClient implements AutoCloseable {
     public void finishMove() throws InterruptedException {
         take(backoff -> {
             serveFromNew(backoff);
-            keepOnly(moving().get(1));
+            Cluster next = moving().get(1);
+            copies.finishMove(next.router, new QueryChange(next.router, backoff).version());
+            keepOnly(next);
         });
     }
 
@@ -249,10 +253,11 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Follows a query that was added, and never another with its id, from its first tick until it ends. */
     public Subscription subscribeToQuery(StandingQuery standing, ResultListener listener) {
-        FollowedQuery query = new FollowedQuery(standing.query().id());
+        FollowedQuery query =
+                new FollowedQuery(standing.query().id(), (cluster, found) -> copies.isSame(cluster, standing, found));
         Router serving = router();
         query.identify(
-                serving, queries.versionIn(serving, standing), standing.query().rider());
+                serving, copies.versionIn(serving, standing), standing.query().rider());
         return subscribe(Call.queryPath(query.id), query, Cursor.over(standing), listener);
     }
 
@@ -263,7 +268,11 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** With the last tick known, the stream's end needs no second request to tell it from a fault. */
     public Subscription subscribeToQuery(long id, long fromTick, long untilTick, ResultListener listener) {
-        return subscribe(Call.queryPath(id), new FollowedQuery(id), new Cursor(fromTick, untilTick), listener);
+        return subscribe(
+                Call.queryPath(id),
+                new FollowedQuery(id, (cluster, found) -> true),
+                new Cursor(fromTick, untilTick),
+                listener);
     }
 
     /** Follows all queries of a feed over these ticks, both inclusive. The last may be {@link Query#FOREVER}. */

@@ -147,7 +147,11 @@ final class FakeCluster implements AutoCloseable {
                         200,
                         Map.of(
                                 "queries",
-                                standing().stream().map(ShownQuery::of).toList()));
+                                lives.stream()
+                                        .filter(life ->
+                                                life.lastTick() == life.query().untilTick())
+                                        .map(life -> shown(life).body())
+                                        .toList()));
             default -> newest(named(exchange)).map(FakeCluster::shown).orElse(new Answer(404, Map.of()));
         };
     }
@@ -167,6 +171,9 @@ final class FakeCluster implements AutoCloseable {
             Optional<StandingQuery> same =
                     newest(life -> life.query().equals(query) && life.lastTick() == query.untilTick());
             if (same.isPresent()) {
+                if (changedAt.get(query.id()) <= since) {
+                    changedAt.put(query.id(), ++version);
+                }
                 return new Answer(200, List.of(shown(same.get()).body()));
             }
             if (changedAt.getOrDefault(query.id(), 0L) > since) {

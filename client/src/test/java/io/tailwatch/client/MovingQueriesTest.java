@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.io.IOException;
@@ -165,6 +166,28 @@ class MovingQueriesTest {
     }
 
     @Test
+    void anEndThatIsOvertakenInTheNewClusterLeavesTheSameQueryAddedAgain() throws Exception {
+        StandingQuery standing = client.addQuery(FIRST);
+        raceAt("DELETE", () -> client.endQuery(standing), () -> client.addQuery(FIRST));
+
+        assertThat(old.standing()).containsExactly(FIRST);
+        assertThat(next.standing()).containsExactly(FIRST);
+    }
+
+    @Test
+    void aFeedThatIsAddedToMeanwhileIsStillEndedInOneRequest() throws Exception {
+        for (long id = 10; id < 20; id++) {
+            client.addQuery(Query.of(id, 3, 1));
+        }
+        raceAt("GET", () -> client.endFeed(Query.DEFAULT_FEED), () -> client.addQuery(FIRST));
+
+        assertThat(next.standing()).containsExactly(FIRST);
+        assertThat(next.changes)
+                .filteredOn(change -> change.startsWith("DELETE"))
+                .hasSize(1);
+    }
+
+    @Test
     void aFeedStaysIfAnAdditionAndAnEndReachedTheClustersInDifferentOrders() {
         client.subscribeToFeed("default", 1, Query.FOREVER, heard);
         addToBoth();
@@ -188,6 +211,58 @@ class MovingQueriesTest {
 
         assertThat(client.endQuery(standing)).isEqualTo(2);
         assertThat(next.standing()).containsExactly(FIRST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherBackendsEndAfterTheMoveLeavesTheSameRidersNextQuery(boolean addedBefore) throws InterruptedException {
+        StandingQuery copied = addedBefore ? addToBoth() : null;
+        client.finishMove();
+        StandingQuery standing = addedBefore ? copied : next.add(FIRST);
+        publish(2);
+        next.end(7);
+        next.add(FIRST);
+
+        if (addedBefore) {
+            assertThatThrownBy(() -> client.endQuery(standing)).hasMessageContaining("no query 7 that is this one");
+        } else {
+            assertThat(client.endQuery(standing)).isEqualTo(2);
+        }
+        assertThat(next.standing()).containsExactly(FIRST);
+    }
+
+    @Test
+    void aRepeatedAdditionGivesTheObjectThatKeepsItsCopysVersion() throws InterruptedException {
+        assertThat(client.addQuery(FIRST)).isSameAs(client.addQuery(FIRST));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSubscriptionToAForgottenQueryDoesNotFollowTheSameRidersNext(boolean hasMoved) throws InterruptedException {
+        if (hasMoved) {
+            client.finishMove();
+        }
+        publish(2);
+        (hasMoved ? next : old).add(FIRST);
+        Subscription subscription = client.subscribeToQuery(new StandingQuery(FIRST, 1, Query.FOREVER, 500), heard);
+        publish(3);
+
+        FakeCluster.await(() -> subscription.done().isDone() || !heard.results.isEmpty());
+        assertThat(heard.results).isEmpty();
+        assertThat(subscription.done()).isCompletedExceptionally();
+    }
+
+    @Test
+    void aPositionThatOneClusterRefusesMayHaveBeenSavedByTheOther() throws IOException {
+        try (var refusing = new FakeServer((number, exchange) -> FakeServer.reply(exchange, 401, "{}"));
+                var saving = new FakeServer((number, exchange) -> FakeServer.reply(exchange, 200, "{'rejected':[]}"));
+                var sender = new TailwatchClient(FakeServer.options(refusing), FakeServer.options(saving))) {
+            assertThatThrownBy(sender.send(new PositionBatch(1, new long[1], new int[1], new int[1]))::join)
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            e -> assertThat(e.mayHaveTakenEffect()).isTrue());
+        }
     }
 
     @Test

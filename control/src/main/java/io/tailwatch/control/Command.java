@@ -80,19 +80,22 @@ public sealed interface Command {
     /** Keeps ended queries for at least this many ticks. It is an entry, so that older ones apply as they did. */
     record KeepEnded(int ticks) implements Command {}
 
-    /** Raises the version to this one, unless it is past it. The leader begins every entry with one. */
+    /** Raises the version to this one and the state's lead, unless it is past that. The leader begins every entry with one. */
     record Leap(long version) implements Command {
         private static final int VERSIONS_PER_MILLISECOND = 1000;
 
         /** Whatever a clock says, versions stay exact in JavaScript. */
-        private static final long LATEST_MILLIS = (1L << 52) / VERSIONS_PER_MILLISECOND;
+        static final long HIGHEST = 1L << 52;
+
+        /** A version that is further ahead than a second was given out by a clock that was wrong. Part of the log's format. */
+        static final long SLACK = 1000 * VERSIONS_PER_MILLISECOND;
 
         /**
          * Versions keep up with the time, so a restored cluster gives out none that it has lost, and they stay in order
          * with those. The last digits tell apart two clusters that make a change at one moment.
          */
         static Leap at(long nowMillis, String clusterId) {
-            return new Leap(Math.min(nowMillis, LATEST_MILLIS) * VERSIONS_PER_MILLISECOND
+            return new Leap(Math.min(nowMillis, HIGHEST / VERSIONS_PER_MILLISECOND) * VERSIONS_PER_MILLISECOND
                     + Math.floorMod(clusterId.hashCode(), VERSIONS_PER_MILLISECOND));
         }
     }

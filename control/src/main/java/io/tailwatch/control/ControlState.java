@@ -12,18 +12,22 @@ import java.util.stream.LongStream;
  * What the control log adds up to. Immutable: a {@link Transition} gives the next one, which shares nearly all of it.
  *
  * @param version rises with every command: by one, or by a {@link Command.Leap}
+ * @param lead how far wrong clocks have put the versions ahead of the time
  * @param endedKeptTicks see {@link Command.KeepEnded}
  * @param recentlyFixed wall clock: the last few values of {@link ClusterState#fixedThrough}, oldest first
  */
 record ControlState(
         boolean manual,
         long version,
+        long lead,
         ClusterState clusterState,
         int endedKeptTicks,
         List<Long> recentlyFixed,
         RecentChanges changes,
         QueryTable queries) {
-    private static final int FORMAT = 6;
+    private static final int FORMAT = 7;
+
+    private static final int FIRST_WITH_LEAD = 7;
 
     private static final int FIRST_WITH_ADDED_VERSIONS = 6;
 
@@ -33,6 +37,7 @@ record ControlState(
     static ControlState founding(ClusterConfig config) {
         return new ControlState(
                 config.schedule().manual(),
+                0,
                 0,
                 ClusterState.founding(config.members()),
                 0,
@@ -44,6 +49,7 @@ record ControlState(
     byte[] snapshot() {
         ByteWriter out = new ByteWriter(4096 + 32 * (int) queries.load().held() + 10 * changes.size())
                 .unsigned(FORMAT)
+                .unsigned(lead)
                 .unsigned(version)
                 .block(Json.write(clusterState))
                 .unsigned(endedKeptTicks);
@@ -61,6 +67,7 @@ record ControlState(
             throw new BadInputException("the control state has format %d; this release reads %d to %d"
                     .formatted(format, OLDEST_FORMAT, FORMAT));
         }
+        long lead = format >= FIRST_WITH_LEAD ? in.unsigned() : 0;
         long version = in.unsigned();
         ClusterState clusterState = Json.read(in.block(), ClusterState.class);
         int endedKeptTicks = format >= FIRST_WITH_ADDED_VERSIONS ? in.unsignedInt() : 0;
@@ -70,6 +77,6 @@ record ControlState(
         QueryTable queries = format > OLDEST_FORMAT
                 ? QueryTable.read(in, clusterState.fixedThrough(), format >= FIRST_WITH_ADDED_VERSIONS)
                 : QueryTable.readFormat2(in, clusterState.fixedThrough());
-        return new ControlState(manual, version, clusterState, endedKeptTicks, recentlyFixed, changes, queries);
+        return new ControlState(manual, version, lead, clusterState, endedKeptTicks, recentlyFixed, changes, queries);
     }
 }

@@ -38,6 +38,7 @@ final class Transition {
     private static final int MOST_TICKS_PUT_OFF = 2;
 
     private long version;
+    private long lead;
     private ClusterState clusterState;
     private int endedKeptTicks;
     private List<Long> recentlyFixed;
@@ -46,6 +47,7 @@ final class Transition {
 
     private Transition(ControlState before) {
         version = before.version() + 1;
+        lead = before.lead();
         clusterState = before.clusterState();
         endedKeptTicks = before.endedKeptTicks();
         recentlyFixed = before.recentlyFixed();
@@ -66,6 +68,7 @@ final class Transition {
                 new ControlState(
                         before.manual(),
                         step.version,
+                        step.lead,
                         step.clusterState,
                         step.endedKeptTicks,
                         step.recentlyFixed,
@@ -94,7 +97,7 @@ final class Transition {
                 noteChange(RecentChanges.keyOfRefusal(firstId), since);
             case Command.Fix(long tick) -> fix(tick);
             case Command.KeepEnded(int ticks) -> endedKeptTicks = ticks;
-            case Command.Leap(long least) -> version = Math.max(version, least);
+            case Command.Leap(long least) -> leap(least);
             case Command.Name(long tick) -> clusterState = clusterState.naming(tick);
             case Command.Publish publish -> clusterState = clusterState.publishing(publish);
             case Command.Rewind(long tick) -> clusterState = clusterState.rewinding(tick);
@@ -114,6 +117,14 @@ final class Transition {
                 clusterState = clusterState.with(clusterState.membership().removing(id));
         }
         return CommandReply.done(version);
+    }
+
+    /** Versions that have got ahead of the time keep their lead, and so go on rising with it. */
+    private void leap(long least) {
+        if (version > least + lead + Command.Leap.SLACK) {
+            lead = version - least;
+        }
+        version = Math.max(version, Math.min(least + lead, Command.Leap.HIGHEST));
     }
 
     private void fix(long tick) {

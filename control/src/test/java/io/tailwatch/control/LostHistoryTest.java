@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Json;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +63,32 @@ class LostHistoryTest {
         version(restored);
 
         assertThatEndIsRefused(OptionalLong.empty(), since);
+    }
+
+    private static ControlState leap(ControlState state, long seconds) {
+        return Transition.apply(state, Json.write(Command.Leap.at(1000 * seconds, "one")))
+                .state();
+    }
+
+    @Test
+    void aClockThatWasOnceAheadMakesNoVersionComeAgain() {
+        ControlState state = leap(leap(new AppliedLog(Schedule.WALL).state, 4600), 1000);
+        byte[] backup = state.snapshot();
+        for (int second = 1001; second < 1060; second++) {
+            state = leap(state, second);
+        }
+        assertThat(leap(ControlState.restore(backup, false), 1070).version()).isGreaterThan(state.version());
+    }
+
+    /** Format 6 is the same, but for the lead after its number. */
+    @Test
+    void aCheckpointWithoutALeadOpensWhole() {
+        AppliedLog log = new AppliedLog(Schedule.WALL);
+        log.add(100, FIRST);
+        byte[] newest = log.state.snapshot();
+        byte[] older = Arrays.copyOfRange(newest, 1, newest.length);
+        older[0] = 6;
+        assertThat(ControlState.restore(older, false).snapshot()).isEqualTo(newest);
     }
 
     @Test

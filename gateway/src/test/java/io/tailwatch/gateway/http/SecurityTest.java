@@ -85,6 +85,25 @@ class SecurityTest {
     }
 
     @Test
+    void theClientGoesOnFromOneServerThatItDoesNotTrust() throws Exception {
+        Path other = Files.createDirectory(folder.resolve("other"));
+        Member member = new Member(0, "127.0.0.1", 0, 0);
+        Keys strange = CertificateAuthority.create(other, "other")
+                .issue(member, other.resolve("0.pem"), other.resolve("0.key"));
+        Keys keys = CertificateAuthority.create(folder, "test")
+                .issue(member, folder.resolve("0.pem"), folder.resolve("0.key"));
+        try (var bad = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, strange, null, trusting(strange));
+                var good = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, keys, null, trusting(keys));
+                var client = new TailwatchClient(
+                        ClientOptions.of(List.of(bad.uri(""), good.uri(""))).withCredentials(keys.caCert(), null))) {
+            for (int turn = 0; turn < 2; turn++) {
+                assertThat(client.request("GET", "/v1/queries/version", null).has("version"))
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
     void theClientTrustsEveryCertificateInItsFile() throws Exception {
         Path other = Files.createDirectory(folder.resolve("other"));
         Member member = new Member(0, "127.0.0.1", 0, 0);

@@ -51,7 +51,7 @@ public final class Move {
             @Nullable RoadGraph newMap,
             Limits limits,
             Consumer<String> out)
-            throws IOException {
+            throws IOException, InterruptedException {
         this.old = old.client();
         this.next = next;
         this.newMap = newMap;

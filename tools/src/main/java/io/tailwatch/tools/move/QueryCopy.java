@@ -82,11 +82,20 @@ final class QueryCopy {
     private final Path recordFile;
     private MoveRecord record;
 
-    QueryCopy(OldQueries old, String oldId, TailwatchClient next, Path recordFile) throws IOException {
+    QueryCopy(OldQueries old, String oldId, TailwatchClient next, Path recordFile)
+            throws IOException, InterruptedException {
         this.old = old;
         this.next = next;
         this.recordFile = recordFile;
-        record = MoveRecord.read(recordFile, oldId);
+        record = MoveRecord.read(recordFile, oldId, foundingOf(next));
+    }
+
+    /** A history is a founding and the time of the latest restore. Clients that have moved stay through a restore. */
+    private static String foundingOf(TailwatchClient cluster) throws InterruptedException {
+        String history = cluster.request("GET", "/v1/queries/history?limit=1", null)
+                .path("history")
+                .asText();
+        return history.replaceFirst("-[0-9]+$", "");
     }
 
     /** Must come before anybody is told that they may leave the old cluster. */

@@ -14,7 +14,7 @@ class PrecedenceTest {
     private static final Query OTHER_RIDE = Query.of(7, 6, 3);
     private static final Query BOOKED = new Query(7, 5, 3, "app", List.of(), 900, 5000);
 
-    private static final MoveRecord SEEN = new MoveRecord(1, "old", Set.of(7L), 200, 200, null);
+    private static final MoveRecord SEEN = new MoveRecord(2, "old", "new", Set.of(7L), 200, 200, null);
     private static final Precedence BEFORE_READY = new Precedence(SEEN, 1000);
     private static final Precedence AFTER_READY = new Precedence(SEEN.ready(), 1000);
 

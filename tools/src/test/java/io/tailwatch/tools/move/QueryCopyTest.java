@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,19 @@ class QueryCopyTest {
     }
 
     @Test
+    void aRecordCountsOnlyForTheFoundingThatItNames() throws IOException {
+        Path file = folder.resolve("move.json");
+        Files.writeString(
+                file,
+                "{'format':1,'from':'old','on_both':[7],'seen_tick':9,'seen_version':657,'ready_tick':9}"
+                        .replace('\'', '"'));
+        MoveRecord.read(file, "old", "first").write(file);
+
+        assertThat(MoveRecord.read(file, "old", "first").readyTick()).isEqualTo(9);
+        assertThat(MoveRecord.read(file, "old", "second").readyTick()).isNull();
+    }
+
+    @Test
     void aQueryOfTheNewClustersOwnDoesNotHideOneThatItLacks() throws Exception {
         String started = ",\"first_tick\":4";
         TailwatchClient old = answering(Map.of(
@@ -61,6 +75,8 @@ class QueryCopyTest {
                 "/v1/feeds/app/queries",
                 "[" + query(1, started) + "]"));
         TailwatchClient next = answering(Map.of(
+                "/v1/queries/history",
+                "{\"history\":\"1-0\"}",
                 "/v1/queries/version",
                 "{\"version\":1}",
                 "/v1/queries",
