@@ -8,4 +8,6 @@ Found by an independent check, by a model that wrote none of the product. The ot
 
 **Fix.** It counts against that server, and the call goes on to another. It is final once no other server is trusted or still may be, so a wrong `ca.pem` fails as soon as each has been tried.
 
+**Fix that failed.** Leaving out the servers that were suspect. A client that has just started suspects healthy ones, whose first handshakes are slow.
+
 **Test.** `SecurityTest.theClientGoesOnFromOneServerThatItDoesNotTrust`.

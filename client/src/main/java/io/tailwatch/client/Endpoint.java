@@ -23,6 +23,9 @@ final class Endpoint {
     final Turnstile connections;
     final Turnstile openings;
     volatile boolean untrusted;
+    /** Whether a connection to it has ever failed. */
+    volatile boolean wasUnreachable;
+
     final AtomicBoolean beingProbed = new AtomicBoolean();
     /** Whether it has been asked for a sign of life since it last answered. */
     final AtomicBoolean beingAsked = new AtomicBoolean();

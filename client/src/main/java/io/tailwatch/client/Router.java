@@ -133,11 +133,13 @@ final class Router implements AutoCloseable {
             if (reply.isSuccess()) {
                 endpoint.untrusted = false;
                 hasTrustedOne = true;
+            } else if (reply.status() == ClientException.NO_REPLY && !reply.hidesOutcome()) {
+                endpoint.wasUnreachable = true;
             }
             return reply;
         }
         endpoint.untrusted = true;
-        return endpoints.stream().anyMatch(other -> !other.untrusted && (hasTrustedOne || !other.isSuspect()))
+        return endpoints.stream().anyMatch(other -> !other.untrusted && (hasTrustedOne || !other.wasUnreachable))
                 ? reply.blamingServer()
                 : reply;
     }
