@@ -1,6 +1,6 @@
 // Calls and streams that outlast the server that they began on.
 
-import { findStatus, isPassing, parse, pause, send } from './servers.js';
+import { findStatus, isPassing, now, parse, pause, send } from './servers.js';
 
 const RETRY_MS = 500;
 const KEEP_ALIVE_MS = 1000;
@@ -17,7 +17,7 @@ let streaming = new AbortController();
 let streamingSince = 0;
 
 async function makingRoom(request) {
-  const crowded = setInterval(() => Date.now() - streamingSince > SHORTEST_TURN_MS && streaming.abort(), CROWDED_MS);
+  const crowded = setInterval(() => now() - streamingSince > SHORTEST_TURN_MS && streaming.abort(), CROWDED_MS);
   return request.finally(() => clearInterval(crowded));
 }
 
@@ -73,7 +73,7 @@ export async function* results(query, fromTick, signal) {
   const headers = {};
   while (!signal.aborted) {
     const connection = (streaming = new AbortController());
-    streamingSince = Date.now();
+    streamingSince = now();
     try {
       const response = await send(`${resultsOf(query)}&keepalive_ms=${KEEP_ALIVE_MS}${start}`, {
         headers,
@@ -82,14 +82,14 @@ export async function* results(query, fromTick, signal) {
         priority: 'low',
       });
       if (response.status === 204) return;
-      let busyAt = Date.now();
+      let busyAt = now();
       for await (const result of events(response)) {
         if (result) {
           headers['Last-Event-ID'] = result.tick;
-          busyAt = Date.now();
+          busyAt = now();
         }
         yield result;
-        if (Date.now() - busyAt > IDLE_MS) connection.abort();
+        if (now() - busyAt > IDLE_MS) connection.abort();
       }
     } catch (error) {
       // The servers have forgotten it.

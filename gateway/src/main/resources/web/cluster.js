@@ -2,7 +2,7 @@
 
 import { call, status } from './api.js';
 import { badge, byId, colour, element, keepChecking, meter, setText, showError } from './dom.js';
-import { pause } from './servers.js';
+import { now, pause } from './servers.js';
 
 const REFRESH_MS = 1000;
 const TRUSTED_MS = 3 * REFRESH_MS;
@@ -32,7 +32,7 @@ export class ClusterView {
   constructor(map, bounds) {
     this.#map = map;
     this.#bounds = bounds;
-    keepChecking(() => Date.now() > this.#trustedUntil && this.#forget(SILENT));
+    keepChecking(() => now() > this.#trustedUntil && this.#forget(SILENT));
   }
 
   async setVisible(visible) {
@@ -42,7 +42,7 @@ export class ClusterView {
     this.#layer[visible ? 'addTo' : 'removeFrom'](this.#map);
     this.#forget();
     if (!visible) return;
-    this.#trustedUntil = Date.now() + TRUSTED_MS;
+    this.#trustedUntil = now() + TRUSTED_MS;
     this.#map.fitBounds(this.#bounds, { animate: false });
     const { signal } = (this.#showing = new AbortController());
     while (!signal.aborted) {
@@ -58,10 +58,10 @@ export class ClusterView {
   async #refresh(signal) {
     const { server: self, servers, loads, problems = [], majority, map, version, control_leader: leader } = await status();
     if (signal.aborted) return;
-    loads.forEach((load) => this.#lastLoads.set(load.server, { ...load, at: Date.now() }));
-    const counted = [...this.#lastLoads.values()].filter(({ at }) => Date.now() - at < COUNTED_MS);
+    loads.forEach((load) => this.#lastLoads.set(load.server, { ...load, at: now() }));
+    const counted = [...this.#lastLoads.values()].filter(({ at }) => now() - at < COUNTED_MS);
     const uncounted = servers.some(({ id }) => !counted.some((load) => load.server === id));
-    this.#trustedUntil = Date.now() + TRUSTED_MS;
+    this.#trustedUntil = now() + TRUSTED_MS;
     const busiest = Math.max(...loads.map((load) => load.match_cpu_ms));
     const mean = sum(loads, 'match_cpu_ms') / loads.length;
     // Without a control leader streams pause, and results that are never written are never counted as stale.

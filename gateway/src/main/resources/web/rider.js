@@ -3,7 +3,7 @@
 import { call, LONGEST_SILENCE_MS, pastResults, persist, results, status as askStatus } from './api.js';
 import { byId, element, keepChecking, setText, showError } from './dom.js';
 import { MatchTable, Stays } from './list.js';
-import { pause, Refusal, serverNow } from './servers.js';
+import { clusterId, now, pause, Refusal, serverNow } from './servers.js';
 import { Trails } from './trails.js';
 import { ALARMING_SILENCE_TICKS, ENDED, isLast, OLD_PATHS, OVERDUE, REFUSED, STARTS_LATER, timeOf, unless, verdictOn, WAITING } from './verdict.js';
 
@@ -35,6 +35,8 @@ export class RiderView {
   /** By id, the queries that the page has named a rider for. It stays with those when their ids are used again. */
   #named = new Map();
   #rider = null;
+  /** Whose lists are shown, in words. */
+  #source = null;
   #status = null;
   /** The latest verdict, and the times at which it lapses without another result or without any word from the server. */
   #claim = null;
@@ -63,7 +65,7 @@ export class RiderView {
   }
 
   async suggest() {
-    this.#standing = persist(() => call(`v1/feeds/default/queries?limit=${KNOWN_QUERIES}`)).catch(() => []);
+    this.#standing = persist(() => call(`v1/feeds/default/queries?limit=${KNOWN_QUERIES}`)).then((all) => all.map(inThisCluster)).catch(() => []);
     const queries = await this.#standing;
     byId('known-riders').replaceChildren(...queries.map(({ rider }) => new Option(rider)));
     const buttons = queries.slice(0, SUGGESTIONS).map((query) =>
@@ -102,7 +104,14 @@ export class RiderView {
       showError(null);
       keepInTouch(signal);
       await this.#run(query, status, signal);
-      if (!signal.aborted) this.#say(unless(this.#claim.verdict, ENDED));
+      const successor = await successorOf(query, signal);
+      if (signal.aborted) return;
+      if (successor) {
+        if (kind === 'query') this.#named.set(id, successor);
+        this.watch(kind, id, true);
+      } else {
+        this.#say(unless(this.#claim.verdict, ENDED));
+      }
     } catch (error) {
       if (signal.aborted) return;
       showError(error);
@@ -141,6 +150,7 @@ export class RiderView {
 
   /** Names the rider, and brings back any alarm from an earlier visit. It asks no server, since none may answer. */
   #introduce({ query, rider, own }) {
+    this.#source = own ? "this page's own query" : `query ${query}`;
     if (rider !== this.#rider) {
       const news = this.#isOverdue() ? OVERDUE : WAITING;
       this.#clear();
@@ -159,7 +169,7 @@ export class RiderView {
   async #run(query, status, signal) {
     const { rider, own } = query;
     const manual = status.clock === 'manual';
-    const inTicks = (ticks) => (manual ? Infinity : Date.now() + ticks * status.tick_ms);
+    const inTicks = (ticks) => (manual ? Infinity : now() + ticks * status.tick_ms);
     const ahead = Math.max(0, (query.first_tick ?? 0) - closedTick(status));
     if (this.#claim.verdict === WAITING) this.#say(ahead > SOON_TICKS ? STARTS_LATER : WAITING, inTicks(ahead + SOON_TICKS));
     const stays = new Stays();
@@ -168,7 +178,7 @@ export class RiderView {
       this.#note(rider, result, stays.update(own ? { ...result, matches: result.matches.slice(0, OWN_K) } : result), status));
     for await (const result of results(query, from, signal)) {
       if (signal.aborted) break;
-      this.#claim.silentAt = Date.now() + LONGEST_SILENCE_MS;
+      this.#claim.silentAt = now() + LONGEST_SILENCE_MS;
       if (result === null) continue;
       const matches = stays.update(result);
       this.#note(rider, result, matches, status);
@@ -210,7 +220,7 @@ export class RiderView {
     const tick = result.tick - silence;
     this.#quiet = { since: tick + 1, through: result.tick };
     if (silence < ALARMING_SILENCE_TICKS || this.#seen?.tick !== tick) {
-      this.#seen = { rider, tick, listTick: result.tick, matches, paths: this.#seen?.paths };
+      this.#seen = { rider, tick, listTick: result.tick, matches, source: this.#source, paths: this.#seen?.paths };
     }
   }
 
@@ -225,22 +235,24 @@ export class RiderView {
   }
 
   #showHeld(status) {
-    const { rider, tick, listTick, matches, paths } = this.#seen;
-    setText('list-age', `OLD: the list at ${timeOf(listTick, status)}`);
+    const { rider, tick, listTick, matches, source, paths } = this.#seen;
+    // The alarm is the rider's, but another query may list fewer vehicles, or leave some out.
+    const origin = source && source !== this.#source ? `, from ${source}` : '';
+    setText('list-age', `OLD: the list at ${timeOf(listTick, status)}${origin}`);
     this.#table.show(matches, status);
     this.#trails.hold({ vehicle: rider, lastTick: isLast(this.#seen, this.#quiet) ? tick : Infinity }, matches, listTick, paths);
   }
 
   /** Without a time at which it is overdue, the verdict is final. */
   #say(verdict, overdueAt) {
-    const silentAt = overdueAt === undefined ? Infinity : Date.now() + LONGEST_SILENCE_MS;
+    const silentAt = overdueAt === undefined ? Infinity : now() + LONGEST_SILENCE_MS;
     this.#claim = verdict && { verdict, overdueAt: overdueAt ?? Infinity, silentAt };
     this.#showVerdict();
   }
 
   #isOverdue() {
     const { verdict, overdueAt, silentAt } = this.#claim;
-    return (verdict.news ?? verdict) === OVERDUE || Date.now() > Math.min(overdueAt, silentAt);
+    return (verdict.news ?? verdict) === OVERDUE || now() > Math.min(overdueAt, silentAt);
   }
 
   #verdictNow() {
@@ -266,7 +278,18 @@ export class RiderView {
 const closedTick = (status) =>
   (status.clock === 'manual' ? status.fixed_through : Math.floor((serverNow() - status.close_delay_ms) / status.tick_ms) - 1);
 
-const findQuery = (id, signal) => persist(() => call(`v1/queries/${id}`), signal, showError);
+const inThisCluster = (query) => ({ ...query, cluster: clusterId() });
+
+const findQuery = (id, signal) => persist(() => call(`v1/queries/${id}`), signal, showError).then(inThisCluster);
+
+/** After a move, the query's copy has another version. One of the page's own is simply added again. */
+async function successorOf(query, signal) {
+  await persist(askStatus, signal);
+  if (query.cluster === clusterId()) return null;
+  if (query.own) return query;
+  const copy = await findQuery(query.query, signal).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+  return copy?.rider === query.rider ? copy : null;
+}
 
 async function addQuery(rider, status, signal) {
   const query = String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
@@ -276,7 +299,7 @@ async function addQuery(rider, status, signal) {
   const end = () => persist(() => call(`v1/queries/${query}`, { method: 'DELETE', keepalive: true })).catch(() => {});
   if (signal.aborted) end();
   signal.addEventListener('abort', end);
-  return { ...added, rider, own: true };
+  return inThisCluster({ ...added, rider, own: true });
 }
 
 /** Keeps the clock and the list of servers fresh, and leaves a server that has frozen with its connections open. */

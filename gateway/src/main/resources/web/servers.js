@@ -4,6 +4,10 @@ const TOKEN = 'tailwatch-token';
 const STATUS_TIMEOUT_MS = 2500;
 const HEAD_START_MS = 300;
 const OTHERS_ASKED = 3;
+/** For leaving a server that still answers. */
+const RELIEF_MS = 1000;
+/** Browsers blur their clocks, by less than this. */
+const LEAST_STEP_MS = 250;
 
 /** An address to put before a path. The empty one is the page's own, which may be a proxy's. */
 let current = '';
@@ -11,6 +15,22 @@ let leaving = new AbortController();
 let members = [];
 let clockOffsetMs;
 let asking = null;
+let cluster;
+let skewMs = Date.now() - performance.now();
+let startMs = skewMs;
+
+/**
+ * A time that never goes back. The browser's steady clock may stand still while its machine sleeps, so the wall clock's
+ * steps forward count too.
+ */
+export function now() {
+  const stepMs = Date.now() - performance.now() - skewMs;
+  if (Math.abs(stepMs) > LEAST_STEP_MS) {
+    skewMs += stepMs;
+    startMs += Math.max(0, stepMs);
+  }
+  return performance.now() + startMs;
+}
 
 export class Refusal extends Error {
   constructor(status, message) {
@@ -25,7 +45,9 @@ export const isPassing = (error) => !(error instanceof Refusal) || error.status 
 export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
-export const serverNow = () => Date.now() + (clockOffsetMs ?? 0);
+/** As of the latest status. Behind a load balancer, another cluster can take its place. */
+export const clusterId = () => cluster;
+export const serverNow = () => now() + (clockOffsetMs ?? 0);
 
 /** Ids have 63 bits and JavaScript's numbers 53, so ids are read as strings. */
 export const parse = (json) => JSON.parse(json.replace(/"(query|rider|vehicle)":(\d+)/g, '"$1":"$2"'));
@@ -47,7 +69,7 @@ async function sendTo(server, path, options) {
 
 /**
  * The cluster's status. If the current server is slow to give it or has no majority, others are asked too, and the page
- * moves to the first that has one, or else to any that answers.
+ * moves to the first that has one, or else to any that answers. It also leaves one that is draining, if another is not.
  */
 export function findStatus() {
   asking ??= askAround().finally(() => { asking = null; });
@@ -59,15 +81,27 @@ async function askAround() {
   const inMajority = async (answer) => ((await answer).status.majority === false ? Promise.reject() : answer);
   const prompt = await Promise.race([inMajority(own).catch(() => null), pause(HEAD_START_MS)]);
   const others = prompt ? [] : candidates().map(statusOf);
-  const { server, status } = prompt ?? await Promise.any([own, ...others].map(inMajority))
+  const { server, status } = await reliefFor(prompt) ?? prompt ?? await Promise.any([own, ...others].map(inMajority))
     .catch(() => own.catch((error) => Promise.any(others).catch(() => Promise.reject(error))));
   members = status.servers;
+  cluster = status.cluster_id;
   if (server !== current) {
     current = server;
     leaving.abort();
     leaving = new AbortController();
   }
   return status;
+}
+
+const isDraining = ({ server, servers }) => servers.some(({ id, draining }) => id === server && draining);
+
+function reliefFor(answer) {
+  if (!answer || !isDraining(answer.status)) return null;
+  const willing = candidates().map(statusOf).map(async (asked) => {
+    const { status } = await asked;
+    return status.majority === false || isDraining(status) ? Promise.reject() : asked;
+  });
+  return Promise.race([Promise.any(willing).catch(() => null), pause(RELIEF_MS)]);
 }
 
 /** A server that is cut off calls all others down, so those are tried too, after any that are up. */
@@ -80,11 +114,11 @@ function candidates() {
 }
 
 async function statusOf(server) {
-  const sentAt = Date.now();
+  const sentAt = now();
   const response = await sendTo(server, 'v1/status', { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
   const status = parse(await response.text());
   // The server read its clock between the request and the reply, so a slow reply only widens what is possible.
-  const [least, most] = [status.now_ms - Date.now(), status.now_ms - sentAt];
+  const [least, most] = [status.now_ms - now(), status.now_ms - sentAt];
   clockOffsetMs = Math.min(Math.max(clockOffsetMs ?? least, least), most);
   return { server, status };
 }

@@ -2,7 +2,7 @@
 
 import { call } from './api.js';
 import { badge, byId, element, showError } from './dom.js';
-import { Refusal } from './servers.js';
+import { now, Refusal } from './servers.js';
 
 const CLOSEST_ZOOM = 17;
 const WEIGHT = 3;
@@ -64,7 +64,7 @@ export class Trails {
   }
 
   isBehind() {
-    return !this.#forbidden && Date.now() - this.#behindSince > LONGEST_LAG_MS;
+    return !this.#forbidden && now() - this.#behindSince > LONGEST_LAG_MS;
   }
 
   /** The positions that are drawn, by vehicle. */
@@ -77,6 +77,7 @@ export class Trails {
    * only if the path reaches `rider.lastTick`.
    */
   hold(rider, matches, tick, kept = {}) {
+    if (this.#forbidden) return;
     if (tick !== this.#shown?.tick || rider.lastTick > (this.#shown.lastTick ?? tick)) {
       const paths = { ...kept, ...this.paths() };
       const wanted = wantedFor(rider, matches, tick);
@@ -92,8 +93,8 @@ export class Trails {
    */
   async show(rider, matches, tick, kept = {}) {
     if (this.#forbidden) return;
-    this.#waiting = { rider, matches, tick, kept, since: this.#waiting?.since ?? Date.now() };
-    this.#behindSince = Math.min(this.#behindSince, Date.now());
+    this.#waiting = { rider, matches, tick, kept, since: this.#waiting?.since ?? now() };
+    this.#behindSince = Math.min(this.#behindSince, now());
     if (this.#loading) return;
     this.#loading = true;
     try {

@@ -10,6 +10,7 @@ import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Who a server is, from its configuration file and the files beside it. The host of {@code self} is where it listens. */
@@ -39,17 +40,16 @@ record Identity(
                     }
                     return read(added, Member.class);
                 });
+        Path cert = configFile.resolveSibling(name + ".pem");
+        Path key = configFile.resolveSibling(name + ".key");
+        // A file that is away must not turn a secured server into an open one.
+        boolean secured = Stream.of(caCert, cert, key).anyMatch(Files::exists);
         return new Identity(
                 config,
                 ListenAddress.of(
                         self, config.members(), options.listen(), Files.exists(caCert) && Files.exists(tokens)),
-                Files.exists(caCert)
-                        ? new Keys(
-                                caCert,
-                                existing(configFile.resolveSibling(name + ".pem")),
-                                existing(configFile.resolveSibling(name + ".key")))
-                        : null,
-                Files.exists(tokens) ? Tokens.read(tokens) : null);
+                secured ? new Keys(existing(caCert), existing(cert), existing(key)) : null,
+                secured || Files.exists(tokens) ? Tokens.read(tokens) : null);
     }
 
     static Path tokensFile(Path configFile) {

@@ -120,7 +120,10 @@ final class AuditLog {
         return request -> {
             var _ = AuditedRequest.methodAndPath(request);
             request.addHeadersEndHandler(_ -> {
-                int status = request.response().getStatusCode();
+                // An EventSource gets 200 for a refusal too.
+                int status = request.failure() == null
+                        ? request.response().getStatusCode()
+                        : Refusal.of(Failures.cause(request.failure())).status();
                 note(request, status == 200 ? null : status);
             });
             handler.handle(request);

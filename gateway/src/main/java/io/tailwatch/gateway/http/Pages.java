@@ -47,13 +47,15 @@ final class Pages {
     }
 
     void addTo(Router router, OtherOrigins origins) {
+        // A page may outlive every server that was a member when it loaded, so the policy cannot list them.
+        String scheme = origins.parts().keys() == null ? "http:" : "https:";
         byPath.forEach((path, page) -> router.get(path)
                 .handler(request -> request.response()
                         .putHeader("Content-Type", page.mediaType() + "; charset=utf-8")
                         .putHeader(
                                 "Content-Security-Policy",
                                 "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; connect-src 'self' "
-                                        + String.join(" ", origins.ofMembers()))
+                                        + scheme)
                         .putHeader("X-Content-Type-Options", "nosniff")
                         .putHeader("Cache-Control", "no-cache")
                         .end(page.content())));

@@ -141,6 +141,25 @@ class AuditLogTest {
     }
 
     @Test
+    void anEventSourceThatIsToldToTryLaterHasStartedNoStream() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.cluster.majority = false;
+            String[] browser = {"Accept: text/event-stream", "Cache-Control: no-cache", "Sec-Fetch-Mode: cors"};
+            try (Socket socket = api.sendRaw("GET /v1/queries/7/results", new byte[0], 1, browser)) {
+                assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                        .isEqualTo("HTTP/1.1 200");
+            }
+
+            TestGateway.await(
+                    "it is flushed", () -> !lines(api.parts.auditFolder()).isEmpty());
+            assertThat(lines(api.parts.auditFolder()))
+                    .singleElement()
+                    .asString()
+                    .contains("\"status\":503");
+        }
+    }
+
+    @Test
     void aBadEscapeIsRefusedBeforeAnythingIsDoneAndIsNotQuoted() throws IOException {
         Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
         byte[] member = "{\"id\":9,\"host\":\"localhost\",\"http_port\":1,\"peer_port\":2}".getBytes(UTF_8);

@@ -55,6 +55,35 @@ class MapFailoverBrowserTest extends MapInBrowser {
     }
 
     @Test
+    void movesToAServerThatWasAddedAfterItLoaded() {
+        try (TestGateway first = startPair(null, null)) {
+            Member second = first.cluster.members.removeLast();
+            browser.get(first.uri("/?view=cluster").toString());
+            awaitText("#speaker", "As server 0 sees it");
+            first.cluster.members.add(second);
+            first.cluster.majority = false;
+            awaitText("#speaker", "As server 1 sees it");
+        }
+    }
+
+    @Test
+    void leavesAServerThatIsDraining() {
+        try (TestGateway first = startPair(null, null)) {
+            browser.get(first.uri("/?view=cluster").toString());
+            awaitText("#speaker", "As server 0 sees it");
+            browser.executeScript("""
+                    const real = fetch;
+                    window.fetch = async (url, options) => {
+                      if (!url.endsWith('status')) return real(url, options);
+                      const status = await (await real(url, options)).json();
+                      status.servers.find(({id}) => id === 0).draining = 'slow_disk';
+                      return Response.json(status);
+                    }""");
+            awaitText("#speaker", "As server 1 sees it");
+        }
+    }
+
+    @Test
     void theClusterViewLeavesAServerWithoutAMajorityAndSaysWhoseWordItShows() {
         try (TestGateway first = startPair(null, null)) {
             browser.get(first.uri("/?view=cluster").toString());

@@ -16,6 +16,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
 
 /** The map shows nothing old, unknown or of another rider as this rider's present, and drops no alarm. */
@@ -103,8 +105,69 @@ class MapTruthBrowserTest extends MapInBrowser {
         publish(Status.EXACT, 0, 8);
 
         awaitText("#error", "without paths");
+        publish(Status.EXACT, 4, 8);
+        awaitText("#headline", "RIDER SILENT");
+        publish(Status.EXACT, 0, 8);
+        awaitText("#headline", "Exact and on time");
         assertThat(browser.findElements(By.cssSelector("#map svg path, #map [title^=Vehicle]")))
                 .isEmpty();
+    }
+
+    @Test
+    void aStepBackOfTheBrowsersClockRevivesNoOldList() {
+        watchOnTheWallClock();
+        publish(Status.EXACT, 0, 8);
+        awaitText("#matches", "8");
+        awaitText("#headline", "STALE: no new results");
+
+        browser.executeScript("""
+                const now = Date.now;
+                Date.now = () => now() - 120000;
+                document.dispatchEvent(new Event('visibilitychange'))""");
+
+        assertThat(text("headline")).isEqualTo("STALE: no new results");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,Exact and on time", "9,the query has ended"})
+    void behindALoadBalancerItFollowsOnlyItsOwnRidersCopyInANewCluster(long rider, String headline) {
+        watchOnTheWallClock();
+        publish(Status.EXACT, 0, 8);
+        awaitText("#matches", "8");
+        api.send("DELETE", "/v1/queries/7", "");
+        api.cluster.book.addNow(List.of(Query.of(7, rider, 10)));
+        // The same server stands for the new cluster, which has another id and knows nothing of the old query.
+        browser.executeScript("""
+                const real = fetch;
+                window.fetch = async (url, options) => {
+                  if (url.includes(`added_version=${arguments[0]}&`)) return Response.json({}, {status: 404});
+                  if (!url.endsWith('status')) return real(url, options);
+                  return Response.json({...await (await real(url, options)).json(), cluster_id: 'new'});
+                }""", api.cluster.book.lives(7).getFirst().addedVersion());
+
+        long movedAt = tick;
+
+        await("the verdict", () -> {
+            publish(Status.EXACT, 0, 9);
+            LockSupport.parkNanos(200_000_000);
+            return text("headline").contains(headline) && tick > movedAt + 15;
+        });
+        assertThat(text("rider-name")).isEqualTo("Rider 5");
+    }
+
+    @Test
+    void aHeldListSaysWhenItIsAnotherQuerys() {
+        watchOnTheWallClock();
+        api.cluster.book.addNow(List.of(Query.of(70, 5, 1)));
+        publish(Status.EXACT, 0, 8);
+        publish(Status.EXACT, 4, 9);
+        awaitText("#list-age", "OLD");
+        assertThat(text("list-age")).doesNotContain("query");
+        api.cluster.answers = MapTruthBrowserTest::noPath;
+
+        open("/?query=70");
+
+        awaitText("#list-age", "from query 7");
     }
 
     @Test
