@@ -158,6 +158,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | Entry | What went wrong | Fixed? |
 | --- | --- | --- |
 | [add-server-took-the-majority](bug-add-server-took-the-majority.md) | `add-server` stopped a serving cluster, and a refused one stayed in its folder | Yes |
+| [added-while-retiring](bug-added-while-retiring.md) | `add-server` said "Added" of a server that was retiring | Yes |
 | [addition-raced-the-end-of-its-feed](bug-addition-raced-the-end-of-its-feed.md) | In a move, an addition that raced the end of its feed was lost or revived | Yes |
 | [alert-silenced-by-one-server](bug-alert-silenced-by-one-server.md) | One restarted server silenced the alert that results had stopped | Yes |
 | [archive-across-a-snapshot-restore](bug-archive-across-a-snapshot-restore.md) | After a restore of volume snapshots, `incident` gave another rider's results | In part |
@@ -173,6 +174,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [client-repaired-from-a-stale-cluster](bug-client-repaired-from-a-stale-cluster.md) | In a move the client undid other backends' changes, and could not leave a dead cluster | Yes |
 | [clusters-ended-a-query-at-different-ticks](bug-clusters-ended-a-query-at-different-ticks.md) | In a move, listeners got a tick after the last one that `endQuery` returned | No |
 | [coordinates-waited-for-the-warm-up](bug-coordinates-waited-for-the-warm-up.md) | A ready server with one thread refused timely coordinates as late | Yes |
+| [counter-leap-hides-a-fork](bug-counter-leap-hides-a-fork.md) | A counter's leap hides a lone founder's fork | No |
 | [cuts-that-standing-aside-does-not-mend](bug-cuts-that-standing-aside-does-not-mend.md) | Two kinds of partial cut stopped results, although a working majority could be chosen | Yes |
 | [early-position-during-a-leap](bug-early-position-during-a-leap.md) | A clock that leapt during the check of an early position gave it another outcome | Yes |
 | [empty-folder-condemned-disk](bug-empty-folder-condemned-disk.md) | One start on an empty folder made the real disk count as lost | Yes |
@@ -220,21 +222,29 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [map-frozen-under-exact](bug-map-frozen-under-exact.md) | The live map stood still under "Exact and on time" | Yes |
 | [map-read-the-wrong-minute](bug-map-read-the-wrong-minute.md) | Back from another page, the live map read the wrong minute | Yes |
 | [map-showed-another-riders-list](bug-map-showed-another-riders-list.md) | The live map showed one rider's list under another's name | Yes |
+| [map-through-changes](bug-map-through-changes.md) | The live map misled after a clock step, a move, a lost right or growth | Yes |
 | [members-after-restore](bug-members-after-restore.md) | A restored cluster counted by the members of the history that it had given up | Yes |
 | [move-miscounted-queries](bug-move-miscounted-queries.md) | move from 0.2.0 said Ready with a query missing | Yes |
 | [move-missed-vehicles](bug-move-missed-vehicles.md) | move said Ready while a vehicle reported only to the old cluster | Yes |
+| [move-record-outlived-the-new-cluster](bug-move-record-outlived-the-new-cluster.md) | `move` trusted the record of an earlier founding of the new cluster | Yes |
 | [move-revived-an-ended-query](bug-move-revived-an-ended-query.md) | Repeating move started an ended query again | Yes |
+| [move-said-unsaved-of-a-saved-position](bug-move-said-unsaved-of-a-saved-position.md) | In a move, `send` said that a position was not saved which the other cluster had saved | Yes |
 | [move-saw-an-old-only-change](bug-move-saw-an-old-only-change.md) | move saw a backend change only the old cluster, and said Ready | Yes |
 | [network-assumptions](bug-network-assumptions.md) | Three things were wrongly assumed of Vert.x and Netty | Yes |
 | [new-archive-after-a-restore](bug-new-archive-after-a-restore.md) | An archive that was first started after a restore gave wrong evidence | Yes |
 | [nginx-said-not-saved](bug-nginx-said-not-saved.md) | Behind the documented nginx, positions that were answered "not saved" were saved | Yes |
 | [numbers-misread](bug-numbers-misread.md) | Thousands were read as fractions, and ticks with three decimals were dropped | Yes |
+| [old-copy-of-a-lone-founder](bug-old-copy-of-a-lone-founder.md) | An old file copy of a lone founder makes two whole disks give way | No |
 | [old-feed-reads-hold-up-resumes](bug-old-feed-reads-hold-up-resumes.md) | Streams that read a large feed from long ago kept a rider's resume stale | Yes |
+| [one-bad-host-puts-others-aside](bug-one-bad-host-puts-others-aside.md) | One host's failing links put three good servers aside | No |
 | [one-end-ended-two-queries](bug-one-end-ended-two-queries.md) | Behind a proxy that repeats, one `endQuery` also ended another backend's later query | Yes |
 | [one-phone-takes-all-streams](bug-one-phone-takes-all-streams.md) | One phone's token could take all of a server's streams | Yes |
+| [one-untrusted-server-ended-client-calls](bug-one-untrusted-server-ended-client-calls.md) | One server with an untrusted certificate ended the client's subscriptions and failed its positions | Yes |
 | [open-ticks-before-the-first](bug-open-ticks-before-the-first.md) | On the manual clock, ticks before the first named one could fill the heap | Yes |
+| [open-ticks-close-replicas](bug-open-ticks-close-replicas.md) | With hundreds of open ticks, a healthy server closes replicas | No |
 | [osmnx-lengths-unchecked](bug-osmnx-lengths-unchecked.md) | OSMnx tables passed with lengths in any unit | Yes |
 | [osmnx-line-reversed](bug-osmnx-line-reversed.md) | An OSMnx line that ran from v to u was joined to the wrong ends | Yes |
+| [osmnx-units-among-winding-streets](bug-osmnx-units-among-winding-streets.md) | An OSMnx table in another unit passes if many of its streets wind | No |
 | [outputs-overwrote-inputs](bug-outputs-overwrote-inputs.md) | Commands overwrote their inputs, and left half an output | Yes |
 | [partly-cut-server-keeps-its-lease](bug-partly-cut-server-keeps-its-lease.md) | A server that kept only its neighbours accepted work for over 3 s | Yes |
 | [passing-disk-error-erased-logs](bug-passing-disk-error-erased-logs.md) | A passing disk error let any leader erase a follower's log | Yes |
@@ -243,12 +253,14 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [positions-stayed-on-disk](bug-positions-stayed-on-disk.md) | Positions stayed on a running server's disk for over eight minutes | Yes |
 | [ready-with-an-old-view](bug-ready-with-an-old-view.md) | A server was ready, and answered, with an old copy of the control state | Yes |
 | [refused-addition-started-later](bug-refused-addition-started-later.md) | A delayed copy of an addition that had been refused started its queries | Yes |
+| [refused-event-source-audited-as-started](bug-refused-event-source-audited-as-started.md) | A refused `EventSource` was audited as a stream that had started | Yes |
 | [region-without-room](bug-region-without-room.md) | An admitted fleet in one district ran the servers out of heap, one after another | Yes |
 | [repair-hid-a-copy](bug-repair-hid-a-copy.md) | A backup that needed repair passed for the original at its second start | Yes |
 | [repeats-far-ahead-fill-the-heap](bug-repeats-far-ahead-fill-the-heap.md) | On the manual clock, repeating one saved batch filled every heap | Yes |
 | [replaced-secrets-kept-working](bug-replaced-secrets-kept-working.md) | Removed secrets kept working while the tokens file was broken, blank or missing | Yes |
 | [replay-waited-for-itself](bug-replay-waited-for-itself.md) | replay waited for ticks that only its own close would admit | Yes |
 | [reply-over-a-message](bug-reply-over-a-message.md) | A region could need more from one shard than a message holds, and probes were not charged | Yes |
+| [restore-condemned-good-disks](bug-restore-condemned-good-disks.md) | After a restore, the next power cut condemned the restored disks | Yes |
 | [restored-cluster-gave-a-version-again](bug-restored-cluster-gave-a-version-again.md) | A restored cluster gave an `added_version` out again, to another rider's query | Yes |
 | [resumes-exhaust-heap](bug-resumes-exhaust-heap.md) | Twelve resumes of a large feed ran a server out of heap | Yes |
 | [retire-server-early-or-never](bug-retire-server-early-or-never.md) | `retire-server` returned early or never, and `set-zones` could return early | Yes |
@@ -257,17 +269,23 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [rolling-restart-piles-up](bug-rolling-restart-piles-up.md) | A rolling restart by the manual piled the whole city on the last server | Yes |
 | [score-over-2-60](bug-score-over-2-60.md) | An exact result left out a vehicle whose score was over 2^60 | Yes |
 | [second-founding-served-on](bug-second-founding-served-on.md) | A second founding served on after it had met the first | Yes |
+| [servers-added-after-the-backup](bug-servers-added-after-the-backup.md) | Servers that were added after a backup ran a second cluster, or split the restored one | Yes |
 | [short-export-replayed](bug-short-export-replayed.md) | An export that was too short replayed as exact | Yes |
+| [snapshots-joined-histories](bug-snapshots-joined-histories.md) | A restore of volume snapshots without one server joined two histories | Yes |
 | [sole-voter-unfenced](bug-sole-voter-unfenced.md) | A replica that took itself for the sole voter led without a fence | Yes |
 | [stale-view-after-restore](bug-stale-view-after-restore.md) | A server that ran through a restore kept the lost queries | Yes |
+| [standing-query-taken-for-a-later-one](bug-standing-query-taken-for-a-later-one.md) | The client ended or followed a later query in place of a `StandingQuery` | Yes |
+| [start-without-tokens-file](bug-start-without-tokens-file.md) | A secured server that started without `tokens.json` needed no token | Yes |
 | [status-names-vehicles](bug-status-names-vehicles.md) | The status gave any token some vehicles and their exact places | Yes |
 | [stop-leaves-a-shard-without-majority](bug-stop-leaves-a-shard-without-majority.md) | A stopping server left at once although its shard's other replica was down | Yes |
 | [subscription-skipped-the-ticks-before-a-copy](bug-subscription-skipped-the-ticks-before-a-copy.md) | After a move, a subscription skipped the ticks before its query was copied | Yes |
 | [terms-leapt-alike](bug-terms-leapt-alike.md) | After a restore, a group's term could be one that it had used before | Yes |
 | [thread-for-every-batch](bug-thread-for-every-batch.md) | On Java 17 a dead cluster cost a thread for every batch, and small batches were given up too soon | Yes |
+| [token-names-share-a-ration](bug-token-names-share-a-ration.md) | Two tokens can share a ration of conflicts | No |
 | [truncation-and-closing](bug-truncation-and-closing.md) | A truncated log was not synced, and closing a replica could hang | Yes |
 | [two-add-servers-lose-keys](bug-two-add-servers-lose-keys.md) | Of two `add-server` commands at once, the refused one deleted the other's keys | Yes |
 | [two-zones-cut-apart](bug-two-zones-cut-apart.md) | A broken link between two zones made every result stale until it was mended | Yes |
+| [unknown-voter-refused](bug-unknown-voter-refused.md) | A replica with an old list of voters refused the only possible leader | Yes |
 | [unreadable-scratch-page](bug-unreadable-scratch-page.md) | A scratch page that could not be read was not taken for damage | Yes |
 | [waiting-exports-take-all-connections](bug-waiting-exports-take-all-connections.md) | Exports of a future tick took every connection of a server | Yes |
 | [warm-up-exhausts-heap](bug-warm-up-exhausts-heap.md) | The warm-up exhausted a heap that the server had just accepted | Yes |
