@@ -174,7 +174,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [client-repaired-from-a-stale-cluster](bug-client-repaired-from-a-stale-cluster.md) | In a move the client undid other backends' changes, and could not leave a dead cluster | Yes |
 | [clusters-ended-a-query-at-different-ticks](bug-clusters-ended-a-query-at-different-ticks.md) | In a move, listeners got a tick after the last one that `endQuery` returned | No |
 | [coordinates-waited-for-the-warm-up](bug-coordinates-waited-for-the-warm-up.md) | A ready server with one thread refused timely coordinates as late | Yes |
-| [counter-leap-hides-a-fork](bug-counter-leap-hides-a-fork.md) | A counter's leap hides a lone founder's fork | No |
+| [counter-leap-hides-a-fork](bug-counter-leap-hides-a-fork.md) | A counter's leap hid a lone founder's fork | Yes |
 | [cuts-that-standing-aside-does-not-mend](bug-cuts-that-standing-aside-does-not-mend.md) | Two kinds of partial cut stopped results, although a working majority could be chosen | Yes |
 | [early-position-during-a-leap](bug-early-position-during-a-leap.md) | A clock that leapt during the check of an early position gave it another outcome | Yes |
 | [empty-folder-condemned-disk](bug-empty-folder-condemned-disk.md) | One start on an empty folder made the real disk count as lost | Yes |
