@@ -12,11 +12,8 @@ record Shards(int count, Groups groups, Liveness liveness) {
         return shard + 1;
     }
 
-    /** Part of the stored format. The mixing is MurmurHash3's, so that ids with any pattern spread evenly. */
     int of(long vehicle) {
-        long hash = (vehicle ^ (vehicle >>> 33)) * 0xff51afd7ed558ccdL;
-        hash = (hash ^ (hash >>> 33)) * 0xc4ceb9fe1a85ec53L;
-        return (int) (((hash >>> 32) * count) >>> 32);
+        return ShardHash.shardOf(vehicle, count);
     }
 
     /** The shard's leader if it is known and up, else {@link #NOBODY}. */

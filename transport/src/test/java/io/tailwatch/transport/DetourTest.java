@@ -106,6 +106,7 @@ class DetourTest {
         }
     }
 
+    /** As callers do, it suspects again and again: no suspicion counts just after a reply, such as a roll call's. */
     private byte[] overdue(CompletableFuture<byte[]> reply) {
         await("the reply", () -> {
             peers.suspect(1);

@@ -3,6 +3,7 @@ package io.tailwatch.faults.check;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Replies;
+import io.tailwatch.log.ShardHash;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
@@ -172,7 +173,7 @@ final class PositionCheck {
         stories.forEach((position, story) -> {
             if (story.isDoubtful() && !winners.containsKey(position.vehicle())) {
                 doubtful.add(position.vehicle());
-                if (wasWaitedOut(tick, story.expired)) {
+                if (wasWaitedOut(tick, position.vehicle(), story)) {
                     findings.count("positions in doubt that expired while their shard waited for proof", 1);
                 } else {
                     findings.breach(Rule.NO_OUTCOME, "tick %d %s: %s", tick, position, String.valueOf(story.unknown));
@@ -205,10 +206,16 @@ final class PositionCheck {
         return new Tick(saved.build(), doubtful, retried, refused);
     }
 
-    private boolean wasWaitedOut(long tick, @Nullable Exchange expired) {
-        return expired != null
+    /** Only a doubt that the power cut itself raised is excused, and only in a shard that had to wait. */
+    private boolean wasWaitedOut(long tick, long vehicle, Story story) {
+        Exchange unknown = story.unknown;
+        Exchange expired = story.expired;
+        return unknown != null
+                && expired != null
                 && evidence.all(Event.WaitedOut.class).stream()
-                        .anyMatch(wait -> expired.repliedMs() > wait.fromMs()
+                        .anyMatch(wait -> wait.shards().contains(ShardHash.shardOf(vehicle, wait.ofShards()))
+                                && unknown.repliedMs() + Findings.SLACK_MS >= wait.fromMs()
+                                && expired.repliedMs() > wait.fromMs()
                                 && tick <= schedule.tickAt(wait.toMs()) + MAX_TICKS_AHEAD);
     }
 

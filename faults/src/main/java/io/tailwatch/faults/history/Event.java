@@ -106,8 +106,8 @@ public sealed interface Event {
     /** These servers were down in this period, or could not exchange messages promptly with the rest. */
     record Outage(List<Integer> servers, long fromMs, long toMs) implements Event {}
 
-    /** Shards fell silent in this period, and went on only when all their positions until then had expired. */
-    record WaitedOut(long fromMs, long toMs) implements Event {}
+    /** These shards fell silent in this period, and went on only when all their positions until then had expired. */
+    record WaitedOut(List<Integer> shards, int ofShards, long fromMs, long toMs) implements Event {}
 
     /** The server could not reach a majority at any time in this period. */
     record Minority(int server, long fromMs, long toMs) implements Event {}

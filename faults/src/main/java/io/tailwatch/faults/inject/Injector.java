@@ -231,6 +231,8 @@ public final class Injector {
     private void restartWithout(int late, Roles roles) throws IOException, InterruptedException {
         for (boolean outlastsTheWait : new boolean[] {false, true}) {
             operator.awaitWhole();
+            // What an earlier fault left in doubt must be settled now, since this one's wait does not excuse it.
+            Thread.sleep(PAUSE);
             List<Integer> others = roles.allBut(List.of(late));
             var recovery = new RecoveryWithout(late, others, Load.status(wire), operator);
             long killedMs = System.currentTimeMillis();
@@ -244,7 +246,7 @@ public final class Injector {
             Thread.sleep(PAUSE);
             recovery.awaitAllThatNeedNotWait();
             if (outlastsTheWait) {
-                history.accept(new Event.WaitedOut(killedMs, System.currentTimeMillis()));
+                history.accept(recovery.waitedOut(killedMs, System.currentTimeMillis()));
                 recovery.awaitExpiry(startMs, load.schedule());
                 Thread.sleep(PAUSE);
             }

@@ -1,6 +1,7 @@
 package io.tailwatch.faults.inject;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.inject.Operator.StuckException;
 import io.tailwatch.model.Schedule;
 import java.util.List;
@@ -15,6 +16,9 @@ import java.util.stream.IntStream;
 record RecoveryWithout(int absent, List<Integer> others, JsonNode before, Operator operator) {
     /** In place of a shard's number. */
     private static final int CONTROL = -1;
+
+    /** The manual promises the wait of this window for any smaller one. */
+    private static final int LEAST_WINDOW = 60;
 
     /** Also demands that the rest have no leader, and that their voters name the absent server. */
     void awaitAllThatNeedNotWait() throws StuckException, InterruptedException {
@@ -32,8 +36,8 @@ record RecoveryWithout(int absent, List<Integer> others, JsonNode before, Operat
 
     /** No shard may go on early, and then all must, with every server ready unless the control group waits. */
     void awaitExpiry(long startMs, Schedule schedule) throws StuckException, InterruptedException {
-        long expiryMs = schedule.closeMillis(
-                schedule.tickAt(startMs) + 2L * before.required("window").asInt() + Schedule.KEPT_TICKS);
+        int window = Math.max(before.required("window").asInt(), LEAST_WINDOW);
+        long expiryMs = schedule.closeMillis(schedule.tickAt(startMs) + 2L * window + Schedule.KEPT_TICKS);
         while (groups().anyMatch(this::mustWait) && System.currentTimeMillis() < expiryMs) {
             for (int server : others) {
                 JsonNode now = operator.awaitStatus(server, "for a status", _ -> true);
@@ -53,6 +57,13 @@ record RecoveryWithout(int absent, List<Integer> others, JsonNode before, Operat
                 operator.awaitReady(server);
             }
         }
+    }
+
+    Event.WaitedOut waitedOut(long fromMs, long toMs) {
+        List<Integer> shards = groups().filter(group -> group != CONTROL && mustWait(group))
+                .boxed()
+                .toList();
+        return new Event.WaitedOut(shards, before.path("shards").size(), fromMs, toMs);
     }
 
     private IntStream groups() {

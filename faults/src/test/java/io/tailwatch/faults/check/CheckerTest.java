@@ -7,6 +7,7 @@ import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Purpose;
 import io.tailwatch.faults.history.Event.Topic;
 import io.tailwatch.faults.history.History;
+import io.tailwatch.log.ShardHash;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
@@ -152,11 +153,14 @@ class CheckerTest {
 
     @Test
     void anOutcomeMayExpireUnknownOnlyIfItsShardWaitedItOut() throws IOException {
-        events.add(new Event.WaitedOut(START_MS - 9000, START_MS - 3000));
+        int shard = ShardHash.shardOf(4, 2);
+        events.add(new Event.WaitedOut(List.of(shard), 2, START_MS - 9000, START_MS - 3000));
+        events.add(new Event.WaitedOut(List.of(shard), 2, START_MS + 3000, START_MS + 9000));
+        events.add(new Event.WaitedOut(List.of(1 - shard), 2, START_MS, START_MS + 9000));
         send(TICK, 4, 0, START_MS, "unknown");
         send(TICK, 4, 0, START_MS + 200_000, "expired");
         assertThat(broken()).containsExactly(Rule.NO_OUTCOME);
-        events.add(new Event.WaitedOut(START_MS, START_MS + 9000));
+        events.add(new Event.WaitedOut(List.of(0, 1), 2, START_MS, START_MS + 9000));
         assertThat(broken()).isEmpty();
         send(TICK, 5, 0, START_MS, "unknown");
         assertThat(broken()).containsExactly(Rule.NO_OUTCOME);
