@@ -1,11 +1,14 @@
-# An OSMnx table in another unit passes if many of its streets wind
+# An OSMnx table in another unit passed if many of its streets wound
 
-Status: open.
+Status: fixed.
 
-Found by an independent check, by a model that wrote none of the product. It takes over a quarter of the rows. [The check](bug-osmnx-lengths-unchecked.md) also refuses an empty `length` on a row with bends, which used to be read.
+Found by an independent check, by a model that wrote none of the product. With over a quarter of the rows winding, a table in degrees was accepted, and its straight streets of 111 m were 0 m long.
+[The check](bug-osmnx-lengths-unchecked.md) also refused an empty `length` on a row with bends, which 0.3.0 read.
 
-**Cause.** Rows with bends count in the check, though their lengths are never used.
+**Cause.** Rows with bends counted in the check, though their lengths are never used.
 
-**Fix.** None has been tried. It should skip them.
+**Fix.** Neither the check of units nor that of thousands reads them. They still count towards the table's size: otherwise a table with only a few straight streets would be too small to judge, and pass.
 
-**Test.** None yet.
+**Cost.** None.
+
+**Tests.** `MisreadGraphTest.windingStreetsHideNoUnit` and `theLengthOfARowWithBendsIsNotRead`.

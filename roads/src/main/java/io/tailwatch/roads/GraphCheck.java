@@ -107,6 +107,9 @@ public enum GraphCheck {
             int length = rows.column();
             long leadOfFractions = 0;
             while (table.next()) {
+                if (!rows.isUsed()) {
+                    continue;
+                }
                 double metres = rows.length();
                 if (table.mayPartThousands(length)) {
                     double straight = rows.straightMetres();
@@ -130,7 +133,11 @@ public enum GraphCheck {
         LengthUnits units = new LengthUnits();
         LengthRows rows = LengthRows.of(table, graph);
         while (table.next()) {
-            units.add(rows.length(), rows.straightMetres(), rows.lat());
+            if (rows.isUsed()) {
+                units.add(rows.length(), rows.straightMetres(), rows.lat());
+            } else {
+                units.addRoadWithBends();
+            }
         }
         return units.plainUnit()
                 .map(unit -> rows.name()

@@ -35,6 +35,11 @@ record LengthRows(CsvTable table, RoadGraph graph, String name, IntSupplier from
         return table.column(name);
     }
 
+    /** False if the graph has this row's length from its line. */
+    boolean isUsed() {
+        return !OsmnxTables.isEdgeTable(table) || !OsmnxTables.hasBends(table);
+    }
+
     double length() {
         return table.decimal(column(), -1, Double.MAX_VALUE);
     }

@@ -36,6 +36,12 @@ final class LengthUnits {
     private final long[] loose = new long[UNITS.size()];
     private final long[] close = new long[UNITS.size()];
     private long edges;
+    private long withBends;
+
+    /** It has no say on the unit. But where a table gives bends its other roads are straight, so few of them suffice. */
+    void addRoadWithBends() {
+        withBends++;
+    }
 
     void add(double length, double straightMetres, double lat) {
         if (length <= 0 || straightMetres < 1) {
@@ -57,13 +63,13 @@ final class LengthUnits {
     Optional<String> plainUnit() {
         return IntStream.range(0, UNITS.size())
                 .filter(i -> 4 * loose[i] > 3 * edges)
-                .filter(i -> edges >= MANY_EDGES
+                .filter(i -> edges + withBends >= MANY_EDGES
                         || 4 * close[i] >= edges
                         || UNITS.get(i).equals(DEGREES))
                 .boxed()
                 .max((one, other) -> Long.compare(loose[one] + close[one], loose[other] + close[other]))
                 .map(i -> UNITS.get(i).name())
                 .or(() -> Optional.of("travel times in seconds")
-                        .filter(_ -> edges >= FEWEST_TIMES && 10 * likeSeconds >= 9 * edges));
+                        .filter(_ -> edges > 0 && edges + withBends >= FEWEST_TIMES && 10 * likeSeconds >= 9 * edges));
     }
 }

@@ -78,6 +78,12 @@ final class OsmnxTables {
         return nodes;
     }
 
+    /** For a table that has been read. The length of such a row is not used. */
+    static boolean hasBends(CsvTable table) {
+        String line = table.has("geometry") ? table.text(table.column("geometry")) : "";
+        return line.indexOf(',') != line.lastIndexOf(',');
+    }
+
     private static List<Fix> line(CsvTable table) {
         int column = table.column("geometry");
         if (table.text(column).isEmpty()) {

@@ -108,6 +108,43 @@ class MisreadGraphTest {
         assertThat(GraphFolder.read(folder).edgeCount()).isEqualTo(2);
     }
 
+    /** Streets of 111 m in a row, and then crescents that are twice as long as their chords. */
+    private void osmnxStreets(String separator, int straight, String length, String crescentLength) throws IOException {
+        StringBuilder nodes = new StringBuilder("osmid,y,x\n0,50,0\n");
+        StringBuilder edges = new StringBuilder("u|v|length|geometry\n");
+        for (int i = 0; i < straight + 20; i++) {
+            double south = 50 + i / 1000.0;
+            double north = 50 + (i + 1) / 1000.0;
+            double east = i % 2 == 0 ? 0.0009 : -0.0009;
+            String crescent =
+                    "\"LINESTRING (0 %s, %s %s, %s %s, 0 %s)\"".formatted(south, east, south, east, north, north);
+            nodes.append("%s,%s,0\n".formatted(i + 1, north));
+            edges.append(
+                    "%s|%s|%s\n".formatted(i, i + 1, i < straight ? length + "|" : crescentLength + "|" + crescent));
+        }
+        Files.writeString(folder.resolve("nodes.csv"), nodes);
+        Files.writeString(folder.resolve("edges.csv"), edges.toString().replace("|", separator));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "30, 0.001, 0.0028, degrees",
+        "30, 0.111, 0.24, kilometres",
+        "2, 0.12, 0.24, kilometres",
+        "2, 8, 60, seconds"
+    })
+    void windingStreetsHideNoUnit(int straight, String length, String crescentLength, String unit) throws IOException {
+        osmnxStreets(",", straight, length, crescentLength);
+        assertThatThrownBy(() -> GraphFolder.read(folder)).hasMessageContaining(unit);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"',', 30, ''", "';', 30, ''", "',', 2, NA", "',', 0, 0.001"})
+    void theLengthOfARowWithBendsIsNotRead(String separator, int straight, String crescentLength) throws IOException {
+        osmnxStreets(separator, straight, "111.2", crescentLength);
+        assertThat(totalDm(GraphFolder.read(folder))).isEqualTo(straight * 1112L + 20 * (1112 + 2 * 643));
+    }
+
     @Test
     void aWriteThatWasCutOffBetweenItsRenamesIsFinished() throws IOException {
         road(",", "100", "100");
