@@ -91,20 +91,27 @@ final class GraphCommand {
                                     "Keeps the part nearest to this place, such as an island, instead of the largest.")
                     @Nullable
                     String around,
-            @Option(names = "--force", description = "Replaces the graph in --out even if most of its roads are gone.")
+            @Option(
+                            names = "--force",
+                            description = "Replaces the graph in --out even if most or all of its ids are lost.")
                     boolean force)
             throws IOException {
         Progress.note("Reading " + file + "...");
         var imported = OsmImport.read(file, around == null ? null : place(around));
         GraphFolder.finishWriting(out);
         EdgeIds ids = new EdgeIds(imported.graph(), earlier == null && GraphFolder.holdsGraph(out) ? out : earlier);
-        if (!force && ids.retiresMost() && (earlier == null || Outputs.areSame(earlier, out))) {
+        if (earlier != null && !Outputs.areSame(earlier, out)) {
+            // Whatever graph is there passes none of its ids on.
+            Outputs.fill(out, force, ids::write);
+        } else if (force || !ids.retiresMost()) {
+            ids.write(out);
+        } else {
             throw new BadInputException(
                     ("%s lacks most roads of the graph in %s, whose ids would be retired for good. If it is"
                                     + " the right extract, give another folder, or --force")
                             .formatted(file, out));
         }
-        announce(ids.write(out), out);
+        announce(ids.graph(), out);
         System.out.println(imported.leftOut());
         System.out.println(ids.changes());
     }

@@ -60,6 +60,21 @@ class OutputsTest {
     }
 
     @Test
+    void anImportThatKeepsAnotherFoldersIdsReplacesAGraphOnlyIfForced() {
+        Run.succeeding(folder, "graph import @/other.osm --out @/earlier");
+        String command = "graph import @/other.osm --keep-ids-from @/earlier --out @/g";
+        String graph = GraphFolder.fingerprint(folder.resolve("g"));
+
+        assertThat(Run.of(folder, command).err()).contains("--force");
+        assertThat(GraphFolder.fingerprint(folder.resolve("g"))).isEqualTo(graph);
+
+        Run.succeeding(folder, command + " --force");
+        Run.succeeding(folder, command);
+        assertThat(GraphFolder.fingerprint(folder.resolve("g")))
+                .isEqualTo(GraphFolder.fingerprint(folder.resolve("earlier")));
+    }
+
+    @Test
     void anUnfinishedFileLeavesTheEarlierOne() throws IOException {
         try (OutputFile file = OutputFile.create(folder.resolve("good"))) {
             file.stream().write(new byte[1 << 20]);

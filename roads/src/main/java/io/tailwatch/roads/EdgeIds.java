@@ -175,7 +175,7 @@ public final class EdgeIds {
         return FIRST_ID + Math.floorMod(mixed, Integer.MAX_VALUE - FIRST_ID);
     }
 
-    RoadGraph graph() {
+    public RoadGraph graph() {
         return numbered.build();
     }
 
