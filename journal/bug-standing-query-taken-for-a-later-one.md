@@ -9,7 +9,7 @@ Found by an independent check, by a model that wrote none of the product. After 
 **Fix.** No two clusters give out one version, so a query's own is asked for in any cluster. `Copies` alone says what else can be it: a query with its body, in a cluster that this client has moved to, that was
 added before `finishMove` or began no later than the original. A repeat returns the same object.
 
-**What is left.** A copy does not name its original. So the same body, added again by another backend before `finishMove` or for the same first tick, passes for the copy.
+**What is left.** A copy does not name its original. So the same body, [added again during the move](bug-same-body-passed-for-the-copy.md), can still pass for the copy.
 
 **Cost.** `finishMove` reads the new cluster's version. A client that took no part in a move follows an earlier query by its id.
 

@@ -21,10 +21,9 @@ record Comparison(Router old, Router next, Backoff backoff) {
 
     private static final int MOST_NAMED = 10;
 
-    /** For subscriptions to feeds, which any backend may have changed. A dead old cluster holds nobody back. */
+    /** For subscriptions to feeds, which any backend may have changed. */
     void requireAlike(Predicate<String> feeds) throws InterruptedException {
-        if (!old.lastReply(Call.of("GET", "/v1/queries/version"), backoff.atMost(Destinations.STANDBY_PATIENCE))
-                .isSuccess()) {
+        if (!ShownQuery.answers(old, backoff)) {
             return;
         }
         Map<Long, Query> onOld = ShownQuery.standing(old, backoff);

@@ -49,6 +49,12 @@ record ShownQuery(
         return reply.status() == 404 ? Optional.empty() : Optional.of(Json.read(reply.bodyOfRead(), ShownQuery.class));
     }
 
+    /** Whether an old cluster, which must hold nobody back if it is dead, is worth asking for its queries. */
+    static boolean answers(Router cluster, Backoff backoff) throws InterruptedException {
+        return cluster.lastReply(Call.of("GET", "/v1/queries/version"), backoff.atMost(Destinations.STANDBY_PATIENCE))
+                .isSuccess();
+    }
+
     /** By id, all that stand or are yet to start. */
     static Map<Long, Query> standing(Router cluster, Backoff backoff) throws InterruptedException {
         Map<Long, Query> all = new HashMap<>();

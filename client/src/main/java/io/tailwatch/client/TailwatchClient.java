@@ -76,7 +76,7 @@ public final class TailwatchClient implements AutoCloseable {
                 throw new IllegalStateException("a move has already begun; finish or abandon it first");
             }
             Cluster next = new Cluster(newCluster);
-            copies.beginMove(next.router);
+            copies.beginMove(router(), next.router);
             clusters = new Destinations(List.of(clusters.serving(), next), clusters.serving());
         }
     }
@@ -95,7 +95,7 @@ public final class TailwatchClient implements AutoCloseable {
         take(backoff -> {
             serveFromNew(backoff);
             Cluster next = moving().get(1);
-            copies.finishMove(next.router, new QueryChange(next.router, backoff).version());
+            copies.finishMove(moving().get(0).router, next.router, backoff);
             keepOnly(next);
         });
     }

@@ -231,6 +231,75 @@ class MovingQueriesTest {
         assertThat(next.standing()).containsExactly(FIRST);
     }
 
+    private void replaceByTheSame(FakeCluster... clusters) {
+        publish(2);
+        for (FakeCluster cluster : clusters) {
+            cluster.end(7);
+            cluster.add(FIRST);
+        }
+    }
+
+    private void assertThatAnEndAfterTheMoveLeavesTheNextQuery(StandingQuery standing) throws InterruptedException {
+        client.finishMove();
+        assertThatThrownBy(() -> client.endQuery(standing)).hasMessageContaining("no query 7 that is this one");
+        assertThat(next.standing()).containsExactly(FIRST);
+    }
+
+    @Test
+    void theSameBodyAddedAgainDuringTheMoveIsNotTheCopy() throws InterruptedException {
+        StandingQuery standing = addToBoth();
+        replaceByTheSame(old, next);
+        assertThatAnEndAfterTheMoveLeavesTheNextQuery(standing);
+    }
+
+    @Test
+    void anEndThatReachedOnlyTheOldClusterCanBeRepeatedAfterTheMove() throws InterruptedException {
+        StandingQuery standing = old.add(FIRST);
+        publish(2);
+        next.add(FIRST);
+        old.end(7);
+        client.finishMove();
+
+        client.endQuery(standing);
+        assertThat(next.standing()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a copy does not name its original", withExceptions = AssertionError.class)
+    void theSameBodyPutInItsPlaceByAFinishedBackendIsNotTheCopy() throws InterruptedException {
+        StandingQuery standing = addToBoth();
+        replaceByTheSame(next);
+        assertThatAnEndAfterTheMoveLeavesTheNextQuery(standing);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateCopyIsEndedAfterTheMoveWhetherOrNotTheOldClusterAnswered(boolean isDown) throws InterruptedException {
+        StandingQuery standing = old.add(FIRST);
+        publish(2);
+        next.add(FIRST);
+        old.down = isDown;
+        client.finishMove();
+
+        assertThat(client.endQuery(standing)).isEqualTo(2);
+        assertThat(next.standing()).isEmpty();
+    }
+
+    @Test
+    void aQueryIsKnownByTheCopyOfItsCopy() throws IOException, InterruptedException {
+        StandingQuery standing = addToBoth();
+        client.finishMove();
+        try (var third = new FakeCluster(2000)) {
+            client.beginMove(third.options());
+            third.tick = 2;
+            third.add(FIRST);
+            client.finishMove();
+
+            assertThat(client.endQuery(standing)).isEqualTo(2);
+            assertThat(third.standing()).isEmpty();
+        }
+    }
+
     @Test
     void aRepeatedAdditionGivesTheObjectThatKeepsItsCopysVersion() throws InterruptedException {
         assertThat(client.addQuery(FIRST)).isSameAs(client.addQuery(FIRST));
