@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The manual's nginx configuration, without TLS, before three servers that answer as they are told. */
@@ -105,9 +107,11 @@ class LoadBalancerTest {
         }
     }
 
-    private int send(String request) throws IOException {
+    private int send(String request, String... headers) throws IOException {
         try (var socket = SocketChannel.open(UnixDomainSocketAddress.of(folder.resolve("socket")))) {
-            String text = request + " HTTP/1.0\r\nHost: site\r\nContent-Length: 4\r\n\r\nbody";
+            String text = request + " HTTP/1.0\r\nHost: site\r\n"
+                    + Stream.of(headers).map(header -> header + "\r\n").collect(Collectors.joining())
+                    + "Content-Length: 4\r\n\r\nbody";
             socket.write(StandardCharsets.UTF_8.encode(text));
             String reply = new String(Channels.newInputStream(socket).readAllBytes(), StandardCharsets.UTF_8);
             return Integer.parseInt(reply.substring(9, 12));
@@ -149,6 +153,21 @@ class LoadBalancerTest {
         }
         statuses.clear();
         assertThat(send("POST /v1/positions")).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "text/event-stream, no-cache, Sec-Fetch-Mode: cors, 200",
+        "text/event-stream, no-cache, Origin: http://app, 200",
+        "text/event-stream, no-cache, User-Agent: curl, 502",
+        "text/event-stream, max-age=0, Sec-Fetch-Mode: cors, 502",
+        "*/*, no-cache, Sec-Fetch-Mode: cors, 502"
+    })
+    void onlyAnEventSourceGetsAnEmptyStreamWhenNoServerAnswers(String accept, String cache, String other, int status)
+            throws IOException {
+        servers.forEach(server -> server.stop(0));
+        assertThat(send("GET /v1/queries/7/results", "Accept: " + accept, "Cache-Control: " + cache, other))
+                .isEqualTo(status);
     }
 
     @Test
