@@ -32,6 +32,8 @@ final class QueryCopy {
     /** A batch is refused whole if a client has changed any query in it. */
     private static final int BATCH = 1000;
 
+    private static final int BATCH_SHRINKS_BY = 4;
+
     /** A query that ends within this many ticks is over before it could be copied. */
     private static final int ENDING_TICKS = 3;
 
@@ -109,7 +111,7 @@ final class QueryCopy {
     }
 
     Pass pass() throws IOException, InterruptedException {
-        return pass(Set.of());
+        return pass(Set.of(), BATCH);
     }
 
     /**
@@ -117,7 +119,7 @@ final class QueryCopy {
      *
      * @param freed ids whose queries have just been ended to make room for the old cluster's
      */
-    private Pass pass(Set<Long> freed) throws IOException, InterruptedException {
+    private Pass pass(Set<Long> freed, int batch) throws IOException, InterruptedException {
         Difference now = look();
         Set<ListedQuery> suspects = new HashSet<>(now.missing());
         suspects.addAll(now.surplus());
@@ -134,11 +136,10 @@ final class QueryCopy {
                 idsOf(missing.stream()
                         .filter(query -> !taken.contains(query.query()) && !freed.contains(query.query()))),
                 now);
-        List<Long> started = start(
-                missing.stream()
-                        .filter(query -> !taken.contains(query.query()) && !withheld.contains(query.query()))
-                        .toList(),
-                now.version());
+        List<ListedQuery> wanted = missing.stream()
+                .filter(query -> !taken.contains(query.query()) && !withheld.contains(query.query()))
+                .toList();
+        List<Long> started = start(wanted, batch, now.version());
         remember(now, started);
         Pass done = new Pass(
                 now.old().queries().size(),
@@ -147,9 +148,17 @@ final class QueryCopy {
                 surplus.stream().filter(id -> !ended.contains(id)).sorted().toList(),
                 problem(now, withheld, missing.size() - started.size()));
         // An id that has just been freed can be taken only under a version that is newer than its end.
-        return missing.stream().anyMatch(query -> ended.contains(query.query()))
-                ? pass(ended).after(done)
-                : done;
+        boolean hasMadeRoom = missing.stream().anyMatch(query -> ended.contains(query.query()));
+        // What was refused for another query's sake is owed by this pass. A later one would put it down to a client.
+        int refused = wanted.size() - started.size();
+        if (!hasMadeRoom && (refused == 0 || batch == 1)) {
+            return done;
+        }
+        Set<Long> stillFree = new HashSet<>(freed);
+        started.forEach(stillFree::remove);
+        stillFree.addAll(ended);
+        int smaller = refused == 0 ? batch : Math.max(1, Math.min(batch, refused) / BATCH_SHRINKS_BY);
+        return pass(stillFree, smaller).after(done);
     }
 
     private static List<Long> idsOf(Stream<ListedQuery> queries) {
@@ -187,10 +196,10 @@ final class QueryCopy {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private List<Long> start(List<ListedQuery> queries, long version) throws InterruptedException {
+    private List<Long> start(List<ListedQuery> queries, int size, long version) throws InterruptedException {
         List<Long> started = new ArrayList<>();
-        for (int from = 0; from < queries.size(); from += BATCH) {
-            List<ListedQuery> batch = queries.subList(from, Math.min(queries.size(), from + BATCH));
+        for (int from = 0; from < queries.size(); from += size) {
+            List<ListedQuery> batch = queries.subList(from, Math.min(queries.size(), from + size));
             if (change("POST", "/v1/queries", batch, version)) {
                 started.addAll(idsOf(batch.stream()));
             }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,8 +33,19 @@ class QueryCopyTest {
 
     /** A cluster with these replies, by path. Like release 0.2.0, it refuses the list of queries unless given one. */
     private TailwatchClient answering(Map<String, String> replies) throws IOException {
+        return answering(replies, _ -> false);
+    }
+
+    /** It refuses a change whose body passes the test, as overtaken. */
+    private TailwatchClient answering(Map<String, String> replies, Predicate<String> isOvertaken) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
+            if (!exchange.getRequestMethod().equals("GET")
+                    && isOvertaken.test(new String(exchange.getRequestBody().readAllBytes(), UTF_8))) {
+                exchange.sendResponseHeaders(412, -1);
+                exchange.close();
+                return;
+            }
             String path = exchange.getRequestURI().getPath();
             byte[] body = replies.getOrDefault(path, "{}").getBytes(UTF_8);
             exchange.sendResponseHeaders(
@@ -64,6 +76,31 @@ class QueryCopyTest {
 
         assertThat(MoveRecord.read(file, "old", "first").readyTick()).isEqualTo(9);
         assertThat(MoveRecord.read(file, "old", "second").readyTick()).isNull();
+    }
+
+    @Test
+    void aQueryThatAClientIsChangingLeavesNoOtherForALaterPass() throws Exception {
+        TailwatchClient old = answering(Map.of(
+                "/v1/status",
+                "{\"fixed_through\":9}",
+                "/v1/queries",
+                "{\"queries\":[%s,%s,%s]}".formatted(query(1, ""), query(2, ""), query(3, ""))));
+        TailwatchClient next = answering(
+                Map.of(
+                        "/v1/queries/history",
+                        "{\"history\":\"1-0\"}",
+                        "/v1/queries/version",
+                        "{\"version\":1}",
+                        "/v1/queries",
+                        "{\"queries\":[]}"),
+                body -> body.contains("\"query\":2,"));
+
+        QueryCopy.Pass pass = new QueryCopy(
+                        new OldQueries(old, List.of(), List.of()), "old", next, folder.resolve("move.json"))
+                .pass();
+
+        assertThat(pass.changed()).isEqualTo(2);
+        assertThat(pass.problem().orElseThrow()).startsWith("1 queries are not copied yet");
     }
 
     @Test
