@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.Query;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,8 @@ import java.util.stream.Stream;
 
 /** Finds the queries that the new cluster of a move does not have as the old one does. It changes neither. */
 record Comparison(Router old, Router next, Backoff backoff) {
-    /** A change reaches one cluster a moment before the other. */
-    private static final int ROUNDS = 3;
+    /** A change reaches the old cluster first, and may then wait for an election in the new one. */
+    private static final Duration TIME_TO_ARRIVE = Duration.ofSeconds(3);
 
     /** Changes that are this close may be two that reached the clusters in different orders. */
     private static final int RACING_TICKS = 2;
@@ -39,12 +40,15 @@ record Comparison(Router old, Router next, Backoff backoff) {
                 behind.add(id);
             }
         }
+        for (Backoff wait = backoff.atMost(TIME_TO_ARRIVE); !behind.isEmpty() && wait.pause(); ) {
+            behind = differing(behind);
+        }
         requireEmpty(behind);
     }
 
     private SortedSet<Long> differing(Collection<Long> ids) throws InterruptedException {
         SortedSet<Long> left = new TreeSet<>(ids);
-        for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
+        if (!left.isEmpty()) {
             Map<Long, Query> onOld = ShownQuery.standing(old, backoff);
             Map<Long, Query> onNew = ShownQuery.standing(next, backoff);
             left.removeIf(id -> Objects.equals(onOld.get(id), onNew.get(id)));

@@ -17,6 +17,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,25 @@ class MovingQueriesTest {
 
         assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[7]");
         assertThat(next.streams).isEmpty();
+    }
+
+    @Test
+    void aFeedMovesOnceAChangeThatIsOnItsWayHasArrived() throws InterruptedException {
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        old.add(FIRST);
+        AtomicBoolean wasMissed = new AtomicBoolean();
+        next.holds = exchange -> {
+            // It arrives only after a look at that very query has missed it.
+            if (wasMissed.getAndSet(exchange.getRequestURI().getPath().equals("/v1/queries/7"))) {
+                next.add(FIRST);
+            }
+            return false;
+        };
+
+        client.moveSubscriptions();
+        next.tick = 1;
+        heard.await(1);
+        assertThat(heard.results).containsExactly("1:1*");
     }
 
     @Test
