@@ -37,9 +37,23 @@ record CopiedChange(Cluster old, QueryChange change) {
     private boolean standsInOld(ShownQuery copy, boolean ifLeft) throws InterruptedException {
         return inOld(
                 cluster -> ShownQuery.read(cluster, copy.query(), null, change.backoff)
-                        .filter(query -> !query.wasCutShort() && query.stated().equals(copy.stated()))
-                        .isPresent(),
+                                .filter(query ->
+                                        !query.wasCutShort() && query.stated().equals(copy.stated()))
+                                .isPresent()
+                        && (copy.untilTick() == null || mayBeListed(cluster, copy.query())),
                 () -> ifLeft);
+    }
+
+    /** Only the list tells whether a query has been ended at its own last tick. */
+    private boolean mayBeListed(Router cluster, long id) throws InterruptedException {
+        try {
+            return ShownQuery.isListed(cluster, id, change.backoff);
+        } catch (ClientException failure) {
+            if (failure.status() == CANNOT_LIST) {
+                return true;
+            }
+            throw failure;
+        }
     }
 
     /** Leaves it if another backend has added it since the old cluster ended the id's query. */

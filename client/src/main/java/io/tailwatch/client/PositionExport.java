@@ -12,11 +12,12 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The saved positions of one tick after another. It goes on at another server when one fails. It reads one cluster, and fails
- * once the client has left that. For one thread.
+ * once the client's subscriptions have left that. For one thread.
  */
 public final class PositionExport implements AutoCloseable {
     /** Far longer than an election, and far shorter than a tick stays in the log. */
@@ -26,7 +27,7 @@ public final class PositionExport implements AutoCloseable {
 
     private record Clock(String clock, long tickMs, long closeDelayMs, long fixedThrough) {}
 
-    private final Cluster cluster;
+    private final Supplier<Cluster> serving;
     private final Router router;
     private final long untilTick;
     private long nextTick;
@@ -34,9 +35,9 @@ public final class PositionExport implements AutoCloseable {
     private Endpoint endpoint;
     private @Nullable StreamConnection connection;
 
-    PositionExport(Cluster cluster, long fromTick, long untilTick) {
-        this.cluster = cluster;
-        router = cluster.router;
+    PositionExport(Supplier<Cluster> serving, long fromTick, long untilTick) {
+        this.serving = serving;
+        router = serving.get().router;
         this.untilTick = untilTick;
         nextTick = fromTick;
         endpoint = router.best();
@@ -96,12 +97,13 @@ public final class PositionExport implements AutoCloseable {
         return source;
     }
 
-    /** A cluster that has been left goes on closing ticks, without the positions that are sent since. */
+    /** Once subscribers have moved, any sender may leave the cluster. It goes on closing ticks, without their positions. */
     private void requireInUse(long tick) {
-        if (router.isClosed()) {
+        boolean isLeft = !serving.get().router.equals(router);
+        if (isLeft || router.isClosed()) {
             close();
             nextTick = tick;
-            throw cluster.isLeft()
+            throw isLeft
                     ? new ClientException(
                             ClientException.NO_REPLY,
                             "the client has left the cluster of this export; open another from tick " + tick)

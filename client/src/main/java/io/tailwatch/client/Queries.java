@@ -5,6 +5,8 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +89,14 @@ final class Queries {
             try {
                 return start(change, call);
             } catch (ClientException failure) {
-                if (failure.status() != 409 || failure.mayHaveTakenEffect() || !wait.pause()) {
+                if (failure.status() != 409 || failure.mayHaveTakenEffect()) {
                     throw failure;
+                }
+                if (!wait.pause()) {
+                    throw new ClientException(
+                            409,
+                            failure.getMessage()
+                                    + " in the new cluster; if other backends have finished or abandoned the move, do so too, and repeat this");
                 }
             }
         }
@@ -135,8 +143,11 @@ final class Queries {
         if (standing != null && !copies.isSame(change.cluster, standing, query)) {
             return Optional.empty();
         }
-        Optional<Ended> ended = copy == null ? change.endUnless(query, () -> false) : copy.end(query);
         Long itsVersion = query.addedVersion();
+        // The old cluster has no say on a query that was added to the new one alone.
+        boolean isOriginal =
+                standing != null && version != null && version == standing.addedVersion() && version.equals(itsVersion);
+        Optional<Ended> ended = copy == null || isOriginal ? change.endUnless(query, () -> false) : copy.end(query);
         if (standing != null && itsVersion != null && ended.isPresent()) {
             copies.note(standing, Map.of(change.cluster, itsVersion));
         }
@@ -145,10 +156,17 @@ final class Queries {
 
     /** If two clusters end it at different ticks, only up to the earlier can either serve it. */
     static long lastTickOf(List<Ended> lives) {
-        List<Ended> stood =
-                lives.stream().filter(life -> !life.before().wasCutShort()).toList();
-        ShownQuery ended = (stood.isEmpty() ? lives : stood).get(0).after();
-        return stood.stream()
+        // A cluster that some backends have left may still have an earlier query as the id's newest.
+        Ended latest = Collections.max(
+                lives,
+                Comparator.comparing(Ended::isCutShortNow)
+                        .thenComparingLong(life -> life.after().last()));
+        ShownQuery ended = latest.after();
+        // If an earlier try reached only the old cluster, the new one has gone on since.
+        boolean isRepeat = latest.isCutShortNow() && !lives.get(0).isCutShortNow();
+        return lives.stream()
+                .filter(life ->
+                        life.isCutShortNow() || (!isRepeat && life.after().last() >= ended.first()))
                 .map(Ended::after)
                 .filter(copy -> copy.stated().equals(ended.stated()))
                 .mapToLong(ShownQuery::last)

@@ -17,7 +17,11 @@ final class QueryChange {
     private record Version(long version, @Nullable Long tick) {}
 
     /** The query before and after its end. */
-    record Ended(Router cluster, ShownQuery before, ShownQuery after) {}
+    record Ended(Router cluster, ShownQuery before, ShownQuery after) {
+        boolean isCutShortNow() {
+            return !before.wasCutShort() && after.wasCutShort();
+        }
+    }
 
     final Router cluster;
     final Backoff backoff;

@@ -66,7 +66,7 @@ record ShownQuery(
         Call first = Call.of("GET", "/v1/queries").with("limit", Query.MAX_PER_REQUEST);
         List<ShownQuery> all = new ArrayList<>();
         for (Call call = first; ; ) {
-            Page page = Json.read(cluster.lastReply(call, backoff).bodyOfRead(), Page.class);
+            Page page = page(cluster, call, backoff);
             all.addAll(page.queries());
             Long after = page.nextAfter();
             if (after == null) {
@@ -74,6 +74,16 @@ record ShownQuery(
             }
             call = first.with("after", after);
         }
+    }
+
+    static boolean isListed(Router cluster, long id, Backoff backoff) throws InterruptedException {
+        Call first = Call.of("GET", "/v1/queries").with("limit", 1);
+        return page(cluster, id == 0 ? first : first.with("after", id - 1), backoff).queries().stream()
+                .anyMatch(query -> query.query() == id);
+    }
+
+    private static Page page(Router cluster, Call call, Backoff backoff) throws InterruptedException {
+        return Json.read(cluster.lastReply(call, backoff).bodyOfRead(), Page.class);
     }
 
     static Call call(String method, long id, @Nullable Long addedVersion) {

@@ -227,9 +227,8 @@ public final class TailwatchClient implements AutoCloseable {
         List<Subscription> followers = subscriptions.ofQuery(id);
         List<QueryChange.Ended> lives = queries.end(clusters, id, standing);
         long lastTick = Queries.lastTickOf(lives);
-        List<QueryChange.Ended> cutShort = lives.stream()
-                .filter(life -> !life.before().wasCutShort() && life.after().wasCutShort())
-                .toList();
+        List<QueryChange.Ended> cutShort =
+                lives.stream().filter(QueryChange.Ended::isCutShortNow).toList();
         for (Subscription follower : followers) {
             lastTick = follower.endsWith(cutShort, lastTick);
         }
@@ -288,7 +287,7 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Reads the saved positions of these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
     public PositionExport export(long fromTick, long untilTick) {
-        return new PositionExport(clusters.serving(), fromTick, untilTick);
+        return new PositionExport(() -> clusters.serving(), fromTick, untilTick);
     }
 
     /**

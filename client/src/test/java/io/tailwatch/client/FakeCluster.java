@@ -14,9 +14,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -51,6 +53,10 @@ final class FakeCluster implements AutoCloseable {
 
     private final List<StandingQuery> lives = new ArrayList<>();
     private final Map<Long, Long> changedAt = new HashMap<>();
+
+    /** The added versions of those that have been ended, even if at their own last tick. */
+    private final Set<Long> deleted = new HashSet<>();
+
     private long version;
 
     private record Answer(int status, Object body) {}
@@ -86,6 +92,7 @@ final class FakeCluster implements AutoCloseable {
 
     private StandingQuery end(StandingQuery life, long after) {
         changedAt.put(life.query().id(), ++version);
+        deleted.add(life.addedVersion());
         var ended = new StandingQuery(
                 life.query(), life.firstTick(), Math.min(life.lastTick(), after), life.addedVersion());
         lives.set(lives.indexOf(life), ended);
@@ -93,10 +100,11 @@ final class FakeCluster implements AutoCloseable {
     }
 
     synchronized List<Query> standing() {
-        return lives.stream()
-                .filter(life -> life.lastTick() == life.query().untilTick())
-                .map(StandingQuery::query)
-                .toList();
+        return lives.stream().filter(this::stands).map(StandingQuery::query).toList();
+    }
+
+    private boolean stands(StandingQuery life) {
+        return !deleted.contains(life.addedVersion());
     }
 
     private synchronized Optional<StandingQuery> newest(Predicate<StandingQuery> test) {
@@ -148,8 +156,7 @@ final class FakeCluster implements AutoCloseable {
                         Map.of(
                                 "queries",
                                 lives.stream()
-                                        .filter(life ->
-                                                life.lastTick() == life.query().untilTick())
+                                        .filter(this::stands)
                                         .map(life -> shown(life).body())
                                         .toList()));
             default -> newest(named(exchange)).map(FakeCluster::shown).orElse(new Answer(404, Map.of()));

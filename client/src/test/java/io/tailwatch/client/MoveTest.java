@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MoveTest {
@@ -152,8 +154,10 @@ class MoveTest {
         }
     }
 
-    @Test
-    void anExportFailsOnceItsClusterIsLeft() throws IOException, InterruptedException {
+    /** Once subscribers have moved, another backend may finish, and send only to the new cluster. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anExportFailsOnceItsClusterIsLeft(boolean finishes) throws IOException, InterruptedException {
         try (FakeServer old = new FakeServer((number, exchange) -> {
                     exchange.sendResponseHeaders(200, 0);
                     for (long tick = 5; tick <= 6; tick++) {
@@ -165,7 +169,10 @@ class MoveTest {
                 TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next));
                 PositionExport export = client.export(5, Query.FOREVER)) {
             assertThat(export.next().tick()).isEqualTo(5);
-            client.finishMove();
+            client.moveSubscriptions();
+            if (finishes) {
+                client.finishMove();
+            }
             assertThatThrownBy(export::next).hasMessageContaining("open another from tick 6");
         }
     }

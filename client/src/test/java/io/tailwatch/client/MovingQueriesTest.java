@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -401,6 +402,76 @@ class MovingQueriesTest {
         client.moveSubscriptions();
         next.end(7);
         assertThatCode(() -> client.addQuery(SECOND)).doesNotThrowAnyException();
+    }
+
+    private static Query firstOver(long fromTick, long untilTick) {
+        return new Query(7, 1, 1, Query.DEFAULT_FEED, List.of(), fromTick, untilTick);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a copy does not name its original", withExceptions = AssertionError.class)
+    void aFinishedBackendEndsWhatAnUnfinishedOneHasBooked() throws InterruptedException {
+        client.finishMove();
+        try (var behind = new TailwatchClient(old.options(), next.options())) {
+            StandingQuery booked = behind.addQuery(firstOver(5, Query.FOREVER));
+            assertThatCode(() -> client.endQuery(booked)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the new cluster holds an id that a backend has freed after abandoning it",
+            withExceptions = AssertionError.class)
+    void anIdThatWasFreedAfterAbandoningTheMoveCanBeUsed() throws InterruptedException {
+        addToBoth();
+        client.returnSubscriptions();
+        old.end(7);
+        assertThatCode(() -> client.addQuery(SECOND)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEndReturnsTheTickOfTheQueryThatAFinishedBackendHasAdded(boolean isRepeated) throws InterruptedException {
+        old.add(firstOver(Query.AT_ONCE, 2));
+        publish(4);
+        next.add(SECOND);
+        publish(9);
+        if (isRepeated) {
+            next.end(7);
+        }
+        assertThat(client.endQuery(7)).isEqualTo(9);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 9"})
+    void anEndThatOneClusterHasHadReturnsTheNewClustersTick(boolean isTheNewOne, long lastTick)
+            throws InterruptedException {
+        addToBoth();
+        publish(2);
+        (isTheNewOne ? next : old).end(7);
+        publish(9);
+        assertThat(client.endQuery(7)).isEqualTo(lastTick);
+    }
+
+    @Test
+    void anEndThatFallsOnTheQuerysOwnLastTickReachesBothClusters() throws InterruptedException {
+        StandingQuery standing = client.addQuery(firstOver(Query.AT_ONCE, 5));
+        old.onWallClock = true;
+        next.onWallClock = true;
+        publish(4);
+
+        assertThat(client.endQuery(standing)).isEqualTo(5);
+        assertThat(next.standing()).isEmpty();
+    }
+
+    @Test
+    void whatAFinishedBackendHasLeftInTheOldClusterKeepsNoLaterQueryFromEnding() throws InterruptedException {
+        old.add(FIRST);
+        publish(2);
+        StandingQuery later = next.add(FIRST);
+
+        assertThat(client.endQuery(later)).isEqualTo(2);
+        assertThat(next.standing()).isEmpty();
     }
 
     @Test
