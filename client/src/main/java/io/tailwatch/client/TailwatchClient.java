@@ -76,7 +76,7 @@ public final class TailwatchClient implements AutoCloseable {
                 throw new IllegalStateException("a move has already begun; finish or abandon it first");
             }
             Cluster next = new Cluster(newCluster);
-            copies.beginMove(next.router);
+            copies.beginMove(router(), next.router);
             clusters = new Destinations(List.of(clusters.serving(), next), clusters.serving());
         }
     }
@@ -95,7 +95,7 @@ public final class TailwatchClient implements AutoCloseable {
         take(backoff -> {
             serveFromNew(backoff);
             Cluster next = moving().get(1);
-            copies.finishMove(next.router, new QueryChange(next.router, backoff).version());
+            copies.finishMove(moving().get(0).router, next.router, backoff);
             keepOnly(next);
         });
     }
@@ -227,9 +227,8 @@ public final class TailwatchClient implements AutoCloseable {
         List<Subscription> followers = subscriptions.ofQuery(id);
         List<QueryChange.Ended> lives = queries.end(clusters, id, standing);
         long lastTick = Queries.lastTickOf(lives);
-        List<QueryChange.Ended> cutShort = lives.stream()
-                .filter(life -> !life.before().wasCutShort() && life.after().wasCutShort())
-                .toList();
+        List<QueryChange.Ended> cutShort =
+                lives.stream().filter(QueryChange.Ended::isCutShortNow).toList();
         for (Subscription follower : followers) {
             lastTick = follower.endsWith(cutShort, lastTick);
         }
@@ -288,7 +287,7 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Reads the saved positions of these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
     public PositionExport export(long fromTick, long untilTick) {
-        return new PositionExport(clusters.serving(), fromTick, untilTick);
+        return new PositionExport(() -> clusters.serving(), fromTick, untilTick);
     }
 
     /**

@@ -17,11 +17,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -111,6 +113,25 @@ class MovingQueriesTest {
 
         assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[7]");
         assertThat(next.streams).isEmpty();
+    }
+
+    @Test
+    void aFeedMovesOnceAChangeThatIsOnItsWayHasArrived() throws InterruptedException {
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        old.add(FIRST);
+        AtomicBoolean wasMissed = new AtomicBoolean();
+        next.holds = exchange -> {
+            // It arrives only after a look at that very query has missed it.
+            if (wasMissed.getAndSet(exchange.getRequestURI().getPath().equals("/v1/queries/7"))) {
+                next.add(FIRST);
+            }
+            return false;
+        };
+
+        client.moveSubscriptions();
+        next.tick = 1;
+        heard.await(1);
+        assertThat(heard.results).containsExactly("1:1*");
     }
 
     @Test
@@ -231,6 +252,75 @@ class MovingQueriesTest {
         assertThat(next.standing()).containsExactly(FIRST);
     }
 
+    private void replaceByTheSame(FakeCluster... clusters) {
+        publish(2);
+        for (FakeCluster cluster : clusters) {
+            cluster.end(7);
+            cluster.add(FIRST);
+        }
+    }
+
+    private void assertThatAnEndAfterTheMoveLeavesTheNextQuery(StandingQuery standing) throws InterruptedException {
+        client.finishMove();
+        assertThatThrownBy(() -> client.endQuery(standing)).hasMessageContaining("no query 7 that is this one");
+        assertThat(next.standing()).containsExactly(FIRST);
+    }
+
+    @Test
+    void theSameBodyAddedAgainDuringTheMoveIsNotTheCopy() throws InterruptedException {
+        StandingQuery standing = addToBoth();
+        replaceByTheSame(old, next);
+        assertThatAnEndAfterTheMoveLeavesTheNextQuery(standing);
+    }
+
+    @Test
+    void anEndThatReachedOnlyTheOldClusterCanBeRepeatedAfterTheMove() throws InterruptedException {
+        StandingQuery standing = old.add(FIRST);
+        publish(2);
+        next.add(FIRST);
+        old.end(7);
+        client.finishMove();
+
+        client.endQuery(standing);
+        assertThat(next.standing()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a copy does not name its original", withExceptions = AssertionError.class)
+    void theSameBodyPutInItsPlaceByAFinishedBackendIsNotTheCopy() throws InterruptedException {
+        StandingQuery standing = addToBoth();
+        replaceByTheSame(next);
+        assertThatAnEndAfterTheMoveLeavesTheNextQuery(standing);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateCopyIsEndedAfterTheMoveWhetherOrNotTheOldClusterAnswered(boolean isDown) throws InterruptedException {
+        StandingQuery standing = old.add(FIRST);
+        publish(2);
+        next.add(FIRST);
+        old.down = isDown;
+        client.finishMove();
+
+        assertThat(client.endQuery(standing)).isEqualTo(2);
+        assertThat(next.standing()).isEmpty();
+    }
+
+    @Test
+    void aQueryIsKnownByTheCopyOfItsCopy() throws IOException, InterruptedException {
+        StandingQuery standing = addToBoth();
+        client.finishMove();
+        try (var third = new FakeCluster(2000)) {
+            client.beginMove(third.options());
+            third.tick = 2;
+            third.add(FIRST);
+            client.finishMove();
+
+            assertThat(client.endQuery(standing)).isEqualTo(2);
+            assertThat(third.standing()).isEmpty();
+        }
+    }
+
     @Test
     void aRepeatedAdditionGivesTheObjectThatKeepsItsCopysVersion() throws InterruptedException {
         assertThat(client.addQuery(FIRST)).isSameAs(client.addQuery(FIRST));
@@ -312,6 +402,76 @@ class MovingQueriesTest {
         client.moveSubscriptions();
         next.end(7);
         assertThatCode(() -> client.addQuery(SECOND)).doesNotThrowAnyException();
+    }
+
+    private static Query firstOver(long fromTick, long untilTick) {
+        return new Query(7, 1, 1, Query.DEFAULT_FEED, List.of(), fromTick, untilTick);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a copy does not name its original", withExceptions = AssertionError.class)
+    void aFinishedBackendEndsWhatAnUnfinishedOneHasBooked() throws InterruptedException {
+        client.finishMove();
+        try (var behind = new TailwatchClient(old.options(), next.options())) {
+            StandingQuery booked = behind.addQuery(firstOver(5, Query.FOREVER));
+            assertThatCode(() -> client.endQuery(booked)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the new cluster holds an id that a backend has freed after abandoning it",
+            withExceptions = AssertionError.class)
+    void anIdThatWasFreedAfterAbandoningTheMoveCanBeUsed() throws InterruptedException {
+        addToBoth();
+        client.returnSubscriptions();
+        old.end(7);
+        assertThatCode(() -> client.addQuery(SECOND)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEndReturnsTheTickOfTheQueryThatAFinishedBackendHasAdded(boolean isRepeated) throws InterruptedException {
+        old.add(firstOver(Query.AT_ONCE, 2));
+        publish(4);
+        next.add(SECOND);
+        publish(9);
+        if (isRepeated) {
+            next.end(7);
+        }
+        assertThat(client.endQuery(7)).isEqualTo(9);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 9"})
+    void anEndThatOneClusterHasHadReturnsTheNewClustersTick(boolean isTheNewOne, long lastTick)
+            throws InterruptedException {
+        addToBoth();
+        publish(2);
+        (isTheNewOne ? next : old).end(7);
+        publish(9);
+        assertThat(client.endQuery(7)).isEqualTo(lastTick);
+    }
+
+    @Test
+    void anEndThatFallsOnTheQuerysOwnLastTickReachesBothClusters() throws InterruptedException {
+        StandingQuery standing = client.addQuery(firstOver(Query.AT_ONCE, 5));
+        old.onWallClock = true;
+        next.onWallClock = true;
+        publish(4);
+
+        assertThat(client.endQuery(standing)).isEqualTo(5);
+        assertThat(next.standing()).isEmpty();
+    }
+
+    @Test
+    void whatAFinishedBackendHasLeftInTheOldClusterKeepsNoLaterQueryFromEnding() throws InterruptedException {
+        old.add(FIRST);
+        publish(2);
+        StandingQuery later = next.add(FIRST);
+
+        assertThat(client.endQuery(later)).isEqualTo(2);
+        assertThat(next.standing()).isEmpty();
     }
 
     @Test
