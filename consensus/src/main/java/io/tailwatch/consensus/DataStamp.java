@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
@@ -54,6 +55,7 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
     private boolean isIn(Path dataDir, String name) {
         try {
             DataStamp found = Json.read(DurableFiles.read(dataDir.resolve(name)), DataStamp.class);
+            EarlierRoads.requireSameReading(dataDir, found.graph, graph);
             if (!found.graph.equals(graph)) {
                 throw new BadInputException(dataDir
                         + " holds positions on another road graph; start with that graph, or create a new cluster");

@@ -142,7 +142,11 @@ final class ReplicaMover {
 
     /** A voter that can go without leaving the group with fewer voters, or fewer working ones, than it should have. */
     private Optional<Integer> surplus(List<Integer> wanted, List<Integer> voters, List<Integer> ready) {
-        if (voters.size() <= wanted.size()) {
+        // One that is down cannot be added, and waiting for it would keep a retiring voter for good.
+        long attainable = wanted.stream()
+                .filter(server -> voters.contains(server) || local.liveness().isUp(server))
+                .count();
+        if (voters.size() <= Math.max(attainable, Math.min(wanted.size(), Placement.SHARD_REPLICAS))) {
             return Optional.empty();
         }
         long enough = Math.max(wanted.stream().filter(local.liveness()::isUp).count(), (voters.size() - 1) / 2 + 1);

@@ -261,6 +261,23 @@ class ReplicationTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aDeadVoterRetiresThoughTheServerThatShouldFollowItIsDeadToo() {
+        var tuning = TestCluster.tuning(Duration.ofMillis(300), Duration.ofSeconds(1));
+        try (var cluster = new TestCluster(folder, 6, 1, tuning)) {
+            cluster.startAll();
+            awaitPlacement(cluster, List.of(0, 1, 2, 3, 4, 5), List.of());
+            cluster.stop(5);
+            cluster.stop(4);
+            cluster.all().forEach(server -> server.place(Set.of(4), Set.of()));
+
+            await("server 4 is drained", () -> !cluster.get(0).holdsReplicas(4));
+            cluster.commit(Groups.CONTROL, 1, 1_000);
+            assertThat(cluster.get(0).voters(Groups.CONTROL)).containsExactlyInAnyOrder(0, 1, 2, 3);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aReturningServerTakesNoLeadFromOneThatHasNoOther() {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();

@@ -3,6 +3,7 @@ package io.tailwatch.roads;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.model.Metres;
 import io.tailwatch.roads.csv.CsvTable;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -19,6 +20,7 @@ import java.nio.file.StandardCopyOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -242,7 +244,10 @@ public final class GraphFolder {
         }
     }
 
-    /** 32 hex digits of the SHA-256 of the two files' bytes. */
+    /**
+     * 32 hex digits of the SHA-256 of the two files' bytes. The last bit is flipped if they are read otherwise than as
+     * {@link EarlierRoads}.
+     */
     public static String fingerprint(Path folder) {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
@@ -252,11 +257,24 @@ public final class GraphFolder {
                     in.transferTo(out);
                 }
             }
-            return HexFormat.of().formatHex(digest.digest(), 0, 16);
+            byte[] hash = Arrays.copyOf(digest.digest(), 16);
+            if (hasTurnedLine(folder)) {
+                hash[hash.length - 1] ^= 1;
+            }
+            return HexFormat.of().formatHex(hash);
         } catch (IOException e) {
             throw new BadInputException(folder + ": cannot read the graph: " + e, e);
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }
+    }
+
+    private static boolean hasTurnedLine(Path folder) {
+        Path edges = file(folder, EDGES);
+        GraphBuilder builder = new GraphBuilder();
+        return OsmnxTables.turnsLines(edges)
+                && OsmnxTables.isEdgeTable(edges)
+                && OsmnxTables.hasTurnedLine(
+                        edges, readNodes(file(folder, NODES), OsmnxTables.NODE_COLUMNS, builder), builder);
     }
 }

@@ -1,8 +1,10 @@
 package io.tailwatch.roads;
 
 import io.tailwatch.model.Decimals;
+import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.roads.csv.CsvTable;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -35,11 +37,13 @@ final class OsmnxTables {
             int from = table.column("u");
             int to = table.column("v");
             int length = table.column("length");
+            boolean turns = turnsLines(file);
             while (table.next()) {
                 int[] nodes = nodesAlong(
                         table,
                         GraphFolder.node(table, from, nodeById),
                         GraphFolder.node(table, to, nodeById),
+                        turns,
                         nodeById,
                         builder);
                 for (int i = 1; i < nodes.length; i++) {
@@ -53,23 +57,43 @@ final class OsmnxTables {
         }
     }
 
+    static boolean turnsLines(Path file) {
+        return !Files.exists(file.resolveSibling(EarlierRoads.MARKER));
+    }
+
+    /** Whether any line with bends runs from v to u. */
+    static boolean hasTurnedLine(Path file, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
+        try (CsvTable table = CsvTable.open(file)) {
+            while (table.has("geometry") && table.next()) {
+                int u = GraphFolder.node(table, table.column("u"), nodeById);
+                int v = GraphFolder.node(table, table.column("v"), nodeById);
+                if (hasBends(table) && nodesAlong(table, u, v, true, nodeById, builder)[0] != u) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
     /**
      * The row's nodes in the order of its line, which in an undirected graph may run from v to u. A bend's id is its
      * place, so the two rows of a street share their bends.
      */
-    private static int[] nodesAlong(CsvTable table, int u, int v, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
+    private static int[] nodesAlong(
+            CsvTable table, int u, int v, boolean turns, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
         List<Fix> line = table.has("geometry") ? line(table) : List.of();
         if (line.size() < 2) {
             return new int[] {u, v};
         }
         double forwards = Math.max(builder.metresTo(u, line.getFirst()), builder.metresTo(v, line.getLast()));
         double backwards = Math.max(builder.metresTo(v, line.getFirst()), builder.metresTo(u, line.getLast()));
-        if (line.size() > 2 && Math.min(forwards, backwards) > Snapper.REACH_METRES) {
+        if (turns && line.size() > 2 && Math.min(forwards, backwards) > Snapper.REACH_METRES) {
             throw table.badField(table.column("geometry"), "a line between the nodes u and v");
         }
         int[] nodes = new int[line.size()];
-        nodes[0] = backwards < forwards ? v : u;
-        nodes[nodes.length - 1] = backwards < forwards ? u : v;
+        boolean turned = turns && backwards < forwards;
+        nodes[0] = turned ? v : u;
+        nodes[nodes.length - 1] = turned ? u : v;
         for (int i = 1; i < nodes.length - 1; i++) {
             Fix bend = line.get(i);
             long id = Places.of(bend.lat(), bend.lon());

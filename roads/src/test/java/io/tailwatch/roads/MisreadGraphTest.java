@@ -3,9 +3,12 @@ package io.tailwatch.roads;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.model.EarlierRoads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +89,31 @@ class MisreadGraphTest {
         assertThat(totalDm(osmnx("0 0", "0 0.001", "0.004 0.001", "0.004 0"))).isEqualTo(6672);
         assertThat(totalDm(osmnx("0.004 0", "0.004 0.001", "0 0.001", "0 0"))).isEqualTo(6672);
         assertThatThrownBy(() -> osmnx("1 0", "1 0.001", "1.004 0")).hasMessageContaining("between the nodes u and v");
+    }
+
+    @Test
+    void onlyTablesThatEarlierReleasesMisreadHaveAnotherFingerprint() throws Exception {
+        osmnx("0 0", "0 0.001", "0.004 0.001", "0.004 0");
+        assertThat(GraphFolder.fingerprint(folder)).isEqualTo(earlierFingerprint());
+        osmnx("0.004 0", "0 0");
+        assertThat(GraphFolder.fingerprint(folder)).isEqualTo(earlierFingerprint());
+
+        osmnx("0.004 0", "0.004 0.001", "0 0.001", "0 0");
+        String earlier = earlierFingerprint();
+        String now = GraphFolder.fingerprint(folder);
+        assertThatThrownBy(() -> EarlierRoads.requireSameReading(folder, earlier, now))
+                .hasMessageContaining(EarlierRoads.MARKER);
+        EarlierRoads.requireSameReading(folder, now, now);
+
+        Files.createFile(folder.resolve(EarlierRoads.MARKER));
+        assertThat(GraphFolder.fingerprint(folder)).isEqualTo(earlier);
+        assertThat(totalDm(GraphFolder.read(folder))).isEqualTo(2 * 4585 + 4448);
+    }
+
+    private String earlierFingerprint() throws Exception {
+        MessageDigest digest = MessageDigest.getInstance("SHA-256");
+        digest.update(Files.readAllBytes(folder.resolve("nodes.csv")));
+        return HexFormat.of().formatHex(digest.digest(Files.readAllBytes(folder.resolve("edges.csv"))), 0, 16);
     }
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -46,7 +47,9 @@ public final class Incident {
         this.archive = archive;
         ArchiveFolder.Origin origin = archive.origin();
         window = origin.window();
-        if (!GraphFolder.fingerprint(graphFolder).equals(origin.graph())) {
+        String fingerprint = GraphFolder.fingerprint(graphFolder);
+        EarlierRoads.requireSameReading(archive.path(), origin.graph(), fingerprint);
+        if (!fingerprint.equals(origin.graph())) {
             throw new BadInputException(graphFolder + " is not the graph that the archived cluster had");
         }
         StandingQuery standing = find(id, fromTick, untilTick);
