@@ -6,4 +6,4 @@ Found by an independent check, by a model that wrote none of the product. Within
 
 **Fix.** The counter now leaps to the time, which came with [the fix for restored disks](bug-restore-condemned-good-disks.md). The case then held in one run on real servers.
 
-**Test.** None of its own yet.
+**Test.** `FoundedOnceTest.aFounderWhoseDiskWasOnceReplacedStillFindsItsFork`, which fails with the leap of a million.

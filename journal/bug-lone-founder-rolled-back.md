@@ -13,13 +13,13 @@ start unattended. So no fix exists for the start. But the disk was checked only 
 **Fix.** A server that starts alone writes the file `raft/alone`, and its counter stands still. It answers no other replica, announces no lead and changes no voters, and the others read nothing from it.
 Once it counts other servers it takes no entry until a majority has checked its disk again. If they saw a higher counter, it sets every replica aside, changes `history` and exits. The exit is needed, since
 everything in the process may remember versions that the true history has used too. If it was restarted in between, the time in `alone` shows that it ran after the growth: the counter leaps to the time when the file goes.
-A restore or `accept-loss` raises the counter as well, so that the others give way as the manual says.
+`accept-loss` raises the counter as well, so that the others give way as the manual says.
 
-**Rejected.** A new term from the clock at every lone start keeps the logs apart, but the founder's log then wins and the others' is the one that is lost.
+**Rejected.** A new term from the clock at every lone start is not enough. It keeps the logs apart, but the founder's log then wins and the others' is the one that is lost.
 
 **Cost.** The first server that is added holds up commits for a round trip and up to 50 ms, once.
 
-**Not covered.** A server that is added to the founder while it serves alone vouches for it. So do servers that lost power within a second of the growth, before they had saved its counter.
+**Mended later.** [A file copy](bug-old-copy-of-a-lone-founder.md), [a server that is added meanwhile](bug-rolled-back-founder-grew-again.md), and [a power cut just after the growth](bug-founder-rolled-back-just-after-growth.md).
 
 **Tests.** `FoundedOnceTest.aLoneFounderThatRanOnARolledBackDiskGivesWayAndReportsTheLoss` and `aLoneFounderWhoseLossWasAcceptedKeepsWhatItSavesAfterwards`.
 `aLoneFounderThatIsRolledBackWithItsConfigurationLeadsNothing` shows the start, and is expected to fail.

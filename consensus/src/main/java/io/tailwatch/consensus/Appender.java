@@ -260,7 +260,8 @@ final class Appender extends LogAppenderBase {
         // Set first, so that what follows the snapshot is not purged while the follower replaces its files.
         resumeAt(snapshot.at().getIndex() + 1);
         sendingSnapshot = true;
-        byte[] request = snapshot.encodeAfter(local.diskRecord().restarts(group));
+        DiskRecord disk = local.diskRecord();
+        byte[] request = snapshot.encodeAfter(new Snapshot.Preface(local.self(), disk.counter(), disk.restarts(group)));
         return call(local.messenger().send(follower, Messenger.Kind.GIVE_SNAPSHOT, group, request))
                 .thenApply(reply -> {
                     boolean installed = reply.length > 0;

@@ -142,7 +142,7 @@ final class DiskCheck {
 
     /**
      * It leaps to the time of every {@link UnprovenRestart}, past all that others saw in a history that is given up.
-     * In {@link Solitude} it stands still, so that it never overtakes what others saw of a later disk. Only a restore or an
+     * In {@link Solitude} it stands still, so that it never overtakes what others saw of a later disk. Only an
      * accepted loss does, since the others must then give way.
      */
     private long nextCounter() {
@@ -195,7 +195,8 @@ final class DiskCheck {
         if (LocalServer.millis() - startedAt < local.tuning().vouchWait().toMillis()) {
             return Optional.of("a call from any other server");
         }
-        if (founder.mayHaveGrown(diskRecord.isCopy())) {
+        // The configuration may have come back from the same backup as a copy.
+        if (diskRecord.isCopy() || founder.hasGrown()) {
             local.acceptedLoss().read();
             if (!local.acceptedLoss().excuses(Groups.CONTROL)) {
                 return Optional.of("a call from any other server: this disk knows of none, but may be from before some"
@@ -231,7 +232,7 @@ final class DiskCheck {
         }
         boolean joined = solitude.lasts() && !alone;
         diskRecord.noteAdmitted();
-        diskRecord.saveAt(Math.max(counterPast(ahead.values()), joined ? now : 0));
+        diskRecord.saveAt(Math.max(counterPast(ahead.values()), joined ? Math.max(now, diskRecord.counter() + 1) : 0));
         if (joined) {
             solitude.end();
         }

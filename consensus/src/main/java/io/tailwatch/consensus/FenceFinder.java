@@ -226,7 +226,12 @@ final class FenceFinder {
         Fence leapt = fence.leapt(directory.term(group), now);
         keeper.giveUpAfter(leapt);
         if (fence.leeway() != Fence.Leeway.EXPIRED) {
-            local.history().noteBreak(now);
+            // A dated break would overrule the servers that a lone disk may have forgotten, which only the operator
+            // may.
+            boolean repairedAlone = local.solitude().lasts()
+                    && fence.leeway() == Fence.Leeway.COPIES
+                    && statuses.values().stream().noneMatch(status -> status.doubt() == Doubt.OLD_COPY);
+            local.history().noteBreak(repairedAlone ? 0 : now);
         }
         raiseTerm(replica, leapt.term());
         keeper.gate().setFence(leapt);
@@ -240,12 +245,11 @@ final class FenceFinder {
 
     /**
      * Volume snapshots of one moment are proof for each other, and a server that is away may hold what came after them,
-     * in the very terms that would come next. A new group has no such past, and a sole voter has {@link Solitude}.
+     * in the very terms that would come next. A new group has no such past.
      */
     private boolean resumesFromDisks(Fence fence, Map<Integer, ReplicaStatus> statuses) {
         return statuses.values().stream().noneMatch(ReplicaStatus::fenced)
-                && fence.last().getIndex() > 0
-                && !local.solitude().lasts();
+                && fence.last().getIndex() > 0;
     }
 
     /**

@@ -79,9 +79,8 @@ final class Founder {
         }
     }
 
-    /** Whether a disk that knows of no other server may be from before there were any. */
-    boolean mayHaveGrown(boolean diskIsCopy) {
-        return record.saysGrown() || (diskIsCopy && (record.namesLaterServers() || !record.canBeKept()));
+    boolean hasGrown() {
+        return record.saysGrown();
     }
 
     void forgetGrowth() throws IOException {

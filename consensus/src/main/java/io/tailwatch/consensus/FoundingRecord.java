@@ -46,7 +46,7 @@ public record FoundingRecord(Path folder, String clusterId) {
         Files.deleteIfExists(folder.resolve(GROWN));
     }
 
-    boolean namesLaterServers() {
+    private boolean namesLaterServers() {
         try (DirectoryStream<Path> later = Files.newDirectoryStream(folder, "server-[0-9]*.{json,retired}")) {
             return later.iterator().hasNext();
         } catch (IOException unreadable) {

@@ -4,7 +4,6 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -196,7 +195,9 @@ final class Group {
             } else if (kind == Messenger.Kind.GIVE_SNAPSHOT) {
                 var in = new ByteReader(request, Messenger.HEADER);
                 keeper.noteProgress();
-                keeper.learnOf(List.of(Json.read(in.block(), UnprovenRestart[].class)));
+                var preface = Json.read(in.block(), Snapshot.Preface.class);
+                local.diskRecord().saw(preface.sender(), number, preface.counter());
+                keeper.learnOf(preface.restarts());
                 reply = keeper.install(Snapshot.decode(in.block())) ? new byte[1] : reply;
                 tend();
             } else if (replica == null || replica.failure().isPresent()) {

@@ -255,6 +255,12 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         return local.diskRecord().brokenAtMillis();
     }
 
+    /** In {@link Solitude} this server must still take the list of members of any that it has forgotten. */
+    @Override
+    public long resumedAtMillis(int group) {
+        return local.solitude().lasts() ? 0 : HostedGroups.super.resumedAtMillis(group);
+    }
+
     @Override
     public List<String> problems() {
         List<String> problems = new ArrayList<>(failingChores.values());

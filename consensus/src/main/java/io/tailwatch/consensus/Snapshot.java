@@ -36,10 +36,17 @@ record Snapshot(TermIndex at, LogEntryProto voters, byte[] state) {
                 TermIndex.valueOf(in.unsigned(), in.unsigned()), LogEntryProto.parseFrom(in.block()), in.block());
     }
 
-    /** For a follower, which must first see whether the restarts undid anything that it holds. */
-    byte[] encodeAfter(List<UnprovenRestart> restarts) {
+    /**
+     * What a follower takes in before the snapshot.
+     *
+     * @param counter of the sender's disk, so that no replica exists that could not expose an older one
+     * @param restarts may have undone something that the follower holds
+     */
+    record Preface(int sender, long counter, List<UnprovenRestart> restarts) {}
+
+    byte[] encodeAfter(Preface preface) {
         return new ByteWriter(state.length + 512)
-                .block(Json.write(restarts))
+                .block(Json.write(preface))
                 .block(encode())
                 .toArray();
     }

@@ -9,10 +9,12 @@ import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.transport.LocalNetworks;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -265,6 +267,118 @@ class FoundedOnceTest {
         }
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aFileBackupOfALoneFounderWithItsConfigurationWaitsForTheOthers() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            cluster.stop(0);
+            TestCluster.copyTree(cluster.disk(0), folder.resolve("backup"));
+            cluster.start(0);
+            growToThree(cluster);
+            cluster.stop(0, 1, 2);
+            rollBackWithConfiguration(cluster, folder.resolve("backup"));
+
+            cluster.startUnaware(0);
+            await(
+                    "a complaint or a leader",
+                    () -> cluster.reports(0, "may be from before")
+                            || cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+            cluster.start(1, 2);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aRepairOfARolledBackFounderIsNoRestore() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            Path snapshot = beginAlone(cluster);
+            growToThree(cluster);
+            cluster.stop(0, 1, 2);
+            rollBackWithConfiguration(cluster, snapshot);
+            Files.write(new ReplicaFolder(cluster.disk(0), cluster.config.clusterId(), SHARD).vote(), new byte[0]);
+            runAlone(cluster);
+
+            cluster.start(1, 2);
+            assertFounderGivesWay(cluster);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aServerThatLostPowerAsItGotItsFirstReplicaExposesARolledBackFounder() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            Path snapshot = beginAlone(cluster);
+            cluster.leader(Groups.CONTROL);
+            var ledger = new CompletableFuture<byte[]>();
+            cluster.beforeOpening(() -> ledger.completeAsync(() -> ledgerOf(cluster, 1), Runnable::run));
+            cluster.add();
+            cluster.awaitWhole(SHARD, 0, 1);
+            cluster.stop(0, 1);
+            Files.write(cluster.disk(1).resolve("ledger"), ledger.join());
+            rollBackWithConfiguration(cluster, snapshot);
+            runAlone(cluster);
+
+            cluster.start(1);
+            assertFounderGivesWay(cluster);
+        }
+    }
+
+    /** The replacement makes the founder's counter leap, and a fork is found by comparing that with a time. */
+    @Test
+    @Execution(CONCURRENT)
+    void aFounderWhoseDiskWasOnceReplacedStillFindsItsFork() throws Exception {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            Path snapshot = beginAlone(cluster);
+            growToThree(cluster);
+            cluster.stop(0);
+            DurableFiles.deleteTree(cluster.disk(0));
+            cluster.start(0);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            cluster.awaitWhole(Groups.CONTROL, 0, 1, 2);
+            // Two turns of the counters, so that the others have seen the new one.
+            Thread.sleep(1_200);
+            cluster.stop(0, 1, 2);
+            rollBackWithConfiguration(cluster, snapshot);
+            runAlone(cluster);
+            cluster.stop(0);
+
+            cluster.start(1, 2, 0);
+            assertFounderGivesWay(cluster);
+        }
+    }
+
+    /** Both histories have replicated entries, so one must go. Their terms would be the same, and the logs spliced. */
+    @Test
+    @Execution(CONCURRENT)
+    void aRolledBackFounderThatGrowsAgainIsARestore() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            Path snapshot = beginAlone(cluster);
+            cluster.stop(0);
+            cluster.start(0);
+            growToThree(cluster);
+            cluster.stop(0, 1, 2);
+            rollBackWithConfiguration(cluster, snapshot);
+            long restoredAt = System.currentTimeMillis();
+            runAlone(cluster);
+            assertThat(cluster.get(0).resumedAtMillis(SHARD))
+                    .as("what would outdate the others' list of members")
+                    .isZero();
+            DurableFiles.deleteTree(cluster.disk(1));
+            cluster.networks.get(0).liveness().setMembers(2, List.of(cluster.member(0), cluster.member(1)));
+            cluster.startUnaware(1);
+            cluster.awaitWhole(SHARD, 0, 1);
+
+            cluster.start(2);
+            await("the report", () -> cluster.reports(2, "lost-group-1-"));
+            await("one history", () -> cluster.tally(2, SHARD).count() == cluster.acknowledged(SHARD));
+            assertThat(cluster.get(0).resumedAtMillis(SHARD)).isGreaterThan(restoredAt - 1_000);
+        }
+    }
+
     /** The repair of a replica saves the ledger before the disk has been checked. */
     @Test
     @Execution(CONCURRENT)
@@ -313,6 +427,42 @@ class FoundedOnceTest {
             cluster.lose((_, _) -> false);
             cluster.commit(SHARD, 5, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    /** Returns a snapshot of the founder's volume. */
+    private static Path beginAlone(TestCluster cluster) throws IOException {
+        cluster.startAll();
+        cluster.commit(SHARD, 5, 8);
+        return cluster.snapshot(0);
+    }
+
+    private void rollBackWithConfiguration(TestCluster cluster, Path to) throws IOException {
+        cluster.rollBack(0, to);
+        Files.deleteIfExists(folder.resolve("grown"));
+    }
+
+    private static void runAlone(TestCluster cluster) {
+        cluster.startUnaware(0);
+        cluster.forgetAfter(SHARD, 5);
+        cluster.commit(SHARD, 3, 8);
+    }
+
+    private static void assertFounderGivesWay(TestCluster cluster) {
+        await(
+                "a report",
+                () -> cluster.all().stream()
+                        .anyMatch(server -> server.problems().toString().contains("lost-group-1-")));
+        assertThat(cluster.reports(0, "lost-group-1-"))
+                .as("the founder's report")
+                .isTrue();
+    }
+
+    private static byte[] ledgerOf(TestCluster cluster, int server) {
+        try {
+            return Files.readAllBytes(cluster.disk(server).resolve("ledger"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -145,6 +145,10 @@ final class TestCluster implements AutoCloseable {
         return Objects.requireNonNull(running.get(server));
     }
 
+    Member member(int server) {
+        return members.get(server);
+    }
+
     Collection<RatisGroups> all() {
         return running.values();
     }
