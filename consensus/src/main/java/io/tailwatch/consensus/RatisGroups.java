@@ -235,8 +235,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public LogPlace applied(int group) {
-        Replica replica = replica(group);
-        return replica == null ? LogPlace.NONE : replica.machine().given();
+        return groups.isEmpty() ? LogPlace.NONE : keeper(group).applied();
     }
 
     @Override

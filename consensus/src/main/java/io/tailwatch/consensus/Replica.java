@@ -65,17 +65,12 @@ final class Replica implements AutoCloseable {
             LocalServer local,
             int group,
             ReplicaFolder folder,
-            Snapshot snapshot,
-            Machine state,
+            HostedMachine machine,
             Predicate<RequestVoteRequestProto> mayAskForVote)
             throws IOException {
         groupId = RatisNames.groupId(local.config().clusterId(), group);
-        machine = new HostedMachine(
-                folder,
-                snapshot,
-                state,
-                restart -> local.diskRecord().noteRestart(group, restart),
-                local.onLeadChange());
+        this.machine = machine;
+        Snapshot snapshot = machine.snapshot();
         rpc = new PeerRpc(local, group, folder, machine, mayAskForVote);
         Parameters parameters = new Parameters();
         parameters.put(PeerRpcType.KEY, rpc, PeerRpc.class);

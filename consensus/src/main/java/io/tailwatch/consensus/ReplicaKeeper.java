@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ final class ReplicaKeeper {
     private final Takeover takeover;
 
     private volatile @Nullable Replica replica;
+
+    /** The machine has state before its replica is open, and until that has closed. */
+    private volatile Supplier<LogPlace> given = () -> LogPlace.NONE;
+
     private volatile Closed closed = Closed.FOR_NOW;
     private volatile boolean diskFails;
     private volatile boolean holdsReplacedFiles = true;
@@ -69,6 +74,11 @@ final class ReplicaKeeper {
     @Nullable
     Replica replica() {
         return replica;
+    }
+
+    /** See {@link Groups#applied}. */
+    LogPlace applied() {
+        return given.get();
     }
 
     ReplicaGate gate() {
@@ -373,6 +383,7 @@ final class ReplicaKeeper {
         if (open != null) {
             closedVotersIndex = open.votersIndex();
             open.close();
+            given = () -> LogPlace.NONE;
         }
     }
 
@@ -406,7 +417,14 @@ final class ReplicaKeeper {
         try {
             Snapshot snapshot = folder.load();
             repair(snapshot);
-            Replica opened = new Replica(local, group, folder, snapshot, newMachine.apply(group), gate::mayAskForVote);
+            var hosted = new HostedMachine(
+                    folder,
+                    snapshot,
+                    newMachine.apply(group),
+                    restart -> local.diskRecord().noteRestart(group, restart),
+                    local.onLeadChange());
+            given = hosted::given;
+            Replica opened = new Replica(local, group, folder, hosted, gate::mayAskForVote);
             DiskRecord.Mark mark = local.diskRecord().mark(group);
             if (opened.last().getIndex() < mark.committed() || opened.info().getCurrentTerm() < mark.term()) {
                 LOG.warn(
@@ -423,6 +441,7 @@ final class ReplicaKeeper {
             replica = opened;
             LOG.debug("Opened the replica of {}, which ends at {}", Groups.name(group), opened.last());
         } catch (IOException | RuntimeException e) {
+            given = () -> LogPlace.NONE;
             failed("cannot be loaded", e, isDiskFull());
         }
     }

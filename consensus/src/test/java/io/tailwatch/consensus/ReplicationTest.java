@@ -82,6 +82,7 @@ class ReplicationTest {
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0);
             assertThat(cluster.tally(0, SHARD).restored()).isTrue();
+            assertThat(cluster.placeAtRestore(0, SHARD).index()).isGreaterThanOrEqualTo(90);
         }
     }
 

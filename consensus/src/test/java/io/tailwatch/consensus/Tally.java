@@ -17,6 +17,7 @@ final class Tally implements Machine {
     private volatile boolean buggy;
     private volatile CompletableFuture<Void> mayApply = CompletableFuture.completedFuture(null);
     private long index;
+    private volatile Runnable onRestore = () -> {};
 
     static byte[] entry(long number, int bytes) {
         return ByteBuffer.allocate(bytes).putLong(number).array();
@@ -40,6 +41,10 @@ final class Tally implements Machine {
 
     void stallUntil(CompletableFuture<Void> released) {
         mayApply = released;
+    }
+
+    void onRestore(Runnable listener) {
+        onRestore = listener;
     }
 
     void failOnce() {
@@ -76,6 +81,7 @@ final class Tally implements Machine {
         index = checkpoint.index();
         count = ByteBuffer.wrap(checkpoint.state()).getLong();
         restored = true;
+        onRestore.run();
     }
 
     @Override

@@ -53,6 +53,7 @@ final class TestCluster implements AutoCloseable {
     private final List<Member> members;
     private final Map<Integer, RatisGroups> running = new ConcurrentHashMap<>();
     private final Map<List<Integer>, Tally> tallies = new ConcurrentHashMap<>();
+    private final Map<List<Integer>, LogPlace> placesAtRestore = new ConcurrentHashMap<>();
     private final List<Tally> everyTally = new CopyOnWriteArrayList<>();
     private final Set<Integer> muted = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Long> acknowledged = new ConcurrentHashMap<>();
@@ -163,6 +164,11 @@ final class TestCluster implements AutoCloseable {
         return tallies.getOrDefault(List.of(server, group), new Tally());
     }
 
+    /** What the server said that it had applied, as its machine was last given a checkpoint. */
+    LogPlace placeAtRestore(int server, int group) {
+        return placesAtRestore.getOrDefault(List.of(server, group), LogPlace.NONE);
+    }
+
     /** Lets links be cut. A stopped server is then silent, like a machine without power, and refuses nothing. */
     TestCluster behindRelays() {
         relayed = true;
@@ -220,6 +226,7 @@ final class TestCluster implements AutoCloseable {
         groups.start(group -> {
             beforeOpening.run();
             Tally tally = new Tally();
+            tally.onRestore(() -> placesAtRestore.put(List.of(server, group), groups.applied(group)));
             tallies.put(List.of(server, group), tally);
             everyTally.add(tally);
             return tally;
