@@ -17,6 +17,6 @@ Now it asks every server first, and does not leap while a leader is known.
 
 **Cost.** After a power cut a group asks every server once, and waits up to 5 s for one that is up and silent. It writes its vote once more, and has a second election if two replicas leap at once. There is room for 262,144 elections between two leaps, not 524,288.
 
-**Not covered.** If the lost history resumed under a clock that was ahead of the time of the restore, it still has the later term.
+**Mended later.** A lost history still had the later term if it resumed [under a fast clock](bug-lost-history-under-a-fast-clock.md), or [after the restore](bug-lost-history-resumed-later.md).
 
 **Tests.** `RestoreTest.whatFollowsARestoreOfSnapshotsOutlivesTheServerThatHadNone` and `aShardRestoredFromSnapshotsOutlivesTheReplicaThatItGotLater`, and `votersThatARestoreLeftBehindDoNotResumeAmongThemselves`; `RollbackTest.aTermFromAClockThatWasAheadExpiresNoLivePosition`.

@@ -231,7 +231,6 @@ final class DiskCheck {
             solitude.begin(now);
         }
         boolean joined = solitude.lasts() && !alone;
-        diskRecord.noteAdmitted();
         diskRecord.saveAt(Math.max(counterPast(ahead.values()), joined ? Math.max(now, diskRecord.counter() + 1) : 0));
         if (joined) {
             solitude.end();

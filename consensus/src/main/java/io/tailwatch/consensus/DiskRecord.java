@@ -78,8 +78,7 @@ final class DiskRecord {
     private final String cluster;
     private final int server;
     private final long disk;
-    private final boolean copied;
-    private volatile boolean admitted;
+    private volatile boolean copied;
     private final Map<Integer, Long> seen = new ConcurrentHashMap<>();
     private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
     private volatile @Nullable Map<Integer, Long> founding;
@@ -136,14 +135,9 @@ final class DiskRecord {
         return page == null ? null : page.knownFoundingId();
     }
 
-    /** Whether this start found the ledger to be a copy. */
+    /** It is one, and is saved as one, until a replica here has been vouched for. */
     boolean isCopy() {
         return copied;
-    }
-
-    /** Until then a copy is saved as one, or the next start would take it for the original. */
-    void noteAdmitted() {
-        admitted = true;
     }
 
     @Nullable
@@ -188,6 +182,9 @@ final class DiskRecord {
 
     void setMark(int group, Mark mark) {
         marks.put(group, mark);
+        if (mark.doubt() == Doubt.NONE) {
+            copied = false;
+        }
     }
 
     long brokenAtMillis() {
@@ -220,8 +217,10 @@ final class DiskRecord {
                 .orElse(0);
     }
 
-    void forgetRestarts(int group) {
+    /** The terms and counters of a history that is given up may be ahead of the true one's. */
+    void forgetHistory(int group) {
         restarts.remove(group);
+        seenIn.values().forEach(counters -> counters.remove(group));
     }
 
     /** Is told of changes that should not wait for the next turn to be saved. */
@@ -263,7 +262,7 @@ final class DiskRecord {
                 cluster,
                 server,
                 disk,
-                copied && !admitted ? "" : birth(temporary),
+                copied ? "" : birth(temporary),
                 founding,
                 founding == null ? null : foundingId,
                 newCounter,

@@ -75,6 +75,10 @@ final class FenceFinder {
     void tend() {
         long now = LocalServer.millis();
         Replica replica = keeper.replica();
+        if (!local.isMember(local.self())) {
+            // A restore has left it out. It must not come back with a lost history that is still at work.
+            keeper.gate().setFence(null);
+        }
         boolean unfenced = replica != null && !keeper.gate().hasFence();
         int quietMillis = directory.involves(group, local.self()) ? LEADERLESS_MILLIS : DROPPED_MILLIS;
         boolean content = replica != null
@@ -91,7 +95,7 @@ final class FenceFinder {
             boolean alone = servers.equals(Set.of(local.self()));
             Fence.Leeway leeway = now >= askAllAt ? widen(servers, now) : Fence.Leeway.NONE;
             directory.leader(group).ifPresent(servers::add);
-            if (alone || (unfenced && wouldResume)) {
+            if (alone || (unfenced && (wouldResume || !local.isMember(local.self())))) {
                 servers.addAll(local.members());
             }
             asking = Futures.after(
@@ -127,6 +131,13 @@ final class FenceFinder {
             }
             if (asked == keeper.replica()
                     && !keeper.isEmpty()
+                    && !keeper.gate().hasFence()
+                    && working(statuses).haveAnotherHistory()) {
+                keeper.setAsideFork();
+                return;
+            }
+            if (asked == keeper.replica()
+                    && !keeper.isEmpty()
                     && statuses.values().stream().anyMatch(other -> dropsUs(other, statuses))) {
                 keeper.delete();
                 return;
@@ -134,7 +145,7 @@ final class FenceFinder {
         } catch (IOException e) {
             LOG.warn("Cannot delete the replica of {}: {}", Groups.name(group), e.toString());
         }
-        if (asked != keeper.replica() || own.isEmpty()) {
+        if (asked != keeper.replica() || own.isEmpty() || !local.isMember(local.self())) {
             return;
         }
         statuses.put(local.self(), own.get());
@@ -144,6 +155,10 @@ final class FenceFinder {
         } catch (IOException e) {
             failures.note(e);
         }
+    }
+
+    private WorkingReplicas working(Map<Integer, ReplicaStatus> statuses) {
+        return new WorkingReplicas(statuses, local.diskRecord().mark(group).term());
     }
 
     private void decide(@Nullable Replica replica, Map<Integer, ReplicaStatus> statuses, Fence.Leeway offered)
@@ -206,10 +221,11 @@ final class FenceFinder {
     private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) throws IOException {
         LOG.debug("The replica of {} has {}", Groups.name(group), fence);
         if (fence.proven()) {
-            if (!resumesFromDisks(fence, statuses)) {
-                keeper.gate().setFence(fence);
-            } else if (!goesOnNowhereElse(statuses)) {
+            boolean resumes = resumesFromDisks(fence, statuses);
+            if (resumes ? !goesOnNowhereElse(statuses) : mayHaveAnotherHistory(statuses)) {
                 wouldResume = true;
+            } else if (!resumes) {
+                keeper.gate().setFence(fence);
             } else {
                 Fence leapt =
                         fence.leapt(directory.term(group), local.liveness().nowMillis());
@@ -254,9 +270,21 @@ final class FenceFinder {
 
     /**
      * Voters that a restore has left behind are proof for each other too, and their leap would beat the restored group on
-     * other servers. One that is up and silent is awaited for a while only, since its disk may hang.
+     * other servers.
      */
     private boolean goesOnNowhereElse(Map<Integer, ReplicaStatus> statuses) {
+        Liveness liveness = local.liveness();
+        return haveAllAnswered(statuses)
+                && (liveness.hasMajority() || liveness.standsAside(local.self()))
+                && directory.leader(group).isEmpty();
+    }
+
+    private boolean mayHaveAnotherHistory(Map<Integer, ReplicaStatus> statuses) {
+        return !keeper.gate().hasFence() && working(statuses).includeOneBehind() && !haveAllAnswered(statuses);
+    }
+
+    /** A server that is up and silent is awaited for a while only, since its disk may hang. */
+    private boolean haveAllAnswered(Map<Integer, ReplicaStatus> statuses) {
         Liveness liveness = local.liveness();
         List<Integer> counted = local.counted();
         boolean allAnswer = counted.stream().filter(statuses::containsKey).count() > counted.size() / 2
@@ -264,9 +292,7 @@ final class FenceFinder {
         if (!wouldResume) {
             wouldResumeAt = LocalServer.millis();
         }
-        return (liveness.hasMajority() || liveness.standsAside(local.self()))
-                && directory.leader(group).isEmpty()
-                && (allAnswer || LocalServer.millis() - wouldResumeAt >= SILENT_SERVER_MILLIS);
+        return allAnswer || LocalServer.millis() - wouldResumeAt >= SILENT_SERVER_MILLIS;
     }
 
     /** A voter whose fence has leapt refuses every candidate of an earlier term without a word. */

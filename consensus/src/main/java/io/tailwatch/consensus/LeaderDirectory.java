@@ -176,6 +176,16 @@ final class LeaderDirectory {
         }
     }
 
+    /** For a server that is no member. If it is added again, the leaders may be in earlier terms than it has heard. */
+    void forget() {
+        groups.clear();
+        lastAnnounced.clear();
+        if (!List.of().equals(own)) {
+            own = List.of();
+            liveness.announce(SUBJECT, Json.write(own));
+        }
+    }
+
     /** In {@link Solitude}, whose terms others must not remember. */
     void refreshInSilence(int self, List<Claim> claims) {
         logNew(claims);

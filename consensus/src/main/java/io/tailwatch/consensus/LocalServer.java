@@ -25,6 +25,10 @@ record LocalServer(
         return liveness.members().stream().map(Member::id).toList();
     }
 
+    boolean isMember(int server) {
+        return liveness.memberList().has(server);
+    }
+
     /** Without those that were added and have yet to be heard, which hold nothing. */
     List<Integer> counted() {
         return liveness.counted().stream().map(Member::id).toList();

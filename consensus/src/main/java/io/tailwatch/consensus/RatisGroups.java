@@ -241,7 +241,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public boolean wasUndone(int group, LogPlace place) {
         TermIndex entry = TermIndex.valueOf(place.term(), place.index());
-        return local.diskRecord().restarts(group).stream().anyMatch(restart -> restart.undid(entry));
+        return local.diskRecord().restarts(group).stream().anyMatch(restart -> restart.undid(entry))
+                || (!groups.isEmpty() && keeper(group).worksWithoutLeapTo(place.term()));
     }
 
     @Override
@@ -303,7 +304,9 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         if (Messenger.kind(request) == Messenger.Kind.HELLO) {
             return CompletableFuture.completedFuture(Json.write(diskCheck.hello(caller)));
         }
-        return diskCheck.admitted() && !local.solitude().lasts()
+        // A server that a restore has left out may have later terms. It may only ask.
+        boolean heeded = local.isMember(caller) || Messenger.kind(request) == Messenger.Kind.STATUS;
+        return heeded && diskCheck.admitted() && !local.solitude().lasts()
                 ? groups.get(Messenger.group(request)).handle(request)
                 : CompletableFuture.completedFuture(Messenger.REFUSED);
     }
@@ -315,7 +318,9 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private void poke() {
         local.history().refresh();
         var claims = groups.stream().flatMap(group -> group.claim().stream()).toList();
-        if (local.solitude().lasts()) {
+        if (!local.isMember(local.self())) {
+            directory.forget();
+        } else if (local.solitude().lasts()) {
             directory.refreshInSilence(local.self(), claims);
         } else {
             directory.refresh(claims);

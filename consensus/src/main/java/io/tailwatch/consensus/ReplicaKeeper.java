@@ -134,6 +134,15 @@ final class ReplicaKeeper {
                 local.diskRecord().restarts(group)));
     }
 
+    /** A term leaps only where its group has no leader, so that term is of another history. Never waits. */
+    boolean worksWithoutLeapTo(long term) {
+        Replica open = replica;
+        return open != null
+                && term - open.info().getCurrentTerm() >= UnprovenRestart.LEAST_LEAP
+                && gate.hasFence()
+                && open.leader().stream().anyMatch(local.liveness()::isUp);
+    }
+
     /** Whether the group is without a leader that this replica means to keep. */
     boolean needsNewLeader(Replica open) {
         return takeover.review(open, gate.caughtUp(open))
@@ -245,14 +254,14 @@ final class ReplicaKeeper {
         return true;
     }
 
-    /** The cluster went on without this disk, which then ran alone. Its files are kept for the operator. */
+    /** The cluster goes on in another history than this replica's. Its files are kept for the operator. */
     void setAsideFork() throws IOException {
         close();
         if (folder.exists()) {
             logLoss(local.diskRecord().mark(group).entry());
             folder.setAside(UnprovenRestart.leap(0, local.liveness().nowMillis(), false));
         }
-        local.diskRecord().forgetRestarts(group);
+        local.diskRecord().forgetHistory(group);
         delete();
     }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups, and losses that an operator accepts. */
 class RestoreTest {
@@ -215,6 +216,124 @@ class RestoreTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aRestoreOutlivesAHistoryThatResumedUnderAClockThatWasAhead() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            List<Path> backups = List.of(backUp(cluster, 0), backUp(cluster, 1));
+            long ahead = UnprovenRestart.leapVouchedFor(0, System.currentTimeMillis() + 3_600_000);
+            new ReplicaFolder(cluster.disk(2), cluster.config.clusterId(), SHARD).restoreVote(ahead);
+            cluster.startAll();
+            cluster.commit(SHARD, 10, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            cluster.stop(0, 1, 2);
+            restore(cluster, 0, backups.get(0));
+            restore(cluster, 1, backups.get(1));
+            acceptLossAndStart(cluster, 0, 1);
+            cluster.forgetAfter(SHARD, 20);
+            cluster.commit(SHARD, 2, 8);
+            cluster.awaitWhole(SHARD, 0, 1);
+
+            cluster.start(2);
+            await("a report", () -> IntStream.range(0, 3).anyMatch(id -> cluster.reports(id, "lost-group-1-")));
+            assertThat(IntStream.range(0, 2)).noneMatch(server -> cluster.reports(server, "was lost"));
+            await(
+                    "the rebuilt replica",
+                    () -> cluster.tally(2, SHARD).count() == 22
+                            && cluster.get(2).keeper(SHARD).isVouchedFor());
+
+            // Nothing of the later term is left to undo the others as they restart.
+            cluster.stop(0, 1, 2);
+            cluster.startAll();
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, 0, 1);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "to them it is a power cut that one server did not survive",
+            withExceptions = AssertionError.class)
+    void aMajorityThatReachesNoRestoredServerDoesNotGoOn() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            restoreTheFounderOfFourAndStopIt(cluster);
+            cluster.start(1, 2, 3);
+            await(
+                    "a complaint or a leader",
+                    () -> cluster.waits(1) || cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.findLeader(SHARD))
+                    .as("the lost history's leader")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aLostHistoryThatWentOnOutOfReachGivesWayToTheRestore() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            restoreTheFounderOfFourAndStopIt(cluster);
+            cluster.start(1, 2, 3);
+            cluster.forgetAfter(SHARD, 5);
+            cluster.commit(SHARD, 10, 8);
+            cluster.awaitWhole(SHARD, 1, 2, 3);
+            LogPlace lost = cluster.get(1).applied(SHARD);
+
+            // The others wrote this, and the founder's machine has a folder of its own.
+            Files.deleteIfExists(folder.resolve("grown"));
+            cluster.startUnaware(0);
+            await(
+                    "an end to their part",
+                    () -> IntStream.of(1, 2, 3)
+                            .noneMatch(id -> cluster.get(id).keeper(SHARD).isVouchedFor()));
+            await("the restored shard", () -> cluster.get(0).leads(SHARD));
+            assertThat(cluster.get(0).wasUndone(SHARD, lost)).isTrue();
+            cluster.networks
+                    .get(0)
+                    .liveness()
+                    .setMembers(
+                            101, IntStream.range(0, 4).mapToObj(cluster::member).toList());
+            await("the reports", () -> IntStream.of(1, 2, 3).allMatch(id -> cluster.reports(id, "lost-group-1-")));
+            cluster.forgetAfter(SHARD, 7);
+            cluster.commit(SHARD, 1, 8);
+            await(
+                    "one history",
+                    () -> IntStream.range(0, 4)
+                            .allMatch(id -> cluster.get(id).leader(SHARD).isPresent()));
+            assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isEqualTo(8);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aCopyThatRestartsBeforeTheRestoreHasEndedIsStillACopy() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            for (int server = 0; server < 3; server++) {
+                restore(cluster, server, backUp(cluster, server));
+            }
+            // The last copy is an hour younger.
+            var last = new DiskRecord(cluster.disk(2), cluster.config.clusterId(), 2);
+            for (int server = 0; server < 2; server++) {
+                last.saw(server, SHARD, last.counter() + 7_200);
+            }
+            last.save();
+            cluster.start(0, 1);
+            await("the check of their disks", () -> cluster.waits(0) && cluster.waits(1));
+            cluster.stop(0, 1);
+
+            cluster.start(2, 0);
+            await("the second check", () -> cluster.waits(0));
+            assertThat(cluster.reports(0, "shard 0: " + Doubt.OLD_COPY.reason()))
+                    .isTrue();
+            cluster.start(1);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aPowerCutAfterARestoreCondemnsNoDisk() throws IOException {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             begin(cluster);
@@ -380,6 +499,26 @@ class RestoreTest {
         cluster.startAll();
         cluster.commit(SHARD, 20, 100);
         cluster.awaitWhole(SHARD, 0, 1, 2);
+    }
+
+    /** The shard has moved to the other three. The restored list of members gets version 100. */
+    private void restoreTheFounderOfFourAndStopIt(TestCluster cluster) throws IOException {
+        cluster.startAll();
+        cluster.commit(SHARD, 5, 8);
+        cluster.stop(0);
+        Path backup = backUp(cluster, 0);
+        cluster.start(0);
+        IntStream.range(0, 3).forEach(_ -> cluster.add());
+        cluster.all().forEach(server -> server.place(Set.of(0), Set.of()));
+        await("the move", () -> cluster.get(1).voters(SHARD).equals(List.of(1, 2, 3)));
+        cluster.awaitWhole(SHARD, 1, 2, 3);
+        cluster.stop(0, 1, 2, 3);
+        restore(cluster, 0, backup);
+        Files.createFile(cluster.disk(0).resolve("accept-loss"));
+        cluster.startUnaware(0);
+        cluster.commit(SHARD, 2, 8);
+        cluster.networks.get(0).liveness().setMembers(100, List.of(cluster.member(0)));
+        cluster.stop(0);
     }
 
     private static void acceptLossAndStart(TestCluster cluster, int... servers) throws IOException {

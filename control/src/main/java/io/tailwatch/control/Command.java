@@ -125,7 +125,7 @@ public sealed interface Command {
      * After a restore, servers may hold lists of members from the history that was given up. This takes the newest that
      * the leader has heard by the time that it leads, and gives the outcome a version that none of them reaches.
      *
-     * @param brokenAtMillis when the cluster last resumed, after a restore, an accepted loss or a power cut
+     * @param brokenAtMillis the least version, made from when the cluster last resumed after a restore, an accepted loss or a power cut
      */
     record ReconcileMembers(long heardVersion, List<Member> heard, long brokenAtMillis) implements Command {}
 

@@ -16,11 +16,14 @@ import java.util.stream.Stream;
 /**
  * The cluster's servers.
  *
- * @param version rises with each change to {@code members}, and leaps to the time when the cluster resumes
+ * @param version rises with each change to {@code members}, and leaps when the cluster resumes
  * @param retiring members that are handing over their work
  * @param retired ids that may not be used again
  */
 public record Membership(long version, List<Member> members, Set<Integer> retiring, Set<Integer> retired) {
+    /** Room for 34 years of seconds. */
+    private static final int RESUME_BITS = 30;
+
     public boolean has(int id) {
         return members.stream().anyMatch(member -> member.id() == id);
     }
@@ -125,23 +128,28 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
      * volume snapshots looks like a power cut, so that counts too.
      */
     public Optional<Command> reconciliation(MemberList heard, Groups groups) {
-        long resumedAt = resumedAtMillis(groups);
-        return isOutdated(heard.version(), resumedAt)
-                ? Optional.of(new Command.ReconcileMembers(heard.version(), heard.members(), resumedAt))
+        long least = leastVersion(groups);
+        return isOutdated(heard.version(), least)
+                ? Optional.of(new Command.ReconcileMembers(heard.version(), heard.members(), least))
                 : Optional.empty();
     }
 
     /** Whether no list from before the cluster last resumed can outdate this one, as far as this server knows. */
     public boolean isSettled(Groups groups) {
-        return version >= resumedAtMillis(groups);
+        return version >= leastVersion(groups);
     }
 
-    private static long resumedAtMillis(Groups groups) {
-        return Math.max(groups.brokenAtMillis(), groups.resumedAtMillis(Groups.CONTROL));
+    /** A history that was given up may resume after the restore, so a known restore or loss counts before any resume. */
+    private static long leastVersion(Groups groups) {
+        long brokenAt = groups.brokenAtMillis() / 1_000;
+        long resumedAtMillis = groups.resumedAtMillis(Groups.CONTROL);
+        return brokenAt == 0
+                ? resumedAtMillis
+                : (brokenAt << RESUME_BITS) + Math.clamp(resumedAtMillis / 1_000 - brokenAt, 0, (1 << RESUME_BITS) - 1);
     }
 
-    private boolean isOutdated(long heardVersion, long brokenAtMillis) {
-        return heardVersion > version || brokenAtMillis > version;
+    private boolean isOutdated(long heardVersion, long leastVersion) {
+        return heardVersion > version || leastVersion > version;
     }
 
     /** A server that has just been added stays, though no list has it yet. */

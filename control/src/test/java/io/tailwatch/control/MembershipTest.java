@@ -10,6 +10,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -22,10 +23,31 @@ class MembershipTest {
             assertThat(founders.isSettled(groups)).isFalse();
             Membership restored = founders.reconciled((Command.ReconcileMembers)
                     founders.reconciliation(listOf(founders), groups).orElseThrow());
-            assertThat(restored).isEqualTo(new Membership(2_000, founders.members(), Set.of(), Set.of()));
+            assertThat(restored.version()).isGreaterThanOrEqualTo(2_000);
+            assertThat(restored).isEqualTo(new Membership(restored.version(), founders.members(), Set.of(), Set.of()));
             assertThat(restored.isSettled(groups)).isTrue();
             assertThat(restored.reconciliation(listOf(restored), groups)).isEmpty();
         }
+    }
+
+    @Test
+    void listsRankByTheirLastRestoreAndThenByTheirLastResume() {
+        long now = 1_800_000_000_000L;
+        long years = 20 * 365 * 86_400_000L;
+        assertThat(Stream.of(
+                                new Resumed(0, now),
+                                new Resumed(0, now + years),
+                                new Resumed(now, now),
+                                new Resumed(now, now + 1_000),
+                                new Resumed(now, now + years),
+                                new Resumed(now + 1_000, now),
+                                new Resumed(now + years, now + years))
+                        .map(groups -> founders(3).reconciled((Command.ReconcileMembers) founders(3)
+                                .reconciliation(listOf(founders(3)), groups)
+                                .orElseThrow()))
+                        .map(Membership::version))
+                .isSorted()
+                .doesNotHaveDuplicates();
     }
 
     @Test
