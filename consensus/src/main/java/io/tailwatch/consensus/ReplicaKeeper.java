@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ final class ReplicaKeeper {
     private final Takeover takeover;
 
     private volatile @Nullable Replica replica;
+
+    /** The machine has state before its replica is open, and until that has closed. */
+    private volatile Supplier<LogPlace> given = () -> LogPlace.NONE;
+
     private volatile Closed closed = Closed.FOR_NOW;
     private volatile boolean diskFails;
     private volatile boolean holdsReplacedFiles = true;
@@ -69,6 +74,11 @@ final class ReplicaKeeper {
     @Nullable
     Replica replica() {
         return replica;
+    }
+
+    /** See {@link Groups#applied}. */
+    LogPlace applied() {
+        return given.get();
     }
 
     ReplicaGate gate() {
@@ -122,6 +132,15 @@ final class ReplicaKeeper {
                 missesLeader(open),
                 open.isReplaying(),
                 local.diskRecord().restarts(group)));
+    }
+
+    /** A term leaps only where its group has no leader, so that term is of another history. Never waits. */
+    boolean worksWithoutLeapTo(long term) {
+        Replica open = replica;
+        return open != null
+                && term - open.info().getCurrentTerm() >= UnprovenRestart.LEAST_LEAP
+                && gate.hasFence()
+                && open.leader().stream().anyMatch(local.liveness()::isUp);
     }
 
     /** Whether the group is without a leader that this replica means to keep. */
@@ -235,14 +254,14 @@ final class ReplicaKeeper {
         return true;
     }
 
-    /** The cluster went on without this disk, which then ran alone. Its files are kept for the operator. */
+    /** The cluster goes on in another history than this replica's. Its files are kept for the operator. */
     void setAsideFork() throws IOException {
         close();
         if (folder.exists()) {
             logLoss(local.diskRecord().mark(group).entry());
             folder.setAside(UnprovenRestart.leap(0, local.liveness().nowMillis(), false));
         }
-        local.diskRecord().forgetRestarts(group);
+        local.diskRecord().forgetHistory(group);
         delete();
     }
 
@@ -373,6 +392,7 @@ final class ReplicaKeeper {
         if (open != null) {
             closedVotersIndex = open.votersIndex();
             open.close();
+            given = () -> LogPlace.NONE;
         }
     }
 
@@ -406,7 +426,14 @@ final class ReplicaKeeper {
         try {
             Snapshot snapshot = folder.load();
             repair(snapshot);
-            Replica opened = new Replica(local, group, folder, snapshot, newMachine.apply(group), gate::mayAskForVote);
+            var hosted = new HostedMachine(
+                    folder,
+                    snapshot,
+                    newMachine.apply(group),
+                    restart -> local.diskRecord().noteRestart(group, restart),
+                    local.onLeadChange());
+            given = hosted::given;
+            Replica opened = new Replica(local, group, folder, hosted, gate::mayAskForVote);
             DiskRecord.Mark mark = local.diskRecord().mark(group);
             if (opened.last().getIndex() < mark.committed() || opened.info().getCurrentTerm() < mark.term()) {
                 LOG.warn(
@@ -423,6 +450,7 @@ final class ReplicaKeeper {
             replica = opened;
             LOG.debug("Opened the replica of {}, which ends at {}", Groups.name(group), opened.last());
         } catch (IOException | RuntimeException e) {
+            given = () -> LogPlace.NONE;
             failed("cannot be loaded", e, isDiskFull());
         }
     }
