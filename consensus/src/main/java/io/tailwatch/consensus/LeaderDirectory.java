@@ -86,9 +86,15 @@ final class LeaderDirectory {
         return hasQuorum(group, server -> liveness.serves(server) || liveness.standsAside(server));
     }
 
-    /** Whether the voters that serve are too few, so that the newest entries may be only on servers that stand aside. */
-    boolean restsOnThoseAside(int group) {
-        return !hasQuorum(group, liveness::serves);
+    /**
+     * A leader that stands aside would hold the group while taking no entries. So one leads only if the voters that serve are too few,
+     * to pass them the longest log. It asks others that stand aside for their votes only if it cannot win without.
+     */
+    boolean allowsFromAside(Messenger.Kind kind, int group, int to) {
+        return !hasQuorum(group, liveness::serves)
+                && (kind == Messenger.Kind.APPEND
+                        || liveness.serves(to)
+                        || !hasQuorum(group, voter -> voter == to || liveness.serves(voter)));
     }
 
     private boolean hasQuorum(int group, Predicate<Integer> counts) {

@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
@@ -43,6 +42,11 @@ final class Messenger {
         }
     }
 
+    /** Which of a leader's or candidate's requests a server may send while it stands aside. */
+    interface AsideRule {
+        boolean allows(Kind kind, int group, int to);
+    }
+
     /** The reply of a server that will not act on the request now. */
     static final byte[] REFUSED = {};
 
@@ -53,10 +57,10 @@ final class Messenger {
 
     private final Liveness liveness;
 
-    private final IntPredicate restsOnThoseAside;
+    private final AsideRule asideRule;
 
-    Messenger(Peers peers, Liveness liveness, IntPredicate restsOnThoseAside) {
-        this.restsOnThoseAside = restsOnThoseAside;
+    Messenger(Peers peers, Liveness liveness, AsideRule asideRule) {
+        this.asideRule = asideRule;
         this.liveness = liveness;
         this.peers = peers;
     }
@@ -116,10 +120,8 @@ final class Messenger {
     }
 
     private CompletableFuture<byte[]> call(int server, Kind kind, int group, byte[] request) {
-        // A leader that stands aside still reaches its followers, and would hold the group while taking no entries.
-        // But if it may have the longest log, it must pass that on before it hands over.
         boolean mayLead =
-                liveness.hasMajority() || (liveness.standsAside(peers.self()) && restsOnThoseAside.test(group));
+                liveness.hasMajority() || (liveness.standsAside(peers.self()) && asideRule.allows(kind, group, server));
         if ((kind == Kind.APPEND || kind == Kind.VOTE) && !mayLead) {
             return CompletableFuture.failedFuture(new NotSentException("this server has no majority"));
         }

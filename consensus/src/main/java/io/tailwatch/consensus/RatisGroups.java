@@ -90,7 +90,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                     config,
                     network.self(),
                     liveness,
-                    new Messenger(peers, liveness, directory::restsOnThoseAside),
+                    new Messenger(peers, liveness, directory::allowsFromAside),
                     diskRecord,
                     new History(network.founding(), diskRecord, liveness),
                     new AcceptedLoss(folder, config.shards() + 1),

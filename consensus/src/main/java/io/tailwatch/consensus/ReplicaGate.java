@@ -100,13 +100,8 @@ final class ReplicaGate {
         heardAt = LocalServer.millis();
     }
 
-    /** A server without a majority stands only to pass a longer log to a voter that has one. */
     boolean mayAskForVote(RequestVoteRequestProto request) {
-        int voter =
-                RatisNames.server(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
-        return admits(request)
-                && writing.isDone()
-                && (local.liveness().hasMajority() || local.liveness().serves(voter));
+        return admits(request) && writing.isDone();
     }
 
     byte[] vote(Replica replica, byte[] bytes) throws IOException {

@@ -2,6 +2,7 @@ package io.tailwatch.consensus;
 
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -91,7 +92,10 @@ final class ReplicaMover {
         OptionalInt successor =
                 successor(replica, wanted, local.tuning().steadyAfter().toMillis());
         if (!local.liveness().hasMajority()) {
-            if (now - majorityAt >= MINORITY_MILLIS && voters.size() > 1) {
+            List<Integer> heirs = heirs(voters);
+            if (!heirs.isEmpty()) {
+                add(replica, voters, heirs.get(group % heirs.size()));
+            } else if (now - majorityAt >= MINORITY_MILLIS && voters.size() > 1) {
                 begin(replica.handOver(successor.isPresent() ? successor : successor(replica, wanted, 0)));
             }
             return;
@@ -127,6 +131,16 @@ final class ReplicaMover {
         } else if (missing.isPresent() && ready.size() > voters.size() / 2) {
             add(replica, voters, missing.get());
         }
+    }
+
+    /** If this server stands aside and no voter serves, one of these must become a voter to take the lead. */
+    private List<Integer> heirs(List<Integer> voters) {
+        Liveness liveness = local.liveness();
+        return liveness.standsAside(local.self()) && voters.stream().noneMatch(liveness::serves)
+                ? local.counted().stream()
+                        .filter(server -> Drain.accepts(liveness, server, Drain.Work.LEADS))
+                        .toList()
+                : List.of();
     }
 
     /** The first follower that would lead, and has kept up for so long. */

@@ -61,7 +61,7 @@ class AcknowledgementTest {
                 config,
                 SELF,
                 allUp,
-                new Messenger(new NoPeers(SELF), allUp, _ -> false),
+                new Messenger(new NoPeers(SELF), allUp, (_, _, _) -> false),
                 record,
                 new History(new Founding(null), record, allUp),
                 new AcceptedLoss(disk, 2),

@@ -44,4 +44,35 @@ class StandingAsideTest {
             await("a quorum", () -> cluster.get(third).hasQuorum(SHARD));
         }
     }
+
+    @Test
+    void aShardWhoseReplicasAllStandAsideGetsALeaderThatServes(@TempDir Path folder) {
+        try (var cluster = new TestCluster(folder, 7, 3, TestCluster.WHOLE_LOG).behindRelays()) {
+            cluster.startAll();
+            // Of two ends that are as large, the one with server 0 stays.
+            int shard = IntStream.rangeClosed(1, 3)
+                    .filter(group -> !cluster.get(0).voters(group).contains(0))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.commit(shard, 3, 10);
+            List<Integer> voters = cluster.get(cluster.leader(shard)).voters(shard);
+            cluster.awaitWhole(shard, voters.stream().mapToInt(id -> id).toArray());
+            List<Integer> others = IntStream.range(0, 7)
+                    .filter(id -> !voters.contains(id))
+                    .boxed()
+                    .toList();
+
+            others.subList(0, 3).forEach(stays -> voters.forEach(goes -> cluster.cut(stays, goes)));
+            await(
+                    "all voters aside",
+                    () -> voters.stream()
+                            .allMatch(id -> cluster.networks.get(id).liveness().standsAside(id)));
+
+            await("a leader that serves", () -> others.contains(cluster.leader(shard)));
+            cluster.commit(shard, 3, 10);
+            await(
+                    "every entry",
+                    () -> cluster.tally(cluster.leader(shard), shard).count() == cluster.acknowledged(shard));
+        }
+    }
 }

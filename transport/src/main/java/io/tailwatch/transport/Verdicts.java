@@ -85,7 +85,9 @@ final class Verdicts {
                 && peers.stream()
                         .noneMatch(
                                 other -> other.id != peer.id && other.verdict != Verdict.LOST && other.isFading(awake))
-                && missers(peer, peers).findAny().isPresent();
+                && peers.stream()
+                        .anyMatch(other -> other.verdict == Verdict.UP
+                                && other.report.missed().get(peer.id));
     }
 
     /**
@@ -99,35 +101,41 @@ final class Verdicts {
                 .filter(peer ->
                         peer.verdict != Verdict.UP && peers.stream().anyMatch(other -> vouches(other, peer, awake)))
                 .toList();
-        if (farEnd.stream().noneMatch(peer -> givesWay(peer, farEnd, peers))) {
+        // Those that have given way still count for their end, or one bad host would beat the others one at a time.
+        IntSummaryStatistics far = peers.stream()
+                .filter(peer -> farEnd.contains(peer) || (peer.standsAside && peer.bridge.isPresent()))
+                .mapToInt(peer -> peer.id)
+                .summaryStatistics();
+        if (farEnd.stream().noneMatch(peer -> givesWay(nearEnd(peer, peers, awake), far))) {
             wholeAwake = awake;
         }
         boolean lowest = farEnd.stream().allMatch(peer -> peer.id > self);
         lowestAwake = lowest ? awake : lowestAwake;
         // The far end may be cut within itself too. All ends would then go together, and return together.
-        long wait = GIVING_WAY + (lowest && farEnd.size() > 1 ? LEASE / 2 : 0);
+        long wait = GIVING_WAY + (lowest && far.getCount() > 1 ? LEASE / 2 : 0);
         aside = !farEnd.isEmpty() && (aside || awake - wholeAwake > wait || awake - lowestAwake > TANGLED);
         return aside;
     }
 
     private static boolean vouches(PeerWatch witness, PeerWatch peer, long awake) {
         return witness.id != peer.id
-                && (witness.verdict == Verdict.UP || witness.answersFromAside(awake))
+                && isHeard(witness, awake)
                 && !witness.report.missed().get(peer.id);
     }
 
-    /** This server's own end is all who miss that peer. */
-    private boolean givesWay(PeerWatch unreached, List<PeerWatch> farEnd, List<PeerWatch> peers) {
-        IntSummaryStatistics near =
-                IntStream.concat(IntStream.of(self), missers(unreached, peers)).summaryStatistics();
-        IntSummaryStatistics far = farEnd.stream().mapToInt(peer -> peer.id).summaryStatistics();
-        return near.getCount() < far.getCount() || (near.getCount() == far.getCount() && near.getMin() > far.getMin());
+    private static boolean isHeard(PeerWatch peer, long awake) {
+        return peer.verdict == Verdict.UP || peer.answersFromAside(awake);
     }
 
-    private static IntStream missers(PeerWatch peer, List<PeerWatch> peers) {
-        return peers.stream()
-                .filter(other ->
-                        other.verdict == Verdict.UP && other.report.missed().get(peer.id))
+    /** This server's own end is all who miss that peer. */
+    private IntSummaryStatistics nearEnd(PeerWatch unreached, List<PeerWatch> peers, long awake) {
+        IntStream missers = peers.stream()
+                .filter(other -> isHeard(other, awake) && other.report.missed().get(unreached.id))
                 .mapToInt(other -> other.id);
+        return IntStream.concat(IntStream.of(self), missers).summaryStatistics();
+    }
+
+    private static boolean givesWay(IntSummaryStatistics near, IntSummaryStatistics far) {
+        return near.getCount() < far.getCount() || (near.getCount() == far.getCount() && near.getMin() > far.getMin());
     }
 }
