@@ -27,7 +27,7 @@ public final class Control {
     private static final int MAX_PENDING = 4096;
 
     private static final byte[] NOT_PROPOSED =
-            Json.write(CommandReply.refused(0, ChangeException.Kind.UNAVAILABLE, "not the leader"));
+            inTerm(0, Json.write(CommandReply.refused(0, ChangeException.Kind.UNAVAILABLE, "not the leader")));
 
     private final ControlState founding;
     private final Surroundings here;
@@ -138,9 +138,14 @@ public final class Control {
                 .thenCompose(reply -> undone.getAsBoolean()
                         ? CompletableFuture.failedFuture(
                                 new ChangeException(ChangeException.Kind.UNKNOWN, "the cluster has been restored"))
-                        : CompletableFuture.completedFuture(reply))
+                        : CompletableFuture.completedFuture(
+                                inTerm(here.groups().applied(Groups.CONTROL).term(), reply)))
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof Groups.NotProposedException
                         ? CompletableFuture.completedFuture(NOT_PROPOSED)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private static byte[] inTerm(long term, byte[] reply) {
+        return new ByteWriter(reply.length + 16).unsigned(term).block(reply).toArray();
     }
 }

@@ -2,6 +2,7 @@ package io.tailwatch.control;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.LogPlace;
+import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.runtime.Priority;
@@ -50,6 +51,8 @@ final class ControlNews {
             Follower follower = new Follower(in.unsigned(), LogPlace.read(in), new CompletableFuture<>());
             here.loop().execute(() -> {
                 if (follower.version() < latest.version()
+                        || follower.reached().term()
+                                < here.groups().applied(Groups.CONTROL).term()
                         || here.groups().wasUndone(Groups.CONTROL, follower.reached())) {
                     answer(follower);
                 } else {
@@ -58,7 +61,16 @@ final class ControlNews {
             });
             return follower.reply();
         });
-        here.peers().serve(Topic.CONTROL_SNAPSHOT, (_, _) -> here.loop().call(this::snapshot));
+        here.peers()
+                .serve(
+                        Topic.CONTROL_SNAPSHOT,
+                        (_, request) -> here.loop().call(() -> {
+                            CompletableFuture<byte[]> snapshot = snapshot();
+                            return here.groups().wasUndone(Groups.CONTROL, LogPlace.read(new ByteReader(request)))
+                                    ? CompletableFuture.failedFuture(new ChangeException(
+                                            ChangeException.Kind.UNAVAILABLE, "the cluster has been restored"))
+                                    : snapshot;
+                        }));
         here.loop().every(Timing.CALL.dividedBy(2), this::answerAll);
     }
 
@@ -103,11 +115,13 @@ final class ControlNews {
         follower.reply().complete(out.toArray());
     }
 
-    /** Servers that start together share one. */
+    /** It follows how far the voter has got. Servers that start together share one. */
     private CompletableFuture<byte[]> snapshot() {
         if (encoding == null) {
+            ControlState state = latest;
+            LogPlace applied = here.groups().applied(Groups.CONTROL);
             encoding = CompletableFuture.supplyAsync(
-                    latest::snapshot, here.platform().workers(Priority.LIVE));
+                    () -> state.snapshotAfter(applied::write), here.platform().workers(Priority.LIVE));
             here.loop().when(encoding, (_, _) -> encoding = null);
         }
         return encoding;

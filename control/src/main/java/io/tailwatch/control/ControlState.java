@@ -6,6 +6,7 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /**
@@ -47,7 +48,13 @@ record ControlState(
     }
 
     byte[] snapshot() {
-        ByteWriter out = new ByteWriter(4096 + 32 * (int) queries.load().held() + 10 * changes.size())
+        return snapshotAfter(UnaryOperator.identity());
+    }
+
+    /** In one array with a header, since it may be too large to copy. */
+    byte[] snapshotAfter(UnaryOperator<ByteWriter> header) {
+        ByteWriter out = header.apply(
+                        new ByteWriter(4096 + 32 * (int) queries.load().held() + 10 * changes.size()))
                 .unsigned(FORMAT)
                 .unsigned(lead)
                 .unsigned(version)
@@ -61,7 +68,10 @@ record ControlState(
     }
 
     static ControlState restore(byte[] snapshot, boolean manual) {
-        ByteReader in = new ByteReader(snapshot);
+        return read(new ByteReader(snapshot), manual);
+    }
+
+    static ControlState read(ByteReader in, boolean manual) {
         long format = in.unsigned();
         if (format < OLDEST_FORMAT || format > FORMAT) {
             throw new BadInputException("the control state has format %d; this release reads %d to %d"

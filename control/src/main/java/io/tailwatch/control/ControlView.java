@@ -29,6 +29,7 @@ public final class ControlView {
 
     private final Surroundings here;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Thresholds terms;
     private final Thresholds versions;
     private final Thresholds fixedTicks;
     /** The call under way, or the one whose snapshot a worker is decoding. */
@@ -51,6 +52,7 @@ public final class ControlView {
         this.here = here;
         shown = founding;
         followedNanos = here.platform().nanos();
+        terms = new Thresholds(here.loop());
         versions = new Thresholds(here.loop());
         fixedTicks = new Thresholds(here.loop());
     }
@@ -112,6 +114,11 @@ public final class ControlView {
 
     CompletableFuture<Void> whenVersion(long version) {
         return versions.whenReached(version);
+    }
+
+    /** A lost state may have passed any version. But only a state that the group has kept can have got to its leader's term. */
+    CompletableFuture<Void> whenShows(long term, long version) {
+        return terms.whenReached(term).thenCompose(_ -> whenVersion(version));
     }
 
     /**
@@ -193,7 +200,7 @@ public final class ControlView {
     }
 
     private void askForSnapshot() {
-        call(Topic.CONTROL_SNAPSHOT, new byte[0], Timing.SNAPSHOT, this::restore);
+        call(Topic.CONTROL_SNAPSHOT, reached.write(new ByteWriter(0)).toArray(), Timing.SNAPSHOT, this::restore);
     }
 
     private void call(Topic topic, byte[] request, Duration timeout, Consumer<byte[]> next) {
@@ -239,13 +246,19 @@ public final class ControlView {
         followed(newest);
     }
 
-    private void restore(byte[] snapshot) {
-
+    /** It may come from another voter than the one that asked for it, or from further on in the log. */
+    private void restore(byte[] reply) {
+        ByteReader snapshot = new ByteReader(reply);
+        LogPlace applied = LogPlace.read(snapshot);
+        if (!goesOnTo(applied, false)) {
+            asking = null;
+            return;
+        }
         boolean manual = shown.manual();
         here.loop()
                 .then(
                         CompletableFuture.supplyAsync(
-                                () -> ControlState.restore(snapshot, manual),
+                                () -> ControlState.read(snapshot, manual),
                                 here.platform().workers(Priority.LIVE)),
                         restored -> followed(restored.version() > shown.version() ? restored : shown));
     }
@@ -264,5 +277,6 @@ public final class ControlView {
         }
         fixedTicks.reach(closed());
         versions.reach(shown.version());
+        terms.reach(reached.term());
     }
 }

@@ -3,6 +3,7 @@ package io.tailwatch.control;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
+import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
@@ -90,10 +91,12 @@ final class Proposal {
             mayHaveCommitted |= !(Failures.cause(failure) instanceof NotSentException);
             return;
         }
-        CommandReply reply = Json.read(answer, CommandReply.class);
+        ByteReader in = new ByteReader(answer);
+        long term = in.unsigned();
+        CommandReply reply = Json.read(in.block(), CommandReply.class);
         if (reply.refusal() == null) {
             stage = new Committed(inNanos(Timing.CALL));
-            Futures.ifSucceeds(view.whenVersion(reply.version()), _ -> outcome.complete(reply));
+            Futures.ifSucceeds(view.whenShows(term, reply.version()), _ -> outcome.complete(reply));
         } else if (reply.refusal() != Kind.UNAVAILABLE) {
             refuse(reply.refusal(), reply.message());
         }

@@ -47,6 +47,8 @@ final class SimulatedControl {
     /** The last entry that a restore has kept. */
     private long restoredAt = Long.MAX_VALUE;
 
+    private Machine unrestored;
+
     SimulatedControl() {
         servers.subList(0, 3).forEach(server -> voters.add(server.control.newMachine()));
         servers.forEach(server -> server.control.start());
@@ -73,6 +75,16 @@ final class SimulatedControl {
         voters.forEach(voter -> voter.restore(new Machine.Checkpoint(entry, state.snapshot())));
     }
 
+    /** That voter's disk was not restored. It keeps a state from an entry that the group has given up, and hears of no other. */
+    void leaveUnrestored(int id, ControlState lost) {
+        LogPlace place = new LogPlace(term, index + 10);
+        servers.get(id).unrestoredAt = place;
+        unrestored = voters.get(id);
+        restoredAt = index;
+        term++;
+        unrestored.restore(new Machine.Checkpoint(place.index(), lost.snapshot()));
+    }
+
     void advanceMillis(long millis) {
         time.advance(Duration.ofMillis(millis));
     }
@@ -94,6 +106,8 @@ final class SimulatedControl {
 
         /** While this is set, its calls for news are lost. */
         boolean hearsNoNews;
+
+        private LogPlace unrestoredAt;
 
         Server(int id) {
             this.id = id;
@@ -146,7 +160,7 @@ final class SimulatedControl {
             bytesLogged += entry.length;
             commandsLogged += ControlEntry.split(entry).size() - 1;
             List<byte[]> replies = voters.stream()
-                    .map(voter -> voter.apply(index, ByteBuffer.wrap(entry)))
+                    .map(voter -> voter.equals(unrestored) ? new byte[0] : voter.apply(index, ByteBuffer.wrap(entry)))
                     .toList();
             return CompletableFuture.completedFuture(replies.get(id));
         }
@@ -168,12 +182,12 @@ final class SimulatedControl {
 
         @Override
         public LogPlace applied(int group) {
-            return new LogPlace(term, index);
+            return unrestoredAt != null ? unrestoredAt : new LogPlace(term, index);
         }
 
         @Override
         public boolean wasUndone(int group, LogPlace place) {
-            return place.term() < term && place.index() > restoredAt;
+            return unrestoredAt == null && place.term() < term && place.index() > restoredAt;
         }
 
         @Override
