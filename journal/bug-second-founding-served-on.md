@@ -7,10 +7,12 @@
 **Cause.** Neither side knew which should stop.
 
 **Fix.** A server that dials says whether it has a majority and counts the one that it dials. A server comes to count only once it has been heard at that address, so the callee ran in the caller's history first.
-A callee of another founding then has no majority, until 5 s after the last such call. A stray server has no majority, and a cluster that adds a wrong address never counts it, so neither stops anything.
+A callee of another founding then has no majority, and stays so across restarts, by the file `raft/displaced`. The operator empties its folder, or deletes that file to keep its history. A stray server has no majority, and a cluster that adds a wrong address never counts it, so neither stops anything.
+
+**A fix that fell short.** At first it stayed out only until 5 s after the last such call. So it served again whenever the first history lost its majority, or was cut off from it.
 
 **Rejected.** Letting the older founding win: one forgotten server would stop a cluster that was rightly founded again. Stopping both: any stray would stop the real cluster.
 
-**Cost.** One more field in the greeting. While the first history has no majority, the second serves, and only reports.
+**Cost.** One more field in the greeting. Until the first history has had a majority that reaches it, the second serves, and only reports. Keeping the second takes one more step.
 
-**Tests.** `FoundingTest.aSecondFoundingStopsWhileTheFirstWorksAndCountsItsServer` and `aClusterThatOnlyAddsAServersAddressDoesNotStopIt`.
+**Tests.** `FoundingTest.aSecondFoundingStaysOutOnceTheFirstHasCountedItsServer` and `aClusterThatOnlyAddsAServersAddressDoesNotStopIt`.

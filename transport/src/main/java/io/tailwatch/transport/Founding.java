@@ -3,6 +3,7 @@ package io.tailwatch.transport;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,7 +19,7 @@ public final class Founding {
 
     private final AtomicReference<@Nullable String> id;
     private final Map<Integer, Long> strangerMetAt = new ConcurrentSkipListMap<>();
-    private volatile long displacedAt = System.nanoTime() - REMEMBERED_NANOS;
+    private final CompletableFuture<Void> displaced = new CompletableFuture<>();
 
     public Founding(@Nullable String id) {
         this.id = new AtomicReference<>(id);
@@ -39,24 +40,32 @@ public final class Founding {
                 .filter(met -> now - met.getValue() < REMEMBERED_NANOS)
                 .map(Map.Entry::getKey)
                 .toList();
-        return strangers.isEmpty()
+        return strangers.isEmpty() && !isDisplaced()
                 ? Optional.empty()
-                : Optional.of("servers " + strangers + " have another history: the cluster was founded twice, and the"
+                : Optional.of((strangers.isEmpty() ? "other servers" : "servers " + strangers)
+                        + " have another history: the cluster was founded twice, and the"
                         + " two take nothing from each other. Stop the servers of the one that is not wanted, and"
                         + " start them with empty data folders"
-                        + (isDisplaced() ? ". This server serves nothing meanwhile, since it was one of theirs" : ""));
+                        + (isDisplaced()
+                                ? ". This server serves nothing, since it was one of theirs. If its history is the one to keep, delete "
+                                        + DisplacedFile.PATH + " in its data folder and restart it"
+                                : ""));
     }
 
     /**
-     * Whether a working cluster of another founding counts this server, at this address, as its own. The server ran there
+     * Whether a working cluster of another founding has ever counted this server, at this address, as its own. The server ran there
      * first, so its present founding is the mistake. A stray server, or a cluster that only tries to add it, stops nothing.
      */
     boolean isDisplaced() {
-        return System.nanoTime() - displacedAt < REMEMBERED_NANOS;
+        return displaced.isDone();
     }
 
     void noteDisplaced() {
-        displacedAt = System.nanoTime();
+        displaced.complete(null);
+    }
+
+    CompletableFuture<Void> whenDisplaced() {
+        return displaced;
     }
 
     /** Takes the other's founding if this server has none. */

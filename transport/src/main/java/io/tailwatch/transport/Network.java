@@ -110,6 +110,7 @@ public final class Network implements Peers, AutoCloseable {
         loop.exceptionHandler(bug ->
                 Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), bug));
         Consumer<MemberList> save = list -> memberWriter.execute(() -> memberFile.save(list));
+        DisplacedFile.keep(founding, dataDir, memberWriter);
         // Vert.x would look a name up again at every dial, on the network thread.
         InetAddress own = ListenAddress.resolve(member.host());
         server = vertx.createNetServer(SocketOptions.listening(own, member.peerPort(), keys));

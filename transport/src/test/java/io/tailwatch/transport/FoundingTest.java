@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +47,7 @@ class FoundingTest {
     }
 
     @Test
-    void aSecondFoundingStopsWhileTheFirstWorksAndCountsItsServer() {
+    void aSecondFoundingStaysOutOnceTheFirstHasCountedItsServer() throws IOException {
         Network second = startAlone();
         Network first = networks.start(config, config.members().get(1), new Founding("first"));
         await("the report", () -> second.founding().problem().isPresent());
@@ -58,7 +59,24 @@ class FoundingTest {
         await("the first goes on", () -> first.liveness().hasMajority());
         networks.stop(1);
         networks.stop(2);
-        await("its return", () -> second.liveness().hasMajority());
+        assertNoMajorityFor(second, Duration.ofSeconds(6));
+
+        networks.stop(0);
+        Network restarted = networks.start(config, config.members().get(0), new Founding("alone"));
+        assertNoMajorityFor(restarted, Duration.ofSeconds(1));
+        assertThat(restarted.founding().problem().orElseThrow()).contains("serves nothing", "raft/displaced");
+
+        networks.stop(0);
+        Files.delete(networks.dataDir(0).resolve("raft/displaced"));
+        startAlone();
+    }
+
+    private static void assertNoMajorityFor(Network server, Duration time) {
+        long until = System.nanoTime() + time.toNanos();
+        await("that time", () -> {
+            assertThat(server.liveness().hasMajority()).isFalse();
+            return System.nanoTime() - until > 0;
+        });
     }
 
     @Test
