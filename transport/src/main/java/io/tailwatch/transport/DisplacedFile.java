@@ -25,18 +25,21 @@ final class DisplacedFile {
         try {
             if (Files.exists(file) && new String(Files.readAllBytes(file), UTF_8).equals(founding.id())) {
                 founding.noteDisplaced();
-                return;
             }
         } catch (IOException e) {
             throw new BadInputException("cannot read " + file + ": " + e, e);
         }
-        var _ = founding.whenDisplaced().thenRunAsync(() -> write(file, String.valueOf(founding.id())), writer);
+        founding.onDisplacedChange(() -> writer.execute(() -> save(founding, file)));
     }
 
-    private static void write(Path file, String founding) {
+    private static void save(Founding founding, Path file) {
         try {
-            DurableFiles.createFolder(Objects.requireNonNull(file.getParent()));
-            DurableFiles.replace(file, founding.getBytes(UTF_8));
+            if (founding.isDisplaced()) {
+                DurableFiles.createFolder(Objects.requireNonNull(file.getParent()));
+                DurableFiles.replace(file, String.valueOf(founding.id()).getBytes(UTF_8));
+            } else {
+                Files.deleteIfExists(file);
+            }
         } catch (IOException e) {
             LOG.warn("Could not write {}: {}", file, e.toString());
         }

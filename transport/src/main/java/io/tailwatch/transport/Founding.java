@@ -3,7 +3,6 @@ package io.tailwatch.transport;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,7 +18,9 @@ public final class Founding {
 
     private final AtomicReference<@Nullable String> id;
     private final Map<Integer, Long> strangerMetAt = new ConcurrentSkipListMap<>();
-    private final CompletableFuture<Void> displaced = new CompletableFuture<>();
+    private volatile boolean displaced;
+    private volatile long displacedAt;
+    private volatile Runnable onDisplacedChange = () -> {};
 
     public Founding(@Nullable String id) {
         this.id = new AtomicReference<>(id);
@@ -53,19 +54,34 @@ public final class Founding {
     }
 
     /**
-     * Whether a working cluster of another founding has ever counted this server, at this address, as its own. The server ran there
-     * first, so its present founding is the mistake. A stray server, or a cluster that only tries to add it, stops nothing.
+     * Whether a working cluster of another founding has counted this server, at this address, as its own. The server ran there
+     * before, so its present founding is most likely the mistake. A stray server, or a cluster that only tries to add it, stops nothing.
      */
     boolean isDisplaced() {
-        return displaced.isDone();
+        return displaced;
     }
 
     void noteDisplaced() {
-        displaced.complete(null);
+        displacedAt = System.nanoTime();
+        setDisplaced(true);
     }
 
-    CompletableFuture<Void> whenDisplaced() {
-        return displaced;
+    /** Staying out then protects nothing. So a true disk that returned among servers founded by mistake serves again with the others. */
+    void noteMajorityServes() {
+        if (System.nanoTime() - displacedAt >= REMEMBERED_NANOS) {
+            setDisplaced(false);
+        }
+    }
+
+    void onDisplacedChange(Runnable listener) {
+        onDisplacedChange = listener;
+    }
+
+    private void setDisplaced(boolean now) {
+        if (displaced != now) {
+            displaced = now;
+            onDisplacedChange.run();
+        }
     }
 
     /** Takes the other's founding if this server has none. */

@@ -108,6 +108,14 @@ final class Links implements NoteLinks {
         long now = nanos();
         byServer.forEach((server, route) -> route.step(now, overdue.remove(server) && detector.isUp(server)));
         rollCall.step(members);
+        if (founding.isDisplaced() && majorityServes()) {
+            founding.noteMajorityServes();
+        }
+    }
+
+    private boolean majorityServes() {
+        List<Member> counted = detector.counted();
+        return counted.stream().filter(member -> detector.isUp(member.id())).count() > counted.size() / 2;
     }
 
     Optional<Route> to(int server) {

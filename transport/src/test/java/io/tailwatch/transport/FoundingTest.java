@@ -71,6 +71,20 @@ class FoundingTest {
         startAlone();
     }
 
+    @Test
+    void aTrueDiskThatReturnedAmongServersFoundedByMistakeServesAgainWithTheOthers() {
+        List<Member> others = config.members().subList(1, 3);
+        others.forEach(member -> networks.start(config, member, new Founding("mistake")));
+        Network returned = networks.start(config, config.members().get(0), new Founding("true"));
+        Path file = networks.dataDir(0).resolve("raft/displaced");
+        await("its stop", () -> Files.exists(file));
+
+        others.forEach(member -> networks.stop(member.id()));
+        others.forEach(member -> networks.start(config, member, new Founding("true")));
+
+        await("its return", () -> returned.liveness().hasMajority() && Files.notExists(file));
+    }
+
     private static void assertNoMajorityFor(Network server, Duration time) {
         long until = System.nanoTime() + time.toNanos();
         await("that time", () -> {
