@@ -18,7 +18,8 @@ final class Bridges {
     /** Notes which peers stand aside, and who leads to each that is beyond the cut. */
     static void choose(int self, boolean selfAside, List<PeerWatch> peers, long awake) {
         for (PeerWatch peer : peers) {
-            boolean beyond = peer.verdict != Verdict.UP && !peer.ended && peer.isSilent(awake);
+            // A firewall turns connections away just as an ended process does. Only the bridge's word tells them apart.
+            boolean beyond = peer.verdict != Verdict.UP && peer.isSilent(awake);
             List<PeerWatch> bridges = beyond
                     ? peers.stream()
                             .filter(other -> other.verdict == Verdict.UP && leadsTo(peer, other.report, selfAside))

@@ -30,6 +30,10 @@ final class SteppedDetectors {
 
     final Set<Integer> lost = new HashSet<>();
     BiPredicate<Integer, Integer> cut = (_, _) -> false;
+
+    /** Whether the cut turns connections away, as a firewall may. */
+    boolean rejects;
+
     long notes;
     long bytes;
 
@@ -126,7 +130,7 @@ final class SteppedDetectors {
 
             @Override
             public boolean refuses(int server) {
-                return ended.contains(server);
+                return ended.contains(server) || (rejects && cut.test(self, server));
             }
         };
     }

@@ -48,6 +48,23 @@ class ThreeWayCutTest {
         assertThat(cluster.millisUntil(cluster::allUp)).isLessThan(1_000);
     }
 
+    @Test
+    void aCutThatTurnsConnectionsAwayIsBridgedButADeadServerIsNot() {
+        var cluster = new SteppedDetectors(5, 5);
+        cluster.rejects = true;
+        cluster.cut = (from, to) -> from < 4 && to < 4 && from / 2 != to / 2;
+        cluster.time.advance(Duration.ofSeconds(10));
+        assertThat(serving(cluster)).containsExactly(0, 1, 4);
+        assertThat(cluster.all.get(0).standsAside(2)).isTrue();
+        assertThat(cluster.all.get(0).bridgeTo(2)).hasValue(4);
+        assertThat(cluster.all.get(2).bridgeTo(0)).hasValue(4);
+
+        cluster.ended.add(2);
+        cluster.time.advance(Duration.ofMillis(300));
+        assertThat(cluster.all.get(0).standsAside(2)).isFalse();
+        assertThat(cluster.all.get(0).bridgeTo(2)).isEmpty();
+    }
+
     private static List<Integer> serving(SteppedDetectors cluster) {
         return IntStream.range(0, cluster.all.size())
                 .filter(id -> cluster.all.get(id).hasMajority())
