@@ -11,7 +11,7 @@ The founders' list lost, even to a list that lacked most of the restored replica
 **Fix.**
 - The restored list always wins. The control leader raises its version to the time when the group resumed from disks alone, and no server is ready before it has that version.
 - `RollCall` asks for a newer list on each new connection, and then one member a second. A server that is not in the list has no majority, and says so in `problems`. Its replicas are set aside and reported.
-- A server that starts counts no majority until one member is up, or all have answered or have a closed port, or 3 s have passed. It asks former members too, which `raft/known-servers.json` keeps, since all may have been replaced.
+- A server that starts counts no majority until one member is up, or all have answered or have a closed port, or 3 s have passed. It asks former members too, which `raft/known-servers.json` keeps, since all may have been replaced, but [their word does not count against a cluster that runs](bug-retired-server-took-over.md).
 - Version 0 also meant "take the addresses from `config.json`". Founders' addresses now always come from there.
 - Commands ask the cluster who its members are, and correct the folder's `.retired` files. `add-server` brings back a server that was left out, under its id.
 

@@ -50,7 +50,9 @@ final class Links implements NoteLinks {
 
     @Override
     public void send(int server, byte[] note) {
-        to(server).ifPresent(route -> route.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
+        if (!rollCall.doubtsTheMembers()) {
+            to(server).ifPresent(route -> route.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
+        }
     }
 
     @Override

@@ -134,7 +134,7 @@ public final class Network implements Peers, AutoCloseable {
         callers = new Callers(loop, hello, founding, handlers, detector);
         Route.serveDetours(this);
         Bridges.serve(handlers);
-        RollCall.serve(handlers, detector);
+        links.rollCall.serve(handlers);
         try {
             await(this::listen);
         } catch (CompletionException e) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /**
  * Asks other servers for a newer list of members. Nobody sends beats to a server that a restore has left out, and it
@@ -28,12 +29,21 @@ final class RollCall {
     private final Links links;
     private final Map<Integer, Link> formerMembers = new HashMap<>();
     private final Set<Integer> answered = new HashSet<>();
+    private final Map<Integer, MemberList> formerLists = new HashMap<>();
+    private final long startedNanos;
+    private long withoutMajorityNanos;
     private long steps;
+
+    /** Whether a member has had a majority since before this server started. */
+    private boolean clusterRan;
+
     private boolean heardEnough;
 
     /** @param known every server that has been a member, as far as this one knows */
     RollCall(Links links, Hello hello, List<Member> known) {
         this.links = links;
+        startedNanos = links.nanos();
+        withoutMajorityNanos = startedNanos;
         List<Member> members = links.detector.members();
         for (Member server : known) {
             if (server.id() != hello.server()
@@ -43,26 +53,39 @@ final class RollCall {
         }
     }
 
-    static void serve(Handlers handlers, Liveness liveness) {
+    /** A reply has the time for which this server has had a majority, and then its list if that is newer. */
+    void serve(Handlers handlers) {
         handlers.put(Topic.MEMBERS, (_, version) -> {
-            MemberList own = liveness.memberList();
-            return CompletableFuture.completedFuture(
-                    own.version() > new ByteReader(version).signed() ? Json.write(own) : new byte[0]);
+            MemberList own = links.detector.memberList();
+            return CompletableFuture.completedFuture(new ByteWriter(16)
+                    .unsigned(links.detector.hasMajority() ? links.nanos() - withoutMajorityNanos : 0)
+                    .block(own.version() > new ByteReader(version).signed() ? Json.write(own) : new byte[0])
+                    .toArray());
         });
     }
 
     /** Until then this server may count no majority. */
     boolean hasHeardEnough() {
-        return heardEnough;
+        return heardEnough && !doubtsTheMembers();
+    }
+
+    /** Meanwhile this server must help no other to a majority. */
+    boolean doubtsTheMembers() {
+        return !formerLists.isEmpty();
     }
 
     void ask(int server, Link link) {
         byte[] version =
                 new ByteWriter(10).signed(links.detector.memberList().version()).toArray();
         var reply = new CompletableFuture<byte[]>();
-        var _ = reply.thenAccept(newer -> {
+        var _ = reply.thenAccept(bytes -> {
+            var in = new ByteReader(bytes);
+            boolean former = formerMembers.containsKey(server);
+            clusterRan |= in.unsigned() > links.nanos() - startedNanos && !former;
+            byte[] newer = in.block();
             if (newer.length > 0) {
-                links.detector.offer(server, Json.read(newer, MemberList.class));
+                BiConsumer<Integer, MemberList> take = former ? formerLists::put : links.detector::offer;
+                take.accept(server, Json.read(newer, MemberList.class));
             }
             answered.add(server);
         });
@@ -75,6 +98,10 @@ final class RollCall {
                     .id();
             links.to(server).filter(route -> route.urgent.isOpen()).ifPresent(route -> ask(server, route.urgent));
         }
+        if (!links.detector.hasMajority()) {
+            withoutMajorityNanos = links.nanos();
+        }
+        weighFormerLists(members);
         if (steps >= FIRST_STEPS) {
             heardEnough = true;
             close();
@@ -83,7 +110,17 @@ final class RollCall {
         // A member that is up has been through this itself.
         heardEnough = heardEnough
                 || members.stream().anyMatch(member -> links.detector.isUp(member.id()))
-                || !awaitsAnyOf(members);
+                || !awaitsAnyOf(members, formerMembers);
+    }
+
+    /** A restore stops every server. So while the cluster runs, a former member's newer list is only that server's old disk. */
+    private void weighFormerLists(List<Member> members) {
+        if (clusterRan) {
+            formerLists.clear();
+        } else if (doubtsTheMembers() && (steps >= FIRST_STEPS || !awaitsAnyOf(members, Map.of()))) {
+            formerLists.forEach(links.detector::offer);
+            formerLists.clear();
+        }
     }
 
     void close() {
@@ -91,8 +128,8 @@ final class RollCall {
         formerMembers.clear();
     }
 
-    private boolean awaitsAnyOf(List<Member> members) {
-        Map<Integer, Link> awaited = new HashMap<>(formerMembers);
+    private boolean awaitsAnyOf(List<Member> members, Map<Integer, Link> others) {
+        Map<Integer, Link> awaited = new HashMap<>(others);
         members.forEach(member -> links.to(member.id()).ifPresent(route -> awaited.put(member.id(), route.urgent)));
         awaited.keySet().removeAll(answered);
         return !awaited.values().stream().allMatch(Link::refused);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +47,29 @@ class RollCallTest {
         remember(last, 8, last);
         restore(added);
         assertLeftOut(last, added);
+    }
+
+    @Test
+    void aRetiredServerFromItsBackupDoesNotTakeOverAClusterThatRuns() {
+        List<Member> present = servers(3, 6);
+        remember(present, 8, present);
+        present.forEach(member -> networks.start(config, member));
+        networks.awaitAllUp();
+        assertKeepsItsMembers(networks.get(4).liveness(), present);
+        List<Member> founder = config.members().subList(0, 1);
+        remember(founder, RESTORED_AT, founder);
+        networks.start(config, founder.getFirst());
+
+        networks.stop(3);
+        assertKeepsItsMembers(networks.start(config, present.getFirst()).liveness(), present);
+    }
+
+    private static void assertKeepsItsMembers(Liveness started, List<Member> members) {
+        long until = System.nanoTime() + Duration.ofSeconds(5).toNanos();
+        await("the end of its roll call", () -> {
+            assertThat(started.members()).isEqualTo(members);
+            return started.hasMajority() && System.nanoTime() - until > 0;
+        });
     }
 
     @Test
