@@ -18,11 +18,13 @@ import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -233,8 +235,17 @@ public final class Steering {
                 .sorted()
                 .filter(server ->
                         !parts.groups.holdsReplicas(server) && !state.usesRegionOf(server, parts.clock.published()))
+                .filter(server -> leavesAMajority(state, server))
                 .findFirst()
                 .map(Command.RemoveMember::new);
+    }
+
+    private boolean leavesAMajority(ClusterState state, int leaving) {
+        List<Integer> counted = state.membership().members().stream()
+                .filter(member -> !member.joining() && member.id() != leaving)
+                .map(Member::id)
+                .toList();
+        return counted.stream().filter(parts.liveness::isUp).count() > counted.size() / 2;
     }
 
     private ClusterState state() {

@@ -72,6 +72,10 @@ final class SteeredCluster {
         return stalls.test(command) ? released.thenCompose(_ -> control.submit(command)) : control.submit(command);
     }
 
+    void submit(Command command) {
+        var _ = control.submit(command);
+    }
+
     void release() {
         released.complete(null);
     }

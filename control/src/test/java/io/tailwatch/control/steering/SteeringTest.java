@@ -56,6 +56,19 @@ class SteeringTest {
     }
 
     @Test
+    void aRetiringServerStaysWhileTheMajorityNeedsIt() {
+        SteeredCluster five = new SteeredCluster(5);
+        five.network.down.addAll(List.of(3, 4));
+        five.submit(new Command.RetireMember(2));
+        five.advance(120_000);
+        assertThat(five.clusterState().membership().has(2)).isTrue();
+
+        five.network.down.remove(3);
+        five.advance(120_000);
+        assertThat(five.clusterState().membership().has(2)).isFalse();
+    }
+
+    @Test
     void aRegionStaysWithAMissingServerUntilTheOthersHaveBegun() {
         cluster.progress = _ -> new Progress(0, 0, false);
         cluster.advance(3000);
