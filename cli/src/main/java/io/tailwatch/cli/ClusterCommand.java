@@ -1,11 +1,14 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.tools.ServerProcess;
+import io.tailwatch.transport.Member;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +62,9 @@ final class ClusterCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ClusterSettings settings =
                 matching.settings(servers, port, clock, ticks).withZones(zones);
-        if (port == null && !new ClusterFolder(data).exists()) {
+        ClusterFolder folder = new ClusterFolder(data);
+        requireNoUnlistedData(folder);
+        if (port == null && !folder.exists()) {
             settings = settings.withPort(ClusterSettings.DEFAULT_PORT);
         }
         try (LocalCluster cluster = LocalCluster.start(graph, data, settings, threads.orElse(0))) {
@@ -77,5 +82,18 @@ final class ClusterCommand implements Callable<Integer> {
             Thread.sleep(Long.MAX_VALUE);
         }
         return 0;
+    }
+
+    /** The folder has then been restored in part, and the cluster would begin anew, or wait, beside its own data. */
+    private static void requireNoUnlistedData(ClusterFolder folder) throws IOException {
+        int listed = folder.exists() ? folder.everyMember().size() : 0;
+        for (int id = listed; id <= Member.MAX_ID; id++) {
+            Path found = folder.path().resolve("server-" + id);
+            if (Files.exists(found.resolve("raft"))) {
+                throw new BadInputException("%s has the data of server %d, but no %s: put that back, or move %s away"
+                        .formatted(
+                                folder.path(), id, listed == 0 ? "config.json" : "server-" + listed + ".json", found));
+            }
+        }
     }
 }

@@ -54,8 +54,12 @@ final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterFolder folder = new ClusterFolder(out);
-        if (folder.exists() || folder.usesTls()) {
+        if (folder.exists()) {
             throw new BadInputException(out + " already holds a cluster: name a new folder");
+        }
+        if (folder.usesTls()) {
+            throw new BadInputException(out + " has keys but no config.json. If an init was interrupted, delete the"
+                    + " folder and repeat it. If a cluster uses these keys, put its config.json back");
         }
         List<Member> members = new ArrayList<>();
         for (String host : hosts) {

@@ -23,6 +23,10 @@ class BadInputTest {
         Run.succeeding(folder, "graph generate --intersections 1000 --out @/g");
         Run.succeeding(folder, "record --graph @/g --vehicles 10 --queries 1 --ticks 3 --out @");
         Run.succeeding(folder, "init --hosts a,b,c --window 20 --out @/made");
+        Files.createDirectories(folder.resolve("part/server-1/raft"));
+        Files.createDirectories(folder.resolve("grown/server-3/raft"));
+        Files.copy(folder.resolve("made/config.json"), folder.resolve("grown/config.json"));
+        Files.createFile(Files.createDirectory(folder.resolve("half")).resolve("ca.pem"));
         byte[] whole = Files.readAllBytes(folder.resolve("positions.bin"));
         Files.write(folder.resolve("cut.bin"), Arrays.copyOf(whole, whole.length - 5));
         Files.writeString(folder.resolve("bad.csv"), "tick,vehicle,edge,offset_m\n0,one,1,0\n0,two,1,0\n");
@@ -57,11 +61,14 @@ class BadInputTest {
             cluster --graph @/g --data @/made --window 30 | created with --window 20, not 30
             cluster --graph @/g --data @/made | made by init
             cluster --graph @/g | --data
+            cluster --graph @/none --data @/part | data of server 1, but no config.json
+            cluster --graph @/none --data @/grown | data of server 3, but no server-3.json
             record --graph @/g --out @/r --scenario picnic | rush-hour
             init --hosts a --out @/i --tick-ms 60 | --tick-ms is 60, but must be from 100
             init --hosts a,a --out @/i | share a port
             init --hosts a,http://b --out @/i | not a host
             init --hosts a --out @/made | already holds
+            init --hosts a --out @/half | has keys but no config.json
             retire-server --cluster @/made --id 7 | no server 7
             """)
     void badInputIsOneClearLine(String command, String cause) {
