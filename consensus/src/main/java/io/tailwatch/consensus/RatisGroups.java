@@ -235,8 +235,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public LogPlace applied(int group) {
-        Replica replica = replica(group);
-        return replica == null ? LogPlace.NONE : replica.machine().given();
+        return groups.isEmpty() ? LogPlace.NONE : keeper(group).applied();
     }
 
     @Override
@@ -253,6 +252,12 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public long brokenAtMillis() {
         return local.diskRecord().brokenAtMillis();
+    }
+
+    /** In {@link Solitude} this server must still take the list of members of any that it has forgotten. */
+    @Override
+    public long resumedAtMillis(int group) {
+        return local.solitude().lasts() ? 0 : HostedGroups.super.resumedAtMillis(group);
     }
 
     @Override
