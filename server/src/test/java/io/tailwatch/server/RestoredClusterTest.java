@@ -22,7 +22,6 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -166,14 +165,9 @@ class RestoredClusterTest {
                         Stream.of(LocalNetworks.member(3).withJoining(true)))
                 .toList();
         try (var networks = new LocalNetworks(folder)) {
-            networks.start(config, config.members().getFirst())
-                    .liveness()
-                    .setMembers(System.currentTimeMillis(), remembered);
+            networks.start(config, config.members().getFirst()).liveness().setMembers(7, remembered);
             await("the saved list", () -> Files.exists(networks.dataDir(0).resolve("raft/members.json")));
-            Files.copy(
-                    networks.dataDir(0).resolve("raft/members.json"),
-                    raft(0).resolve("members.json"),
-                    StandardCopyOption.REPLACE_EXISTING);
+            Files.copy(networks.dataDir(0).resolve("raft/members.json"), raft(0).resolve("members.json"));
         }
 
         start(0, 1, 2);
