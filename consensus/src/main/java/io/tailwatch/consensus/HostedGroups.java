@@ -26,6 +26,11 @@ public interface HostedGroups extends Groups {
     /** The group's voters as its leader last said, caught up or not. During a change, those before it and after. */
     List<Integer> voters(int group);
 
+    /** Whether the group's voters are still to change. It has one too many in each step of that. */
+    default boolean hasVotersToMove(int group) {
+        return false;
+    }
+
     /** False once every group's leader has said that the server is not one of its voters. */
     boolean holdsReplicas(int server);
 

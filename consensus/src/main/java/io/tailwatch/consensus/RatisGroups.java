@@ -168,6 +168,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
+    public boolean hasVotersToMove(int group) {
+        return placement.moves(group, voters(group));
+    }
+
+    @Override
     public boolean diskFails() {
         return failingChores.containsKey("write to " + folder)
                 || groups.stream().anyMatch(group -> group.keeper().diskFails());

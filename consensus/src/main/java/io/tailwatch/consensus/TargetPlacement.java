@@ -21,7 +21,7 @@ final class TargetPlacement {
     private final Liveness liveness;
     private final Duration replaceAfter;
     private final Map<Integer, Long> upAt = new HashMap<>();
-    private List<Object> placedFor = List.of();
+    private volatile List<Object> placedFor = List.of();
     private volatile Set<Integer> retiring = Set.of();
     private volatile Set<Integer> withoutRegion = Set.of();
     private volatile List<List<Integer>> groups;
@@ -60,6 +60,13 @@ final class TargetPlacement {
         return groups.get(group);
     }
 
+    /** Whether a group with these voters is to gain or lose one. It may, until new zones have been taken in. */
+    boolean moves(int group, List<Integer> voters) {
+        return !placedFor.contains(Zones.of(liveness.members()))
+                || voters.size() > of(group).size()
+                || of(group).stream().anyMatch(server -> !voters.contains(server) && liveness.isUp(server));
+    }
+
     void refresh(long nowMillis) {
         List<Integer> up = new ArrayList<>();
         List<Integer> down = new ArrayList<>();
@@ -79,8 +86,8 @@ final class TargetPlacement {
         down.addAll(0, drained);
         Zones zones = Zones.of(liveness.members());
         if (!up.isEmpty() && !placedFor.equals(List.of(up, down, zones))) {
-            placedFor = List.of(up, down, zones);
             groups = Placement.of(shards, up, down, zones);
+            placedFor = List.of(up, down, zones);
         }
     }
 

@@ -12,12 +12,13 @@ import java.util.stream.IntStream;
 final class ZoneProblems {
     private ZoneProblems() {}
 
-    /** Whether every group is led, and has a majority of its voters caught up outside each zone. */
+    /** Whether every group is led, has no voters to move, and has a majority of its voters caught up outside each zone. */
     static boolean survivesAnyLoss(List<Member> members, HostedGroups groups, int shards) {
         Zones zones = Zones.of(members);
         return !zones.equals(Zones.NONE)
                 && IntStream.rangeClosed(0, shards)
                         .allMatch(group -> groups.leader(group).isPresent()
+                                && !groups.hasVotersToMove(group)
                                 && survivesAnyLoss(zones, groups.voters(group), groups.replicas(group)));
     }
 
