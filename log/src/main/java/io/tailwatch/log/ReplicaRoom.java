@@ -1,11 +1,14 @@
 package io.tailwatch.log;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that all of a server's replicas may take. Admission keeps far below it, but a log may have been saved under a
@@ -20,7 +23,7 @@ public final class ReplicaRoom {
 
     private final long heapBytes;
     private final LongSupplier nanos;
-    private final Map<Integer, Long> takenByShard = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Share> shares = new TreeMap<>();
     private final Map<Integer, Long> lackedAt = new ConcurrentSkipListMap<>();
 
     ReplicaRoom(long heapBytes, LongSupplier nanos) {
@@ -34,9 +37,10 @@ public final class ReplicaRoom {
     }
 
     /** It takes the place of the shard's earlier one, whose replica may have failed to open and never been closed. */
-    Share newShare(int shard) {
-        takenByShard.remove(shard);
-        return new Share(shard);
+    synchronized Share newShare(int shard) {
+        var share = new Share(shard);
+        shares.put(shard, share);
+        return share;
     }
 
     Stream<String> problems() {
@@ -55,30 +59,61 @@ public final class ReplicaRoom {
         return at != null && nanos.getAsLong() - at < LACK_NANOS;
     }
 
-    /** One replica's part. From one thread at a time. */
+    /**
+     * Makes way for a replica by refusing the largest, if that is over twice its size. Among equals the one that grows is
+     * refused, which is seldom the same shard on each server.
+     */
+    private boolean pushOutTheLargestFor(Share growing) {
+        Share largest =
+                inUse().max(Comparator.comparingLong(share -> share.taken)).orElse(growing);
+        if (largest.taken <= 2 * growing.taken) {
+            return false;
+        }
+        largest.refuse();
+        return true;
+    }
+
+    private Stream<Share> inUse() {
+        return shares.values().stream().filter(share -> share.refusal == null);
+    }
+
+    private boolean holds(long most) {
+        return inUse().mapToLong(share -> share.taken).sum() <= most;
+    }
+
+    /** One replica's part. */
     final class Share {
         private final int shard;
+        private long taken;
+        private volatile @Nullable OutOfMemoryError refusal;
 
         private Share(int shard) {
             this.shard = shard;
         }
 
-        /** Says whether it may hold so much. One that is being tried again stops short, so that it pushes out no other. */
+        /** Says whether it may hold so much. One that is being tried again stops short, and pushes out no other. */
         boolean resize(long wanted) {
-            long more = wanted - Objects.requireNonNullElse(takenByShard.put(shard, wanted), 0L);
-            long total =
-                    takenByShard.values().stream().mapToLong(Long::longValue).sum();
-            long most = bytesIn(heapBytes);
-            if (more <= 0 || total <= (hasLacked(shard) ? most - most / 8 : most)) {
-                return true;
+            synchronized (ReplicaRoom.this) {
+                boolean grows = wanted > taken;
+                taken = wanted;
+                long most = bytesIn(heapBytes);
+                if (grows
+                        && refusal == null
+                        && !(hasLacked(shard) ? holds(most - most / 8) : holds(most) || pushOutTheLargestFor(this))) {
+                    refuse();
+                }
+                return refusal == null;
             }
-            lackedAt.put(shard, nanos.getAsLong());
-            return false;
         }
 
-        /** Of this class, so that the replica's files are not blamed. Only the JVM's own ends the process. */
-        OutOfMemoryError refusal() {
-            return new OutOfMemoryError(lack());
+        /** Once it has lacked room, for good. Of this class, so that its files are not blamed. Only the JVM's own ends the process. */
+        Optional<OutOfMemoryError> refusal() {
+            return Optional.ofNullable(refusal);
+        }
+
+        private void refuse() {
+            lackedAt.put(shard, nanos.getAsLong());
+            refusal = new OutOfMemoryError(lack());
         }
     }
 }

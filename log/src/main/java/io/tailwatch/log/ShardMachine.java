@@ -69,7 +69,6 @@ final class ShardMachine implements Machine {
 
     private long strayBytes;
     private volatile boolean closed;
-    private volatile @Nullable OutOfMemoryError lackOfRoom;
 
     ShardMachine(
             ClusterConfig config,
@@ -104,7 +103,7 @@ final class ShardMachine implements Machine {
 
     @Override
     public Optional<? extends Throwable> damage() {
-        return Optional.<Throwable>ofNullable(lackOfRoom).or(scratch::damage);
+        return room.refusal().map(Throwable.class::cast).or(scratch::damage);
     }
 
     @Override
@@ -142,16 +141,16 @@ final class ShardMachine implements Machine {
 
     /** A machine that has once lacked room has missed a part of its log, and stays out of use. */
     private boolean hasRoom() {
-        if (lackOfRoom == null && !room.resize(table.heapBytes() + strayBytes)) {
-            lackOfRoom = room.refusal();
+        boolean fits = room.resize(table.heapBytes() + strayBytes);
+        if (!fits) {
             close();
         }
-        return lackOfRoom == null;
+        return fits;
     }
 
     private void requireRoom() {
         if (!hasRoom()) {
-            throw Objects.requireNonNull(lackOfRoom);
+            throw room.refusal().orElseThrow();
         }
     }
 
@@ -191,7 +190,7 @@ final class ShardMachine implements Machine {
         Mark mark = markOfSpan.values().stream()
                 .min(Comparator.comparingLong(Mark::index))
                 .orElse(new Mark(applied, table.sealed()));
-        if (mark.index() < 0 || lackOfRoom != null) {
+        if (mark.index() < 0 || room.refusal().isPresent()) {
             return Optional.empty();
         }
         var out = new ByteWriter(1024)

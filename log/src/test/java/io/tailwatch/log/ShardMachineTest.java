@@ -274,6 +274,23 @@ class ShardMachineTest {
     }
 
     @Test
+    void theReplicaThatFillsTheRoomIsClosedAndNotTheSmallOneThatGrowsNext() {
+        var room = new ReplicaRoom(4 << 20, () -> 0);
+        ShardMachine small = machine(config(Schedule.MANUAL), room.newShare(0));
+        ShardMachine large = machine(config(Schedule.MANUAL), room.newShare(1));
+        for (long tick = 0; large.table().heapBytes() < ReplicaRoom.bytesIn(4 << 20) - 10_000; tick++) {
+            save(large, -1, tick);
+        }
+
+        LongStream.range(0, 10).forEach(tick -> save(small, -1, tick));
+
+        assertThat(small.isClosed()).isFalse();
+        assertThat(large.damage()).get().isInstanceOf(OutOfMemoryError.class);
+        assertThatThrownBy(() -> save(large, -1, 0)).isSameAs(large.damage().orElseThrow());
+        assertThat(room.problems()).singleElement().asString().contains("shard 1");
+    }
+
+    @Test
     void aCheckpointThatDoesNotFitIsNotServedInPart() {
         ShardMachine original = machine(config(Schedule.MANUAL));
         for (long tick = START; tick < START + 100; tick++) {

@@ -50,8 +50,9 @@ final class OpenTick {
         if (slotLimit > present.length * Long.SIZE) {
             present = Arrays.copyOf(present, Math.ceilDiv(slotLimit, Long.SIZE));
         }
-        if (size + count > slots.length) {
-            slots = Arrays.copyOf(slots, size + size / 4 + count);
+        // Repeats take no place in the list, and the account has none for them.
+        if (Math.min(size + count, slotLimit) > slots.length) {
+            slots = Arrays.copyOf(slots, Math.min(size + size / 4 + count, slotLimit + slotLimit / 4));
             points = Arrays.copyOf(points, slots.length);
         }
         chargedBytes = mostBytes(slots.length, slotLimit);

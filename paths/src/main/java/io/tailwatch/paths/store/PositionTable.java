@@ -23,6 +23,9 @@ public final class PositionTable {
     /** The outcome of a position that equals the one stored before it. Its sender may be told that it is accepted. */
     public static final byte REPEATED = Byte.MAX_VALUE;
 
+    /** What {@link #heapBytes} counts for an open tick, however few positions it has. */
+    public static final long BYTES_AN_OPEN_TICK = OpenTick.mostBytes(1, 0);
+
     /** Ticks that were asked for have been dropped. */
     public static final class ExpiredException extends RuntimeException {
         ExpiredException(String message) {

@@ -6,6 +6,7 @@ import io.tailwatch.log.ReplicaRoom;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.handoff.PathRoster;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.region.results.ResultSpace;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
@@ -57,6 +58,12 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
         return ReplicaRoom.BUFFER_BYTES + (long) EDGE_BYTES * edges;
     }
 
+    /** What the wall clock's open ticks take beside their positions. The manual clock's have a limit that counts it. */
+    long emptyTicksBytes() {
+        long replicas = Math.round(inWholeShards(replicaShare()) * shards);
+        return schedule.manual() ? 0 : replicas * unusualOpenTicks() * PositionTable.BYTES_AN_OPEN_TICK;
+    }
+
     long bytesPerVehicle() {
         return logBytesPerVehicle() + inRegions(PredictingEngine.mostBytesPerPath(window));
     }
@@ -93,12 +100,13 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
         return shards * PathRoster.mostPathsIn(Peers.MAX_BODY_BYTES, window);
     }
 
-    /** The usual close delay, of up to one tick, is in {@link #REPLICA_BYTES}. */
     private long openTickBytes() {
-        return schedule.manual()
-                ? VehicleRoom.OPEN_TICK_BYTES
-                : OPEN_POSITION_BYTES
-                        * Math.max(0, Math.ceilDiv(schedule.closeDelayMillis(), schedule.tickMillis()) - 1);
+        return schedule.manual() ? VehicleRoom.OPEN_TICK_BYTES : OPEN_POSITION_BYTES * unusualOpenTicks();
+    }
+
+    /** The usual close delay, of up to one tick, is in {@link #REPLICA_BYTES}. */
+    private long unusualOpenTicks() {
+        return Math.max(0, Math.ceilDiv(schedule.closeDelayMillis(), schedule.tickMillis()) - 1);
     }
 
     private double inWholeShards(double share) {

@@ -160,7 +160,8 @@ public final class MemoryAccount {
 
     /** A heap that is too small even for the buffers' bounds can still serve a small fleet, which never fills them. */
     private static double pool(long heap, Footprint footprint) {
-        return Math.max(USABLE_SHARE * (double) heap - (double) footprint.fixedBytes(), (double) heap / 4);
+        double usable = Math.max(USABLE_SHARE * (double) heap - (double) footprint.fixedBytes(), (double) heap / 4);
+        return Math.max(0, usable - (double) footprint.emptyTicksBytes());
     }
 
     /** The vehicles that one shard may hold. */

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
+import io.tailwatch.log.ReplicaRoom;
+import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.WindowCodec;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.roads.Point;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
@@ -21,7 +25,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryAccountTest {
     private static final int SHARDS = 12;
@@ -192,5 +199,31 @@ class MemoryAccountTest {
         long vehicles =
                 SHARDS * new MemoryAccount(network.ends.getFirst(), config, CITY_EDGES, SMALL_MACHINE).shardVehicles();
         assertThat(vehicles * 183 * (Integer.BYTES + Long.BYTES)).isLessThan(SMALL_MACHINE / 2);
+    }
+
+    /** Every position is sent twice, which makes an open tick as large as it gets. */
+    @ParameterizedTest
+    @CsvSource({"384, 40, 100, 60000", "400, 12, 100, 60000", "500, 40, 1000, 180000", "384, 40, 1000, 500"})
+    void theOpenTicksOfAnAdmittedFleetFitTheReplicasRoom(long heapMegabytes, int shards, int tick, int closeDelay) {
+        var config = new ClusterConfig(
+                ClusterConfig.FORMAT,
+                "c",
+                network.members.subList(0, 1),
+                shards,
+                10,
+                new Schedule(false, tick, closeDelay),
+                "cost");
+        long heap = heapMegabytes << 20;
+        long limit = new MemoryAccount(network.ends.getFirst(), config, 1000, heap).shardVehicles();
+        int fleet = (int) (limit * (1 + VehicleRoom.RESERVE));
+        long[] vehicles = LongStream.range(0, fleet).toArray();
+        var table = new PositionTable(new Window(config.window()));
+
+        for (int sent = 0; sent < 2 * (closeDelay / tick + 4); sent++) {
+            table.store(sent / 2, vehicles, new long[fleet], fleet, new byte[fleet]);
+        }
+
+        assertThat(fleet).isPositive();
+        assertThat(shards * table.heapBytes()).isLessThan(ReplicaRoom.bytesIn(heap));
     }
 }
