@@ -1,11 +1,13 @@
-# Two tokens can share a ration of conflicts
+# Two tokens could share a ration of conflicts
 
-Status: open.
+Found by an independent check by a model that wrote none of the product.
 
-Found by an independent check, by a model that wrote none of the product. The tokens `van` and `vc0` did, so the second could guess as fast as the vehicle's own.
+**How it showed.** The token `van` reported a vehicle. The token `vc0` had about 600 guesses at it answered in 20 s, where any other name had 300.
 
-**Cause.** A sender is the `hashCode` of its token's name.
+**Cause.** A sender was the `hashCode` of its token's name, and those two names have the same.
 
-**Fix.** None has been tried. 64 bits of a digest would do.
+**Fix.** A sender is 63 bits of the name's SHA-256. It is never stored.
 
-**Test.** None yet.
+**Cost.** One short digest for each request of positions.
+
+**Test.** `AuditLogTest.eachTokenThatReadsNoPlacesHasItsOwnRationOfConflicts`, which now uses those names.

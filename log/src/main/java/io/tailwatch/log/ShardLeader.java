@@ -70,13 +70,13 @@ final class ShardLeader {
     private long published = -1;
     private CompletableFuture<?> newestSeal = CompletableFuture.completedFuture(null);
 
-    ShardLeader(int shard, LogParts parts, ShardAdmission admission, OpenTickLimit openTicks, DiskWatch disks) {
-        this.openTicks = openTicks;
+    ShardLeader(int shard, LogParts parts, VehicleRoom room, long secondsKept, DiskWatch disks) {
+        openTicks = new OpenTickLimit(room, parts.clock());
         this.disks = disks;
         this.shard = shard;
         this.parts = parts;
-        this.admission = admission;
-        conflicts = new ConflictRation(parts::nanos, this::isInLog);
+        admission = new ShardAdmission(room, secondsKept, parts::nanos);
+        conflicts = new ConflictRation(room, parts::nanos, this::isInLog);
         sealFromNanos = parts.nanos();
         rounds = parts.rounds();
         offers = new Gathering<>(parts.loop(), this::decide);
@@ -106,6 +106,7 @@ final class ShardLeader {
         if (owesSeal(closed)) {
             decide();
         }
+        conflicts.sweep();
         return awaitsSeal(closed);
     }
 

@@ -93,12 +93,7 @@ public final class ShardedLog implements PositionLog {
         disks = new DiskWatch(shards, storage.disk());
         forwarder = new Forwarder(parts);
         leaders = IntStream.range(0, config.shards())
-                .mapToObj(shard -> new ShardLeader(
-                        shard,
-                        parts,
-                        new ShardAdmission(room, Retention.secondsKept(config), platform::nanos),
-                        new OpenTickLimit(room, clock),
-                        disks))
+                .mapToObj(shard -> new ShardLeader(shard, parts, room, Retention.secondsKept(config), disks))
                 .toList();
         vehicleReads = new VehicleReads(parts, leaders, config.window());
         reader = new PathReader(shards, peers, loop);

@@ -17,5 +17,8 @@ public record VehicleRoom(LongSupplier perShard, LongPredicate isRider, Runnable
     /** What the manual clock's open ticks may take for each vehicle that there is room for: about five ticks of a full shard. */
     public static final int OPEN_TICK_BYTES = 100;
 
+    /** A leader has room for one sender's ration of conflicts for each vehicle, of this size. */
+    public static final int RATION_BYTES = 80;
+
     public static final VehicleRoom UNLIMITED = new VehicleRoom(() -> Long.MAX_VALUE / 2, _ -> false, () -> {});
 }

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.Point;
 import java.util.Arrays;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -29,18 +31,21 @@ class GuessingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void pastItsRationARightGuessIsAnsweredLikeAWrongOne(boolean closed) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void pastItsRationARightGuessIsAnsweredLikeAWrongOne(boolean closed, boolean trusted) {
+        long sender = trusted ? PositionLog.TRUSTED : OWNER;
         long tick = cluster.tick() + 1;
-        assertThat(save(0, tick, PLACE)).containsExactly(ACCEPTED.code());
+        assertThat(send(sender, 0, tick, PLACE)).containsExactly(ACCEPTED.code());
         cluster.advance(closed ? 5000 : 0);
 
-        byte[] outcomes = save(1, tick, offsets(0, 1000));
+        byte[] outcomes = send(sender, 1, tick, offsets(0, 1000));
 
         assertThat(Arrays.copyOf(outcomes, 200)).containsOnly(CONFLICT.code());
         assertThat(Arrays.copyOfRange(outcomes, 200, 1000)).containsOnly(WITHHELD);
         cluster.advance(100);
-        assertThat(save(2, tick, PLACE)).as("once the guessing has ended").containsExactly(ACCEPTED.code());
+        assertThat(send(sender, 2, tick, PLACE))
+                .as("once the guessing has ended")
+                .containsExactly(ACCEPTED.code());
     }
 
     @Test
@@ -57,6 +62,44 @@ class GuessingTest {
             cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
         }
         assertThat(answered).isBetween(200L, 200 + (cluster.time.wall().millis() - start) / 50);
+    }
+
+    @Test
+    void aTrustedSenderHasOnlyTheRationThatRenews() {
+        long start = cluster.time.wall().millis();
+        long answered = 0;
+        for (int second = 0; second < 20; second++) {
+            long tick = cluster.tick() + 1;
+            save(0, tick, PLACE);
+            answered += answered(send(PositionLog.TRUSTED, second % 3, tick, offsets(0, 400)));
+            cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
+        }
+        assertThat(answered).isBetween(500L, 200 + (cluster.time.wall().millis() - start) / 50);
+    }
+
+    @Test
+    void sendersThatConflictWithAWholeFleetKeepToTheRoomAndShutOutNoOther() {
+        int fleet = 30_000;
+        cluster.shardVehicles = fleet / 3 + 500;
+        long[] vehicles = LongStream.range(0, fleet).toArray();
+        LongFunction<long[]> allAt =
+                point -> LongStream.generate(() -> point).limit(fleet).toArray();
+        long tick = cluster.tick() + 1;
+        assertThat(cluster.await(cluster.log(0).save(OWNER, tick, vehicles, allAt.apply(PLACE))))
+                .containsOnly(ACCEPTED.code());
+
+        long[] accounts = LongStream.range(STRANGER, STRANGER + 5)
+                .map(sender -> answered(cluster.await(cluster.log(1).save(sender, tick, vehicles, allAt.apply(0)))))
+                .toArray();
+
+        assertThat(accounts[0]).isEqualTo(fleet);
+        assertThat(Arrays.stream(accounts).sum()).isLessThan(fleet * 3 / 2);
+        assertThat(answered(cluster.await(cluster.log(1).save(STRANGER + 4, tick, vehicles, allAt.apply(PLACE)))))
+                .as("right guesses, where wrong ones had no room")
+                .isEqualTo(accounts[4]);
+        assertThat(save(2, tick, PLACE - 1)).containsExactly(CONFLICT.code());
+        assertThat(cluster.await(cluster.log(0).save(OWNER, tick, vehicles, allAt.apply(PLACE))))
+                .containsOnly(ACCEPTED.code());
     }
 
     @Test

@@ -102,8 +102,12 @@ public record Tokens(
 
     /** Tells whether a server has loaded this file. It is too short to help in guessing a secret. */
     public String digest() {
+        return HexFormat.of().formatHex(sha256(Json.write(this)), 0, 4);
+    }
+
+    static byte[] sha256(byte[] bytes) {
         try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(Json.write(this)), 0, 4);
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }

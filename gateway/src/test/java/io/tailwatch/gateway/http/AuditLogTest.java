@@ -122,11 +122,11 @@ class AuditLogTest {
 
     @Test
     void eachTokenThatReadsNoPlacesHasItsOwnRationOfConflicts() {
-        Tokens.Token north = Tokens.Token.generate("north", List.of(Right.POSITIONS));
-        Tokens.Token south = Tokens.Token.generate("south", List.of(Right.POSITIONS));
-        Tokens.Token renewed = Tokens.Token.generate("north", List.of(Right.POSITIONS));
+        Tokens.Token van = Tokens.Token.generate("van", List.of(Right.POSITIONS));
+        Tokens.Token sameHashCode = Tokens.Token.generate("vc0", List.of(Right.POSITIONS));
+        Tokens.Token renewed = Tokens.Token.generate("van", List.of(Right.POSITIONS));
         Tokens.Token desk = Tokens.Token.generate("desk", List.of(Right.POSITIONS, Right.VEHICLES));
-        Tokens tokens = Tokens.create(folder.resolve("tokens.json")).with(List.of(north, south, renewed, desk));
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json")).with(List.of(van, sameHashCode, renewed, desk));
         try (TestGateway api =
                 new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
             for (Tokens.Token token : tokens.tokens()) {

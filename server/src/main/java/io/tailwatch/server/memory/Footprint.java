@@ -70,7 +70,8 @@ record Footprint(List<Integer> servers, Zones zones, int shards, int window, Sch
 
     long logBytesPerVehicle() {
         long onReplica = REPLICA_BYTES + openTickBytes();
-        return (long) Math.ceil(onReplica * inWholeShards(replicaShare()) + SERVING_BYTES * inWholeShards(share(1)));
+        long onLeader = SERVING_BYTES + VehicleRoom.RATION_BYTES;
+        return (long) Math.ceil(onReplica * inWholeShards(replicaShare()) + onLeader * inWholeShards(share(1)));
     }
 
     /** Any query may probe every region, and leaves a watch there. Its rider gets in however full the log is. */
