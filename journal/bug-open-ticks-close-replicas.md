@@ -12,6 +12,6 @@ so one swollen shard could close all the small ones and stay open itself.
 
 **Designs that lost.** Counting only the pages that exist would pass until somebody read a path from each shard. Always closing the largest picks the same shard on every server, which loses its majority; among equals, chance spreads the closures.
 
-**Cost.** Less is admitted with a long close delay: ROOM vehicles in the case above. Nothing changes with the default delay. A replica that is pushed out holds its heap until its next entry, or until its keeper looks.
+**Cost.** Less is admitted with a long close delay: 2,800 vehicles in the case above. Nothing changes with the default delay. A replica that is pushed out holds its heap until its next entry, or until its keeper looks.
 
 **Test.** `MemoryAccountTest.theOpenTicksOfAnAdmittedFleetFitTheReplicasRoom` fills a real table to the limit and weighs it. `ShardMachineTest.theReplicaThatFillsTheRoomIsClosedAndNotTheSmallOneThatGrowsNext`.

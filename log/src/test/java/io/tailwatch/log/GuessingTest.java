@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.Point;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -131,15 +132,18 @@ class GuessingTest {
         }
     }
 
-    @Test
-    void anHonestRepeatGetsItsOutcomeWhileAnotherSenderGuesses() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void anHonestRepeatGetsItsOutcomeWhileAnotherSenderGuesses(int guessesBeforeIt) {
         long tick = cluster.tick() + 1;
         save(0, tick, PLACE);
+        LongConsumer guess = point -> {
+            var _ = cluster.log(1).save(STRANGER, tick, sameVehicle(1), new long[] {point});
+        };
 
-        for (long guess : offsets(0, 400)) {
-            var _ = cluster.log(1).save(STRANGER, tick, sameVehicle(1), new long[] {guess});
-        }
+        Arrays.stream(offsets(0, guessesBeforeIt)).forEach(guess);
         var repeat = cluster.log(1).save(OWNER, tick, sameVehicle(1), new long[] {PLACE});
+        Arrays.stream(offsets(guessesBeforeIt, 400)).forEach(guess);
 
         assertThat(cluster.await(repeat)).containsExactly(ACCEPTED.code());
     }
