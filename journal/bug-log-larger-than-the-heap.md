@@ -16,7 +16,7 @@ keep a leader that can answer nothing. Serving from open ticks in scratch files 
 
 **Cost.** A shard that fits on no majority serves nothing until a heap is raised. Each try replays the log as far as it fits.
 
-**Not covered.** The control group's queries, and a checkpoint's own bytes, are still loaded without asking for room.
+**Not covered.** A checkpoint's own bytes are still loaded without asking for room. The queries were [mended later](bug-queries-larger-than-the-heap.md).
 
 **Test.** `SmallerHeapTest`, which also finds every position after the heap is raised again. `ShardMachineTest.aReplicaWithoutRoomServesAndForgetsNothingAndLeavesTheRoomToTheOthers`
 and `aCheckpointThatDoesNotFitIsNotServedInPart`. `MemoryAccountTest.aFleetThatWasAdmittedUnderALargerHeapTakesItsRoomFromTheRegion`.

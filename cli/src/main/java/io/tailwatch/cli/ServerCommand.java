@@ -1,5 +1,6 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.control.QueriesTooLargeError;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
@@ -92,11 +93,16 @@ final class ServerCommand implements Callable<Integer> {
 
     /** The cluster survives a crash, but not a server whose state is half changed. So no shutdown hook runs either. */
     private static void stopForBug(Thread thread, Throwable bug, QueuedOutput log) {
+        boolean heapIsTooSmall = bug instanceof QueriesTooLargeError;
         try {
-            LoggerFactory.getLogger(Server.class).error("Stopping: thread {} met a bug", thread.getName(), bug);
+            if (heapIsTooSmall) {
+                LoggerFactory.getLogger(Server.class).error("Stopping: {}", bug.getMessage());
+            } else {
+                LoggerFactory.getLogger(Server.class).error("Stopping: thread {} met a bug", thread.getName(), bug);
+            }
             log.drain(LAST_LINES);
         } finally {
-            Runtime.getRuntime().halt(Main.FAILED);
+            Runtime.getRuntime().halt(heapIsTooSmall ? Main.BAD_INPUT : Main.FAILED);
         }
     }
 }

@@ -6,6 +6,7 @@ import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.Folders;
 import io.tailwatch.tools.LocalCluster;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A real server process that is restarted with less heap than its saved positions take. */
+/** A real server process that is restarted with less heap than its saved positions or queries take. */
 @Timeout(300)
 class SmallerHeapTest {
     private static final String SMALL_HEAP = "-Xmx96m";
@@ -30,16 +32,14 @@ class SmallerHeapTest {
     private static final int VEHICLES = 1_000_000;
     private static final int OPEN_TICKS = 6;
     private static final int BATCH = 50_000;
+    private static final int QUERIES = 150_000;
 
     @TempDir
     Path folder;
 
     @Test
     void aServerWhoseLogDoesNotFitItsHeapStaysUpAndSaysSo() throws Exception {
-        Run generated = Run.of(folder, "graph generate --intersections 100 --out @/g");
-        require(generated.exitCode() == 0, generated.err());
-        var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
-        try (LocalCluster cluster = LocalCluster.startTemporary(folder.resolve("g"), settings, 1, Stint.LIGHT);
+        try (LocalCluster cluster = startOneServer();
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             ServerProcess server = cluster.servers().getFirst();
             // With an empty log the small heap is enough.
@@ -73,6 +73,43 @@ class SmallerHeapTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aServerWhoseQueriesDoNotFitItsHeapStopsWithTheCauseAndKeepsThem() throws Exception {
+        try (LocalCluster cluster = startOneServer();
+                TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
+            ServerProcess server = cluster.servers().getFirst();
+            restart(server, LARGE_HEAP);
+            cluster.awaitReady();
+            List<Long> excluded =
+                    LongStream.range(0, Query.MAX_EXCLUDED).boxed().toList();
+            client.addQueries(LongStream.range(0, QUERIES)
+                    .mapToObj(id -> new Query(id, id, 1, "feed", excluded, Query.AT_ONCE, Query.FOREVER))
+                    .toList());
+
+            restart(server, SMALL_HEAP);
+            int exitCode = server.process().waitFor();
+            String log = Files.readString(server.log());
+            restart(server, LARGE_HEAP);
+            cluster.awaitReady();
+
+            assertThat(log).contains("queries need more memory", "-Xmx").doesNotContain("OutOfMemoryError", "a bug");
+            assertThat(exitCode).isEqualTo(Main.BAD_INPUT);
+            while (client.status(server.url()).at("/headroom/queries").asInt() == 0) {
+                Thread.sleep(100);
+            }
+            var status = client.status(server.url());
+            assertThat(status.at("/headroom/queries").asInt()).isEqualTo(QUERIES);
+            assertThat(status.path("problems").toString()).doesNotContain("lost", "heap");
+        }
+    }
+
+    private LocalCluster startOneServer() throws Exception {
+        Run generated = Run.of(folder, "graph generate --intersections 100 --out @/g");
+        require(generated.exitCode() == 0, generated.err());
+        var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
+        return LocalCluster.startTemporary(folder.resolve("g"), settings, 1, Stint.LIGHT);
     }
 
     /** The JVM reads this variable after its command line, so it overrides the heap given there. */

@@ -14,10 +14,7 @@ public record QueryLimit(long maxBytes, long bytesPerQuery, long bytesPerK) {
     static final long TABLE_BYTES = 200;
 
     public long bytesOf(QueryLoad load) {
-        return load.held() * TABLE_BYTES
-                + load.extraBytes()
-                + load.standing() * bytesPerQuery
-                + load.sumOfK() * bytesPerK;
+        return load.tableBytes() + load.standing() * bytesPerQuery + load.sumOfK() * bytesPerK;
     }
 
     /** How many more queries with this k would fit. */

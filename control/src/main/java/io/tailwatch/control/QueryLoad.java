@@ -30,6 +30,11 @@ public record QueryLoad(long held, long standing, long sumOfK, long extraBytes) 
         return 28L * excluded + 4L * Math.max(0, feed.length() - 16);
     }
 
+    /** What every server holds, whichever regions the riders are in. */
+    long tableBytes() {
+        return held * QueryLimit.TABLE_BYTES + extraBytes;
+    }
+
     QueryLoad plus(QueryLoad other) {
         return new QueryLoad(
                 held + other.held, standing + other.standing, sumOfK + other.sumOfK, extraBytes + other.extraBytes);

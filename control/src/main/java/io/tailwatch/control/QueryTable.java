@@ -246,6 +246,7 @@ final class QueryTable {
 
     /** Begins a new life of the query's id. */
     QueryTable adding(Query query, long addedVersion, long firstTick) {
+        QueriesTooLargeError.throwIfOverTheHeap(load.tableBytes());
         StoredQuery earlier = newest(query.id());
         QueryTable next = new QueryTable(this);
         next.ids += earlier == null ? 1 : 0;
@@ -341,8 +342,11 @@ final class QueryTable {
     private static List<StoredQuery> readLives(ByteReader in, boolean hasAddedVersions) {
         List<StoredQuery> all = new ArrayList<>();
         QueryCodec codec = new QueryCodec();
+        long tableBytes = 0;
         while (in.hasMore()) {
             Query query = codec.read(in);
+            tableBytes += QueryLoad.of(query).tableBytes();
+            QueriesTooLargeError.throwIfOverTheHeap(tableBytes);
             boolean sameId = !all.isEmpty() && all.getLast().id() == query.id();
             int generation = sameId ? all.getLast().generation() + 1 : 0;
             long addedVersion = hasAddedVersions ? in.unsigned() : StandingQuery.NO_VERSION;

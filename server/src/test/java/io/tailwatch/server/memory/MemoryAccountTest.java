@@ -3,6 +3,7 @@ package io.tailwatch.server.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.tailwatch.control.QueriesTooLargeError;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.log.ReplicaRoom;
@@ -87,6 +88,14 @@ class MemoryAccountTest {
         MemoryAccount account = account(0, 500 << 20, 2_000_000, QueryLoad.NONE);
         assertThat(account.regionPaths()).isPositive();
         assertThat(account.mostRegionPaths()).isZero();
+    }
+
+    @Test
+    void noHeapAdmitsQueriesThatWouldStopItsServer() {
+        for (long heap = 32 << 20; heap < 1L << 40; heap += heap / 10) {
+            var account = new MemoryAccount(network.ends.getFirst(), foundedByThree, 0, heap);
+            assertThat(account.queryLimit().maxBytes()).isLessThan(QueriesTooLargeError.mostTableBytesIn(heap));
+        }
     }
 
     @Test
