@@ -24,27 +24,6 @@ final class ShardLeader {
     /** @param timely whether it reached its gateway before its tick closed */
     private record Offer(long sender, PackedPositions batch, boolean timely, CompletableFuture<Outcomes> outcomes) {}
 
-    /** Bytes in flight. Past the limit, senders keep the rest and try again. */
-    private static final class Budget {
-        /** A seal queues behind this much at worst. */
-        private static final long MOST_BYTES = 16 << 20;
-
-        private long bytes;
-
-        void spend(Offer offer, Supplier<CompletableFuture<Outcomes>> work) {
-            if (bytes >= MOST_BYTES) {
-                offer.outcomes.complete(Outcomes.all(Overload.BUSY.code()));
-                return;
-            }
-            bytes += offer.batch.bytes();
-            Futures.when(work.get(), (decided, failure) -> {
-                bytes -= offer.batch.bytes();
-                boolean refused = failure != null && Failures.cause(failure) instanceof Groups.NotProposedException;
-                offer.outcomes.complete(failure == null ? decided : refused ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN);
-            });
-        }
-    }
-
     /** Publishing alone is worth an entry once it lets this many ticks go. */
     private static final long RELEASE_TICKS = 8;
 
@@ -57,8 +36,8 @@ final class ShardLeader {
     private final Rounds rounds;
     private final Gathering<Offer> offers;
     private final Gathering<CompletableFuture<ShardMachine>> readers;
-    private final Budget entries = new Budget();
-    private final Budget lookups = new Budget();
+    private final BytesInFlight entries;
+    private final BytesInFlight lookups;
     private PendingEntry pending = new PendingEntry();
 
     private boolean leading;
@@ -70,7 +49,16 @@ final class ShardLeader {
     private long published = -1;
     private CompletableFuture<?> newestSeal = CompletableFuture.completedFuture(null);
 
-    ShardLeader(int shard, LogParts parts, VehicleRoom room, long secondsKept, DiskWatch disks) {
+    ShardLeader(
+            int shard,
+            LogParts parts,
+            VehicleRoom room,
+            long secondsKept,
+            DiskWatch disks,
+            BytesInFlight entries,
+            BytesInFlight lookups) {
+        this.entries = entries;
+        this.lookups = lookups;
         openTicks = new OpenTickLimit(room, parts.clock());
         this.disks = disks;
         this.shard = shard;
@@ -158,17 +146,31 @@ final class ShardLeader {
             } else if (noDisk) {
                 offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
             } else {
-                entries.spend(offer, () -> disclosed(offer, admit(offer.batch, table)));
+                spend(entries, offer, () -> disclosed(offer, admit(offer.batch, table)));
             }
         }
         if (sealing || !pending.isEmpty()) {
             propose(sealing ? closed : sealed, table);
         }
         for (Offer offer : tooLate) {
-            lookups.spend(
+            spend(
+                    lookups,
                     offer,
                     () -> disclosed(offer, admission.admit(offer.batch, true, table, few -> lookUp(few, table))));
         }
+    }
+
+    /** Past the budget, senders keep the rest and try again. */
+    private void spend(BytesInFlight budget, Offer offer, Supplier<CompletableFuture<Outcomes>> work) {
+        if (!budget.take(shard, offer.batch.bytes())) {
+            offer.outcomes.complete(Outcomes.all(Overload.BUSY.code()));
+            return;
+        }
+        Futures.when(work.get(), (decided, failure) -> {
+            budget.giveBack(shard, offer.batch.bytes());
+            boolean refused = failure != null && Failures.cause(failure) instanceof Groups.NotProposedException;
+            offer.outcomes.complete(failure == null ? decided : refused ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN);
+        });
     }
 
     private CompletableFuture<Outcomes> disclosed(Offer offer, CompletableFuture<Outcomes> found) {

@@ -92,8 +92,11 @@ public final class ShardedLog implements PositionLog {
         answers = platform.newLoop("log-answers");
         disks = new DiskWatch(shards, storage.disk());
         forwarder = new Forwarder(parts);
+        var entries = new BytesInFlight(config.shards(), platform.heapBytes());
+        var lookups = new BytesInFlight(config.shards(), platform.heapBytes());
         leaders = IntStream.range(0, config.shards())
-                .mapToObj(shard -> new ShardLeader(shard, parts, room, Retention.secondsKept(config), disks))
+                .mapToObj(shard ->
+                        new ShardLeader(shard, parts, room, Retention.secondsKept(config), disks, entries, lookups))
                 .toList();
         vehicleReads = new VehicleReads(parts, leaders, config.window());
         reader = new PathReader(shards, peers, loop);

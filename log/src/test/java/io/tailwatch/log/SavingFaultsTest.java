@@ -41,6 +41,26 @@ class SavingFaultsTest {
         }
     }
 
+    @Test
+    void whileItsDiskHangsAServersLeadersTogetherHoldASmallPartOfItsHeap() {
+        long heap = 128 << 20;
+        var cluster = new SimulatedLog(1, 1, 12, Schedule.MANUAL, heap);
+        Duration usual = cluster.commitTime;
+        cluster.commitTime = Duration.ofSeconds(30);
+        long[] vehicles = cluster.random.longs(60_000, 0, Long.MAX_VALUE).toArray();
+
+        for (int repeat = 0; repeat < 30; repeat++) {
+            var _ = cluster.log(0).save(0, vehicles, new long[vehicles.length]);
+            cluster.advance(500);
+        }
+
+        assertThat(cluster.entryBytes).isBetween(heap / 64, heap / 16);
+        cluster.commitTime = usual;
+        cluster.advance(31_000);
+        assertThat(cluster.await(cluster.log(0).save(1, vehicles, new long[vehicles.length])))
+                .containsOnly(ACCEPTED.code());
+    }
+
     /** The leader has by then noted what it proposed, so it cannot go on. */
     @ParameterizedTest
     @EnumSource(names = {"PROPOSING", "READING_THE_VERDICTS"})

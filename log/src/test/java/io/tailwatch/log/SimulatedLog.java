@@ -5,6 +5,7 @@ import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
@@ -12,6 +13,7 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import io.vertx.core.Handler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -67,12 +69,18 @@ final class SimulatedLog {
     int entries;
     long entryBytes;
 
+    private final Platform platform;
     private final int[] leaders;
     private long index;
 
     /** Shard s has replicas on server s and the one after it. */
     SimulatedLog(long seed, int serverCount, int shards, Schedule schedule) {
+        this(seed, serverCount, shards, schedule, 4L << 30);
+    }
+
+    SimulatedLog(long seed, int serverCount, int shards, Schedule schedule, long heapBytes) {
         time = new SimulatedTime(seed, Instant.ofEpochMilli(FIRST_TICK * schedule.tickMillis()));
+        platform = withHeap(time, heapBytes);
         world = time.newLoop("world");
         random = new SplittableRandom(seed);
         List<Member> members = IntStream.range(0, serverCount)
@@ -82,6 +90,14 @@ final class SimulatedLog {
         leaders = IntStream.range(0, shards).map(shard -> shard % serverCount).toArray();
         members.forEach(member -> servers.add(new Server(member.id())));
         servers.forEach(server -> server.log.start());
+    }
+
+    private static Platform withHeap(Platform platform, long heapBytes) {
+        return (Platform) Proxy.newProxyInstance(
+                Platform.class.getClassLoader(),
+                new Class<?>[] {Platform.class},
+                (_, method, arguments) ->
+                        method.getName().equals("heapBytes") ? heapBytes : method.invoke(platform, arguments));
     }
 
     long tick() {
@@ -149,7 +165,7 @@ final class SimulatedLog {
             log = new ShardedLog(
                     config,
                     Town.ROADS,
-                    time,
+                    platform,
                     this,
                     this,
                     this,
