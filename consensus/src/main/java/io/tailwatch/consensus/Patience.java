@@ -38,11 +38,10 @@ final class Patience {
     void review(boolean vouchedFor) {
         long now = LocalServer.millis();
         boolean led = directory.leader(group).isPresent();
-        long time = local.liveness().nowMillis();
         if (!local.liveness().hasMajority()) {
             silentSinceMillis = OptionalLong.empty();
         } else if (led || silentSinceMillis.isEmpty() || now - reviewedAt >= MOST_MILLIS_BETWEEN_REVIEWS) {
-            silentSinceMillis = OptionalLong.of(time);
+            silentSinceMillis = OptionalLong.of(local.liveness().nowMillis());
         }
         reviewedAt = now;
 

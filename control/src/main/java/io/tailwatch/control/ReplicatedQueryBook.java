@@ -146,9 +146,9 @@ public final class ReplicatedQueryBook implements QueryBook {
                 });
     }
 
-    /** A server that has just woken from a suspend would date the change in the past. A doubt that lasts costs the majority. */
+    /** A server that has just woken from a suspend would date the change in the past, and one whose clock has leapt in the future. A doubt that lasts costs the majority. */
     private CompletableFuture<Void> whenSureOfTime() {
-        if (!liveness.mayBeBehind() || !liveness.hasMajority()) {
+        if (!(liveness.mayBeBehind() || liveness.mayBeAhead()) || !liveness.hasMajority()) {
             return CompletableFuture.completedFuture(null);
         }
         var later = new CompletableFuture<Void>();

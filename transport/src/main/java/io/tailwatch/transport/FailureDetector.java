@@ -109,7 +109,7 @@ public final class FailureDetector implements Liveness {
 
     @Override
     public boolean hasMajority() {
-        return nanos.getAsLong() - majorityUntil < 0;
+        return nanos.getAsLong() - majorityUntil < 0 && !time.hasGoneBack();
     }
 
     @Override
@@ -380,7 +380,7 @@ public final class FailureDetector implements Liveness {
         if (enough) {
             time.update(now, peers, list.majority(), turn || !report.hasMajority());
         }
-        enough &= !setup.needsTime() || time.isKnown(now);
+        enough &= !setup.needsTime() || time.isKnown(now, report.hasMajority());
         aside = verdicts.mustStandAside(peers, awake) && enough;
         allAside.set(self, aside);
         alarm |= !allAside.equals(report.aside());
@@ -436,7 +436,7 @@ public final class FailureDetector implements Liveness {
                 peer.hasMembers(list.version()) ? NOTHING : Json.write(list),
                 now,
                 time.wallOffset(),
-                time.agreedOffset(),
+                time.agreedOffsetFor(peer),
                 peer.isAsked(),
                 hurries,
                 peer.echo(),

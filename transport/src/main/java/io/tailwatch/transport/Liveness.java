@@ -70,7 +70,10 @@ public interface Liveness {
         return 0;
     }
 
-    /** The majority's Unix time. To be trusted only while {@link #hasMajority()}. */
+    /**
+     * The majority's Unix time. To be trusted only while {@link #hasMajority()}. It never follows a leap of this server's clocks of a
+     * second or more, so after a pause of that length it is behind until the majority is back.
+     */
     long nowMillis();
 
     /** True for a round trip after any sign that this server's clock has leapt or run fast. No tick is closed meanwhile. */
@@ -91,7 +94,7 @@ public interface Liveness {
         return () -> true;
     }
 
-    /** {@link #nowMillis()}, or a later time if the machine may just have been suspended. Lateness is judged by this. */
+    /** {@link #nowMillis()}, or a later time if the machine may just have been suspended or paused. Lateness is judged by this. */
     default long latestMillis() {
         return nowMillis();
     }

@@ -71,8 +71,9 @@ final class MajorityClock {
      *
      * @param clocks a majority's wall clocks, this server's among them
      * @param learned the majority's time according to the peer that agrees best, for when the clocks alone cannot tell
+     * @return whether the clocks, or that peer, bear the time out
      */
-    void update(long own, List<Span> clocks, Optional<Span> learned) {
+    boolean update(long own, List<Span> clocks, Optional<Span> learned) {
         long[] lows = clocks.stream().mapToLong(Span::low).sorted().toArray();
         long[] highs = clocks.stream().mapToLong(Span::high).sorted().toArray();
         var median = new Span(lows[(lows.length - 1) / 2], highs[highs.length / 2]);
@@ -90,6 +91,7 @@ final class MajorityClock {
                 && learned.filter(theirs -> theirs.distanceTo(offset) > DISPUTED_NANOS)
                         .isPresent();
         warnOfDisagreement(own, lows[lows.length - 1] - highs[0]);
+        return !disputed && (median.isWithin(TOLERANCE_NANOS) || learned.isPresent());
     }
 
     private void warnOfDisagreement(long own, long provenSpread) {

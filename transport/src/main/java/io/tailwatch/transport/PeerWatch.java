@@ -219,7 +219,11 @@ final class PeerWatch {
                 : Optional.empty();
     }
 
-    /** The same for the majority's time, as the peer knows it. */
+    boolean keepsTime() {
+        return latest != null && latest.agreedOffset().isPresent();
+    }
+
+    /** Like {@link #wallOffset}, for the majority's time as the peer knows it. */
     Optional<Span> agreedOffset() {
         return latest != null && clock.isKnown() && latest.agreedOffset().isPresent()
                 ? Optional.of(clock.bounds().plus(latest.agreedOffset().getAsLong()))

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the {@link MajorityClock}, and knows when it cannot be relied on. It runs on this server's monotonic clock, which
@@ -19,11 +20,28 @@ import java.util.function.LongSupplier;
  * clock or against a peer's, the time is in doubt until round trips with a majority have set it again. A leap ahead also
  * looks like a silence of all peers, and one round trip then shows whether the clock has slipped.
  *
+ * <p>No flag can guard a reading, since a leap can come between the two. So the time itself leaves out any gap between two
+ * steps that is longer than a lease, until round trips with a majority have shown how much of it was real.
+ *
  * <p>The questions about the time are for any thread, and all else for the detector's loop.
  */
 final class Timekeeper {
+    /** The time in Unix nanoseconds at a step, and whether it leaves out a gap. */
+    private record Mark(long at, long time, boolean omitsGap) {
+        boolean hasGapUntil(long now) {
+            return now - at >= LEASE || isAfter(now);
+        }
+
+        boolean isAfter(long now) {
+            return at - now > CLOCK_SLIP;
+        }
+    }
+
     private final LongSupplier nanos;
     private final MajorityClock clock;
+
+    /** Null until the majority's time is known. It must be read before the monotonic clock. */
+    private volatile @Nullable Mark mark;
 
     private volatile boolean alone;
     private volatile long heardAt;
@@ -57,13 +75,22 @@ final class Timekeeper {
     }
 
     long nowMillis() {
-        return clock.nowMillis();
+        Mark last = mark;
+        return last == null ? clock.nowMillis() : Math.floorDiv(timeAt(nanos.getAsLong(), last), MILLI);
+    }
+
+    /** A cluster of one has no lease to lose in a gap, and only its wall clock to ask. */
+    private long timeAt(long now, Mark last) {
+        if (!last.hasGapUntil(now)) {
+            return last.time + (now - last.at);
+        }
+        return alone ? now + clock.ownOffset() : last.time;
     }
 
     /** See {@link Liveness#latestMillis}. */
     long latestMillis() {
         long slip = clock.ownOffset() - sureWallOffset;
-        return nowMillis() + (slip > CLOCK_SLIP ? slip / MILLI : 0);
+        return Math.max(nowMillis(), clock.nowMillis() + (slip > CLOCK_SLIP ? slip / MILLI : 0));
     }
 
     /** Each flag is read after the sign that it stands for, since it is set before that sign is cleared. */
@@ -72,7 +99,16 @@ final class Timekeeper {
     }
 
     boolean isInDoubt() {
-        return Math.abs(clock.ownOffset() - sureWallOffset) > CLOCK_SLIP || doubtful;
+        Mark last = mark;
+        return (last != null && (last.omitsGap || last.hasGapUntil(nanos.getAsLong())))
+                || Math.abs(clock.ownOffset() - sureWallOffset) > CLOCK_SLIP
+                || doubtful;
+    }
+
+    /** A monotonic clock that has gone back would stretch the lease, and put off the step that could end it. */
+    boolean hasGoneBack() {
+        Mark last = mark;
+        return last != null && last.isAfter(nanos.getAsLong());
     }
 
     /** See {@link Liveness#checkTime}. */
@@ -81,17 +117,21 @@ final class Timekeeper {
         return () -> (alone || checkedFrom - now > 0) && !isInDoubt();
     }
 
-    /** Whether this server knows the majority's time, or did a moment ago. */
-    boolean isKnown(long now) {
-        return clock.agreedOffset().isPresent() && !clock.isDisputed() && now - sureAt < LEASE;
+    /** Whether this server knows the majority's time, or did a moment ago and has had its majority since. */
+    boolean isKnown(long now, boolean hadMajority) {
+        return mark != null
+                && !omitsGap()
+                && !clock.isDisputed()
+                && (!doubtful || (hadMajority && now - sureAt < LEASE));
     }
 
     long wallOffset() {
         return wallOffset;
     }
 
-    OptionalLong agreedOffset() {
-        return clock.agreedOffset();
+    /** A peer with no time of its own would adopt one that has leapt, and then seem to confirm it. */
+    OptionalLong agreedOffsetFor(PeerWatch peer) {
+        return omitsGap() && !peer.keepsTime() ? OptionalLong.empty() : clock.agreedOffset();
     }
 
     /** Whether the peer's next beat is awaited, to end a doubt. */
@@ -120,6 +160,14 @@ final class Timekeeper {
     /** Says whether all peers must be asked at once. */
     boolean step(long now, boolean hasPeers) {
         alone = !hasPeers;
+        Mark last = mark;
+        if (last != null) {
+            boolean gap = last.hasGapUntil(now);
+            if (gap) {
+                doubt(last.isAfter(now) ? last.at + 1 : now);
+            }
+            mark = new Mark(now, timeAt(now, last), gap || last.omitsGap);
+        }
         long before = wallOffset;
         wallOffset = clock.ownOffset();
         if (Math.abs(wallOffset - (doubtful ? before : sureWallOffset)) > CLOCK_SLIP) {
@@ -147,11 +195,19 @@ final class Timekeeper {
         if (clocks.size() >= majority) {
             long own = clock.agreedOffset().orElse(wallOffset);
             Optional<Span> nearest = agreed.stream().min(Comparator.comparingLong(span -> span.distanceTo(own)));
-            clock.update(wallOffset, clocks, nearest);
+            boolean confirmed = clock.update(wallOffset, clocks, nearest);
+            if (confirmed || !omitsGap()) {
+                clock.agreedOffset().ifPresent(offset -> mark = new Mark(now, now + offset, false));
+            }
             sureWallOffset = doubtful ? wallOffset : sureWallOffset;
             sureAt = now;
             doubtful = false;
         }
+    }
+
+    private boolean omitsGap() {
+        Mark last = mark;
+        return last != null && last.omitsGap;
     }
 
     private boolean hasMissedBeats(long now) {
@@ -160,7 +216,7 @@ final class Timekeeper {
 
     private void doubt(long now) {
         doubtful = true;
-        doubtedAt = now;
+        doubtedAt = now - doubtedAt > 0 ? now : doubtedAt;
         mustAsk = true;
     }
 }

@@ -34,6 +34,7 @@ final class SteppedDetectors {
     long bytes;
 
     private final Loop loop;
+    private long runs;
 
     SteppedDetectors(int servers, long seed) {
         this(servers, seed, _ -> "");
@@ -53,24 +54,31 @@ final class SteppedDetectors {
                         .toList());
         for (int id = 0; id < servers; id++) {
             int self = id;
-            long offset = random.nextLong();
-            var setup = new FailureDetector.Setup(self, true, members, _ -> {}, linksOf(self));
-            var detector = new FailureDetector(
-                    setup,
-                    () -> time.nanos() + offset + monotonicErrors[self],
-                    () -> time.wall().instant().plusNanos(wallErrors[self]),
-                    self + 1);
-            all.add(detector);
-            detector.onVerdict(() -> IntStream.range(0, servers).forEach(other -> {
-                if (detector.verdict(other) != Verdict.UP && other != self) {
-                    (detector.verdict(other) == Verdict.LOST ? lost : suspected).add(other);
-                }
-            }));
+            all.add(newDetector(self, members));
             loop.after(Duration.ofMillis(random.nextInt(100)), () -> step(self));
         }
         time.advance(Duration.ofSeconds(3));
         suspected.clear();
         lost.clear();
+    }
+
+    private FailureDetector newDetector(int self, MemberList members) {
+        long offset = random.nextLong();
+        var detector = new FailureDetector(
+                new FailureDetector.Setup(self, true, members, _ -> {}, linksOf(self)),
+                () -> time.nanos() + offset + monotonicErrors[self],
+                () -> time.wall().instant().plusNanos(wallErrors[self]),
+                ++runs);
+        detector.onVerdict(() -> IntStream.range(0, all.size()).forEach(other -> {
+            if (detector.verdict(other) != Verdict.UP && other != self) {
+                (detector.verdict(other) == Verdict.LOST ? lost : suspected).add(other);
+            }
+        }));
+        return detector;
+    }
+
+    void restart(int server) {
+        all.set(server, newDetector(server, all.get(server).memberList()));
     }
 
     void pause(int server, long millis) {

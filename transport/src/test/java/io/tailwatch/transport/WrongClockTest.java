@@ -2,6 +2,7 @@ package io.tailwatch.transport;
 
 import static io.tailwatch.transport.DetectorTimes.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -15,6 +16,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @CsvSource({"3, 0, false", "3, 0, true", "3, 1, false", "3, 1, true", "5, 2, true", "40, 0, false", "40, 0, true"})
 class WrongClockTest {
     private static final long TOLERANCE_MILLIS = 250;
+    private static final long HOUR_MILLIS = 3_600_000;
 
     private final SteppedDetectors cluster;
     private final boolean wallToo;
@@ -91,6 +93,67 @@ class WrongClockTest {
     }
 
     @Test
+    void nobodyCanReadATimeThatHasLeaptAhead() {
+        shift(HOUR_MILLIS);
+        requireRightTimeThroughout(2_000);
+        requireRecovery();
+    }
+
+    @Test
+    void norWhileItIsCutOff() {
+        cluster.cut = (from, to) -> from == 1 || to == 1;
+        cluster.time.advance(Duration.ofMillis(1_500));
+        shift(HOUR_MILLIS);
+        requireRightTimeThroughout(1_000);
+        cluster.cut = (_, _) -> false;
+        requireRightTimeThroughout(2_000);
+        requireRecovery();
+    }
+
+    @Test
+    void norOneThatHasLeaptBack() {
+        shift(-HOUR_MILLIS);
+        assertThat(cluster.all.get(1).hasMajority()).isFalse();
+        requireRightTimeThroughout(2_000);
+        assertThat(cluster.all.get(1).hasMajority()).isFalse();
+    }
+
+    @Test
+    void aServerThatHasJustStartedLearnsNoLeaptTime() {
+        shift(HOUR_MILLIS);
+        cluster.restart(0);
+        requireRightTimeThroughout(2_000);
+        requireRecovery();
+    }
+
+    @Test
+    void aClockThatRanFastWhileCutOffIsSetBeforeTheMajorityIsBack() {
+        cluster.cut = (from, to) -> from == 1 || to == 1;
+        for (int step = 0; step < 30; step++) {
+            cluster.time.advance(Duration.ofMillis(100));
+            shift(100);
+        }
+        cluster.cut = (_, _) -> false;
+        for (int look = 0; look < 400; look++) {
+            cluster.time.advance(Duration.ofMillis(5));
+            assertThat(!cluster.all.get(1).hasMajority() || Math.abs(errorOf(1)) <= TOLERANCE_MILLIS)
+                    .isTrue();
+        }
+        requireRecovery();
+    }
+
+    @Test
+    void aPauseCountsOnceTheOthersHaveShownThatItWasReal() {
+        cluster.pause(1, 5_000);
+        cluster.time.advance(Duration.ofSeconds(5).minusNanos(1));
+        Liveness paused = cluster.all.get(1);
+        assertThat(paused.mayBeBehind()).isTrue();
+        assertThat(paused.latestMillis()).isCloseTo(cluster.time.wall().millis(), within(TOLERANCE_MILLIS));
+        assertThat(cluster.millisUntil(paused::hasMajority)).isLessThanOrEqualTo(100);
+        assertThat(Math.abs(errorOf(1))).isLessThanOrEqualTo(TOLERANCE_MILLIS);
+    }
+
+    @Test
     void stepsOfAWallClockAloneNeverMoveAnybodysTime() {
         for (long millis : new long[] {5_000, -5_000, 5_000}) {
             cluster.wallErrors[1] = millis * MILLI;
@@ -116,6 +179,19 @@ class WrongClockTest {
     private void shift(long millis) {
         cluster.monotonicErrors[1] += millis * MILLI;
         cluster.wallErrors[1] += wallToo ? millis * MILLI : 0;
+    }
+
+    private long errorOf(int server) {
+        return cluster.all.get(server).nowMillis() - cluster.time.wall().millis();
+    }
+
+    /** With no question asked first, since a leap can come between any question and the reading. */
+    private void requireRightTimeThroughout(int millis) {
+        for (int left = millis; left > 0; left -= 5) {
+            assertThat(Math.abs(errorOf(0))).isLessThanOrEqualTo(TOLERANCE_MILLIS);
+            assertThat(Math.abs(errorOf(1))).isLessThanOrEqualTo(TOLERANCE_MILLIS);
+            cluster.time.advance(Duration.ofMillis(5));
+        }
     }
 
     private void watch(int millis) {

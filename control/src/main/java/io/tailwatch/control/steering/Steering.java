@@ -170,7 +170,9 @@ public final class Steering {
     private Optional<Command> nextTick(ClusterState state) {
         if (!parts.clock.manual()) {
             long now = parts.clock.schedule().tickAt(parts.liveness.nowMillis());
-            return state.fixedThrough() < now ? Optional.of(new Command.Fix(now)) : Optional.empty();
+            return state.fixedThrough() < now && !parts.liveness.mayBeAhead()
+                    ? Optional.of(new Command.Fix(now))
+                    : Optional.empty();
         }
         long finished = Math.min(
                 state.fixedThrough(),
