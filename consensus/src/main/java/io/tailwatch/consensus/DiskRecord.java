@@ -205,7 +205,13 @@ final class DiskRecord {
         List<UnprovenRestart> all = Stream.concat(restarts(group).stream(), Stream.of(restart))
                 .distinct()
                 .toList();
-        restarts.put(group, all.subList(Math.max(0, all.size() - RESTARTS_KEPT), all.size()));
+        // Each kind has its own room, or power cuts would push out a restore that a late server has yet to hear of.
+        List<UnprovenRestart> alike = all.stream()
+                .filter(other -> other.wasChosen() == restart.wasChosen())
+                .toList();
+        List<UnprovenRestart> oldest = alike.subList(0, Math.max(0, alike.size() - RESTARTS_KEPT));
+        restarts.put(
+                group, all.stream().filter(other -> !oldest.contains(other)).toList());
         onUrgent.run();
     }
 
@@ -217,9 +223,13 @@ final class DiskRecord {
                 .orElse(0);
     }
 
+    void forgetRestarts(int group) {
+        restarts.remove(group);
+    }
+
     /** The terms and counters of a history that is given up may be ahead of the true one's. */
     void forgetHistory(int group) {
-        restarts.remove(group);
+        forgetRestarts(group);
         seenIn.values().forEach(counters -> counters.remove(group));
     }
 

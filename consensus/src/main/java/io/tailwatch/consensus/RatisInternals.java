@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -126,6 +127,18 @@ final class RatisInternals {
                     throw new IOException("cannot start an election in " + replica, e);
                 }
             }
+        }
+    }
+
+    /** Ends the lead if no majority answers. Ratis looks only while it has nothing else to do, such as to add a voter. */
+    static void checkLeadership(RaftServer.Division replica) throws IOException {
+        try {
+            Object role = field(replica, "role");
+            if (method(role, "getLeaderState").invoke(role) instanceof Optional<?> lead && lead.isPresent()) {
+                method(lead.get(), "checkLeadership").invoke(lead.get());
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot check the lead of " + replica, e);
         }
     }
 

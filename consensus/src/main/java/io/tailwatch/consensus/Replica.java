@@ -231,6 +231,9 @@ final class Replica implements AutoCloseable {
     void keepAlive() throws IOException {
         watchdog.review(this, rpc.votesAsked());
         rpc.keepAlive();
+        if (watchdog.isStalled()) {
+            RatisInternals.checkLeadership(division);
+        }
     }
 
     /** See {@link Watchdog#isStalled}. */

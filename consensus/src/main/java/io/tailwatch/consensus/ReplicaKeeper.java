@@ -121,7 +121,7 @@ final class ReplicaKeeper {
         TermIndex last = open.last();
         Optional<Fence> fence = gate.fence();
         return Optional.of(new ReplicaStatus(
-                local.diskRecord().mark(group).doubt(),
+                doubtWith(last),
                 Math.max(open.info().getCurrentTerm(), fence.map(Fence::term).orElse(0L)),
                 last.getTerm(),
                 last.getIndex(),
@@ -132,6 +132,14 @@ final class ReplicaKeeper {
                 missesLeader(open),
                 open.isReplaying(),
                 local.diskRecord().restarts(group)));
+    }
+
+    /** A log that has gone on from a restore is an outdated copy no more, though a power cut came before the ledger said so. */
+    private Doubt doubtWith(TermIndex last) {
+        DiskRecord.Mark mark = local.diskRecord().mark(group);
+        boolean restored = UnprovenRestart.millisOf(last.getTerm()) > UnprovenRestart.millisOf(mark.term())
+                && new UnprovenRestart(last.getTerm(), last.getIndex()).wasChosen();
+        return mark.doubt() == Doubt.OLD_COPY && restored ? Doubt.UNPROVEN : mark.doubt();
     }
 
     /** A term leaps only where its group has no leader, so that term is of another history. Never waits. */
@@ -213,6 +221,10 @@ final class ReplicaKeeper {
     /** For a replica that is about to start from a snapshot, which does not show the restarts before it. */
     void learnOf(List<UnprovenRestart> restarts) {
         setAsideIfUndone(restarts);
+        if (isEmpty()) {
+            // Those of a former replica may be of a history that was given up, and would undo this one.
+            local.diskRecord().forgetRestarts(group);
+        }
         restarts.forEach(restart -> local.diskRecord().noteRestart(group, restart));
     }
 
@@ -367,7 +379,7 @@ final class ReplicaKeeper {
         long damagedIn = folder.damagedInTerm().orElse(Long.MAX_VALUE);
         if (Stream.concat(local.diskRecord().restarts(group).stream(), Stream.of(new UnprovenRestart(term, 0)))
                 .filter(restart -> restart.term() - damagedIn >= UnprovenRestart.LEAST_LEAP)
-                .anyMatch(restart -> !restart.followsExpiry() && !restart.wasVouchedFor())) {
+                .anyMatch(UnprovenRestart::wasChosen)) {
             folder.setAsideReplaced(term);
         } else {
             folder.deleteReplaced();

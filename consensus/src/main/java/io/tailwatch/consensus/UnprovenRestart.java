@@ -44,6 +44,11 @@ record UnprovenRestart(long term, long index) {
         return millisOf(term) > 0 && (term & VOUCHED_FOR) != 0;
     }
 
+    /** By a restore of copies, or an accepted loss. */
+    boolean wasChosen() {
+        return !followsExpiry() && !wasVouchedFor();
+    }
+
     /** Terms never fall along a log, so no later term can begin at or before a committed entry. */
     boolean undid(TermIndex committed) {
         return committed.getIndex() > 0 && term > committed.getTerm() && index <= committed.getIndex();

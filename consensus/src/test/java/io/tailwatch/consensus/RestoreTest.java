@@ -334,6 +334,62 @@ class RestoreTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aRestoreThatOnlyOneLedgerHasRecordedGoesOnAfterAPowerCut() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            LogPlace copied = cluster.get(0).applied(SHARD);
+            cluster.stop(0, 1, 2);
+            for (int server = 0; server < 3; server++) {
+                restore(cluster, server, backUp(cluster, server));
+            }
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            for (int server = 0; server < 2; server++) {
+                var ledger = new DiskRecord(cluster.disk(server), cluster.config.clusterId(), server);
+                ledger.setMark(SHARD, new DiskRecord.Mark(Doubt.OLD_COPY, copied.term(), copied.index()));
+                ledger.save();
+            }
+
+            cluster.startAll();
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aNewReplicaPassesOnNoRestartOfAHistoryThatItsServerOnceHeld() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(2);
+            DurableFiles.deleteTree(cluster.disk(2).resolve("group-" + SHARD));
+            var ledger = new DiskRecord(cluster.disk(2), cluster.config.clusterId(), 2);
+            ledger.setMark(SHARD, DiskRecord.Mark.LOST);
+            ledger.noteRestart(
+                    SHARD, new UnprovenRestart(UnprovenRestart.leapVouchedFor(0, System.currentTimeMillis()), 5));
+            ledger.save();
+            cluster.start(2);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+
+            cluster.stop(0);
+            cluster.start(0);
+            await("its replica", () -> cluster.get(0).keeper(SHARD).isVouchedFor());
+            assertThat(ReplicaFolder.setAsideIn(cluster.disk(0))).isEmpty();
+        }
+    }
+
+    @Test
+    void powerCutsDoNotPushARestoreOutOfTheLedger() throws IOException {
+        var ledger = new DiskRecord(folder, "cluster", 0);
+        var restore = new UnprovenRestart(UnprovenRestart.leap(0, 1_000, false), 5);
+        ledger.noteRestart(SHARD, restore);
+        for (int cut = 2; cut < 100; cut++) {
+            ledger.noteRestart(SHARD, new UnprovenRestart(UnprovenRestart.leapVouchedFor(0, cut * 1_000L), cut * 5L));
+        }
+        assertThat(ledger.restarts(SHARD)).startsWith(restore).hasSize(17);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aPowerCutAfterARestoreCondemnsNoDisk() throws IOException {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             begin(cluster);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -96,6 +98,36 @@ class StandstillTest {
             cluster.lose((_, _) -> false);
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aBusyLeaderThatOutlivesItsFollowersLetsTheirWaitEnd() throws IOException {
+        var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofSeconds(1));
+        try (var cluster = new TestCluster(folder, 5, 1, tuning)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            List<Integer> voters = TargetPlacement.founding(cluster.config).get(SHARD);
+            cluster.awaitWhole(SHARD, voters.stream().mapToInt(id -> id).toArray());
+            int leader = cluster.leader(SHARD);
+            int[] followers = voters.stream()
+                    .filter(id -> id != leader)
+                    .mapToInt(id -> id)
+                    .toArray();
+            cluster.stop(followers);
+            cluster.start(followers[0]);
+
+            await("the end of its lead", () -> {
+                var _ = cluster.get(leader).propose(SHARD, Tally.entry(5, 8));
+                // Any faster would fill Ratis's queue, which makes it idle.
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+                return !cluster.get(leader).leads(SHARD);
+            });
+            await("the wait", () -> cluster.waits(followers[0]));
+            Files.createFile(cluster.disk(followers[0]).resolve("accept-loss"));
+            cluster.commit(SHARD, 1, 8);
+            assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isEqualTo(6);
         }
     }
 
