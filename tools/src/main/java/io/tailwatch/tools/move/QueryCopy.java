@@ -115,23 +115,23 @@ final class QueryCopy {
     }
 
     /**
-     * Changes only what differs in two looks in a row, so that a change on its way to both clusters does not count.
+     * Changes only what differs alike in two looks in a row, so that a change on its way to both clusters does not count.
      *
      * @param freed ids whose queries have just been ended to make room for the old cluster's
      */
     private Pass pass(Set<Long> freed, int batch) throws IOException, InterruptedException {
         Difference now = look();
-        Set<ListedQuery> suspects = new HashSet<>(now.missing());
-        suspects.addAll(now.surplus());
-        if (!suspects.isEmpty()) {
+        Set<ListedQuery> wereMissing = new HashSet<>(now.missing());
+        Set<ListedQuery> wereSurplus = new HashSet<>(now.surplus());
+        if (!wereMissing.isEmpty() || !wereSurplus.isEmpty()) {
             Thread.sleep(CHANGE_UNDER_WAY);
             now = look();
         }
         Set<Long> taken = now.onNew().keySet();
-        List<Long> surplus = idsOf(now.surplus().stream().filter(suspects::contains));
+        List<Long> surplus = idsOf(now.surplus().stream().filter(wereSurplus::contains));
         Set<Long> ended = endThoseOver(surplus, now);
         List<ListedQuery> missing =
-                now.missing().stream().filter(suspects::contains).toList();
+                now.missing().stream().filter(wereMissing::contains).toList();
         Set<Long> withheld = endedOnNew(
                 idsOf(missing.stream()
                         .filter(query -> !taken.contains(query.query()) && !freed.contains(query.query()))),

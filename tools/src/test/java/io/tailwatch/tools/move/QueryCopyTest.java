@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,7 @@ class QueryCopyTest {
     Path folder;
 
     private final List<Runnable> stops = new ArrayList<>();
+    private volatile Consumer<String> onRequest = _ -> {};
 
     @AfterEach
     void stop() {
@@ -47,6 +50,7 @@ class QueryCopyTest {
                 return;
             }
             String path = exchange.getRequestURI().getPath();
+            onRequest.accept(path);
             byte[] body = replies.getOrDefault(path, "{}").getBytes(UTF_8);
             exchange.sendResponseHeaders(
                     replies.containsKey(path) ? 200 : path.equals("/v1/queries") ? 405 : 404, body.length);
@@ -101,6 +105,44 @@ class QueryCopyTest {
 
         assertThat(pass.changed()).isEqualTo(2);
         assertThat(pass.problem().orElseThrow()).startsWith("1 queries are not copied yet");
+    }
+
+    @Test
+    void aQueryWhoseStartAndThenEndAreOnTheirWayIsLeftToItsClient() throws Exception {
+        String standing = "{\"queries\":[" + query(1, "") + "]}";
+        String none = "{\"queries\":[]}";
+        Map<String, String> onOld = new ConcurrentHashMap<>(Map.of(
+                "/v1/status",
+                "{\"fixed_through\":9}",
+                "/v1/queries",
+                standing,
+                "/v1/queries/1",
+                query(1, ",\"first_tick\":9,\"last_tick\":10")));
+        Map<String, String> onNew = new ConcurrentHashMap<>(Map.of(
+                "/v1/queries/history",
+                "{\"history\":\"1-0\"}",
+                "/v1/queries/version",
+                "{\"version\":1}",
+                "/v1/queries",
+                none,
+                "/v1/queries/1",
+                query(1, ",\"first_tick\":9")));
+        // A look ends with the old cluster's status.
+        onRequest = path -> {
+            if (path.equals("/v1/status")) {
+                onOld.put("/v1/queries", none);
+                onNew.put("/v1/queries", standing);
+            }
+        };
+
+        QueryCopy.Pass pass = new QueryCopy(
+                        new OldQueries(answering(onOld), List.of(), List.of()),
+                        "old",
+                        answering(onNew),
+                        folder.resolve("move.json"))
+                .pass();
+
+        assertThat(pass.changed()).isZero();
     }
 
     @Test
