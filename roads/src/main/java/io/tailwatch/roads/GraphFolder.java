@@ -19,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -68,14 +69,28 @@ public final class GraphFolder {
         return GraphBuilder.only(graph, new Components(graph)::inLargest);
     }
 
-    /** Leaves out the nodes that no edge uses. */
+    /** Whether releases up to 0.3.0 made other edges of the same files, so that what they stored means other roads. */
+    public static boolean wasMisread(Path folder) {
+        return OsmnxTables.isEdgeTable(file(folder, EDGES))
+                && !Arrays.equals(edgeIds(readRoads(folder, false)), edgeIds(readRoads(folder)));
+    }
+
+    private static int[] edgeIds(RoadGraph graph) {
+        return IntStream.range(0, graph.edgeCount()).map(graph::edgeId).toArray();
+    }
+
     private static RoadGraph readRoads(Path folder) {
+        return readRoads(folder, true);
+    }
+
+    /** Leaves out the nodes that no edge uses. */
+    private static RoadGraph readRoads(Path folder, boolean turnsLines) {
         Path nodes = file(folder, NODES);
         Path edges = file(folder, EDGES);
         GraphBuilder builder = new GraphBuilder();
         boolean osmnx = OsmnxTables.isEdgeTable(edges);
         if (osmnx) {
-            OsmnxTables.readEdges(edges, readNodes(nodes, OsmnxTables.NODE_COLUMNS, builder), builder);
+            OsmnxTables.readEdges(edges, readNodes(nodes, OsmnxTables.NODE_COLUMNS, builder), builder, turnsLines);
         } else {
             readEdges(edges, readNodes(nodes, List.of("id", "lat", "lon"), builder), builder);
         }

@@ -30,7 +30,8 @@ final class OsmnxTables {
         return table.has("u") && table.has("v") && !(table.has("from") && table.has("length_m"));
     }
 
-    static void readEdges(Path file, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
+    /** @param turnsLines false to take every line to run from u to v, as releases up to 0.3.0 did */
+    static void readEdges(Path file, Long2IntOpenHashMap nodeById, GraphBuilder builder, boolean turnsLines) {
         try (CsvTable table = CsvTable.open(file)) {
             int from = table.column("u");
             int to = table.column("v");
@@ -41,7 +42,8 @@ final class OsmnxTables {
                         GraphFolder.node(table, from, nodeById),
                         GraphFolder.node(table, to, nodeById),
                         nodeById,
-                        builder);
+                        builder,
+                        turnsLines);
                 for (int i = 1; i < nodes.length; i++) {
                     // OSMnx sums the same great circles for its length.
                     int lengthDm = nodes.length == 2
@@ -57,7 +59,8 @@ final class OsmnxTables {
      * The row's nodes in the order of its line, which in an undirected graph may run from v to u. A bend's id is its
      * place, so the two rows of a street share their bends.
      */
-    private static int[] nodesAlong(CsvTable table, int u, int v, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
+    private static int[] nodesAlong(
+            CsvTable table, int u, int v, Long2IntOpenHashMap nodeById, GraphBuilder builder, boolean turnsLines) {
         List<Fix> line = table.has("geometry") ? line(table) : List.of();
         if (line.size() < 2) {
             return new int[] {u, v};
@@ -68,8 +71,9 @@ final class OsmnxTables {
             throw table.badField(table.column("geometry"), "a line between the nodes u and v");
         }
         int[] nodes = new int[line.size()];
-        nodes[0] = backwards < forwards ? v : u;
-        nodes[nodes.length - 1] = backwards < forwards ? u : v;
+        boolean isTurned = turnsLines && backwards < forwards;
+        nodes[0] = isTurned ? v : u;
+        nodes[nodes.length - 1] = isTurned ? u : v;
         for (int i = 1; i < nodes.length - 1; i++) {
             Fix bend = line.get(i);
             long id = Places.of(bend.lat(), bend.lon());

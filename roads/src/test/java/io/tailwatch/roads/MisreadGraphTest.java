@@ -88,6 +88,14 @@ class MisreadGraphTest {
         assertThatThrownBy(() -> osmnx("1 0", "1 0.001", "1.004 0")).hasMessageContaining("between the nodes u and v");
     }
 
+    @Test
+    void onlyALineFromVToUGaveEarlierReleasesOtherEdges() throws IOException {
+        osmnx("0 0", "0 0.001", "0.004 0.001", "0.004 0");
+        assertThat(GraphFolder.wasMisread(folder)).isFalse();
+        osmnx("0.004 0", "0.004 0.001", "0 0.001", "0 0");
+        assertThat(GraphFolder.wasMisread(folder)).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',

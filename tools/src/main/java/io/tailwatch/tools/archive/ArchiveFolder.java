@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * other to be read, so any can be deleted or copied away.
  */
 public record ArchiveFolder(Path path) {
-    static final int FORMAT = 2;
+    static final int FORMAT = 3;
 
     /** It names no history. */
     private static final int OLDEST_FORMAT = 1;
@@ -39,6 +39,7 @@ public record ArchiveFolder(Path path) {
      * What results depend on, besides positions and queries. The graph is given by its fingerprint.
      *
      * @param servedFrom its ticks before this one lead up to it, but subscribers may have had them from another history
+     * @param clockWentBack whether it may have served those ticks a second time. Formats before 3 do not say.
      */
     record Origin(
             int format,
@@ -46,7 +47,12 @@ public record ArchiveFolder(Path path) {
             String graph,
             int window,
             @Nullable String history,
-            long servedFrom) {
+            long servedFrom,
+            boolean clockWentBack) {
+        boolean isOfRelease030() {
+            return format == OLDEST_FORMAT;
+        }
+
         boolean isSameCluster(Origin other) {
             return clusterId.equals(other.clusterId) && graph.equals(other.graph) && window == other.window;
         }

@@ -25,6 +25,9 @@ public final class Archiver {
     /** This many of the newest fixed ticks may not have closed yet. */
     private static final int OPEN_TICKS = 3;
 
+    /** After more, the log has leapt ahead, as it does a minute after a long outage, and is searched again. */
+    private static final int MOST_SINGLE_STEPS = 20;
+
     private static final String FIRST_QUERY = "/v1/queries/history?limit=1";
     private static final String TOO_OLD = "the cluster is of an earlier release; use that release's archive";
 
@@ -115,7 +118,7 @@ public final class Archiver {
             return;
         }
         Duration patience = QUICKEST_RESTORE.plusMillis(status.path("tick_ms").asLong());
-        for (boolean searched = false; ; searched = true) {
+        for (int steps = 0; steps <= MOST_SINGLE_STEPS; steps++) {
             try (PositionExport export = client.export(nextTick, Query.FOREVER)) {
                 for (long dueNanos = System.nanoTime(); ; ) {
                     PositionBatch tick = export.next();
@@ -133,7 +136,7 @@ public final class Archiver {
                 // Another cluster's 404 says nothing of this one's log.
                 requireSource(sourceOf(client.request("GET", FIRST_QUERY, null)));
                 // The log moves on during the search, and single steps then overtake it.
-                nextTick = searched ? nextTick + 1 : oldestInLog(client, nextTick, fixedThrough - OPEN_TICKS);
+                nextTick = steps > 0 ? nextTick + 1 : oldestInLog(client, nextTick, fixedThrough - OPEN_TICKS);
                 if (nextTick > fixedThrough) {
                     return;
                 }
@@ -149,7 +152,7 @@ public final class Archiver {
         }
         JsonNode status = client.status();
         requireSource(sourceOf(status));
-        turnTo(histories.begin(origin(status, tickAt(status, "now_ms"))));
+        turnTo(histories.begin(origin(status, tickAt(status, "now_ms"), true)));
         return true;
     }
 
@@ -181,8 +184,8 @@ public final class Archiver {
         requireSource(sourceOf(status));
         // In a new archive no other history has a claim to any tick, but the log may reach back before a restore.
         boolean isNew = !histories.first().exists();
-        ArchiveFolder claimed =
-                histories.claim(origin(status, isNew ? firstTickOfHistory(status) : tickAt(status, "now_ms")));
+        ArchiveFolder claimed = histories.claim(
+                origin(status, isNew ? firstTickOfHistory(status) : tickAt(status, "now_ms"), wasRestored(status)));
         if (!claimed.equals(folder)) {
             turnTo(claimed);
         }
@@ -193,23 +196,32 @@ public final class Archiver {
         out.accept("The cluster has been restored or upgraded. This history of it is kept in " + history.path());
     }
 
-    private static ArchiveFolder.Origin origin(JsonNode status, long servedFrom) {
+    private static ArchiveFolder.Origin origin(JsonNode status, long servedFrom, boolean wasRestored) {
         return new ArchiveFolder.Origin(
                 ArchiveFolder.FORMAT,
                 status.path("cluster_id").asText(),
                 status.path("graph").asText(),
                 status.path("window").asInt(),
                 status.path("history").asText(),
-                servedFrom);
+                servedFrom,
+                wasRestored && isOnManualClock(status));
+    }
+
+    private static boolean wasRestored(JsonNode status) {
+        return status.path("restored_ms").asLong() != 0;
+    }
+
+    private static boolean isOnManualClock(JsonNode status) {
+        return status.path("clock").asText().equals("manual");
     }
 
     private static long firstTickOfHistory(JsonNode status) {
-        return status.path("restored_ms").asLong() == 0 ? 0 : tickAt(status, "restored_ms");
+        return wasRestored(status) ? tickAt(status, "restored_ms") : 0;
     }
 
     /** The manual clock has no tick for a time, so there it is the current one. After a restore that is the backup's. */
     private static long tickAt(JsonNode status, String time) {
-        return status.path("clock").asText().equals("manual")
+        return isOnManualClock(status)
                 ? status.path("fixed_through").asLong() + 1
                 : status.path(time).asLong() / status.path("tick_ms").asLong();
     }

@@ -77,7 +77,8 @@ public record Histories(ArchiveFolder first) {
         List<String> held = new ArrayList<>();
         boolean leadsUp = false;
         for (Map.Entry<Integer, ArchiveFolder> history : all.entrySet()) {
-            long servedFrom = history.getValue().origin().servedFrom();
+            ArchiveFolder.Origin origin = history.getValue().origin();
+            long servedFrom = origin.servedFrom();
             LongSummaryStatistics ticks = history.getValue().ticksAmong(fromTick, untilTick);
             if (ticks.getMax() >= servedFrom) {
                 serving.add(history.getValue());
@@ -86,6 +87,9 @@ public record Histories(ArchiveFolder first) {
                         .formatted(
                                 history.getKey(),
                                 ArchiveFolder.describe(Math.max(ticks.getMin(), servedFrom), ticks.getMax())));
+            } else if (origin.clockWentBack() && fromTick < servedFrom && !serving.isEmpty()) {
+                leadsUp = true;
+                held.add("history %d may have served them again".formatted(history.getKey()));
             } else if (ticks.getCount() > 0) {
                 held.add(
                         "history %d is known to have served only from tick %d".formatted(history.getKey(), servedFrom));

@@ -49,6 +49,11 @@ public final class Incident {
         if (!GraphFolder.fingerprint(graphFolder).equals(origin.graph())) {
             throw new BadInputException(graphFolder + " is not the graph that the archived cluster had");
         }
+        if (origin.isOfRelease030() && GraphFolder.wasMisread(graphFolder)) {
+            throw new BadInputException(
+                    "the archived cluster's release made other roads of %s, in which lines run from v to u; use that release's incident"
+                            .formatted(graphFolder));
+        }
         StandingQuery standing = find(id, fromTick, untilTick);
         query = standing.query();
         this.fromTick = Math.max(fromTick, standing.firstTick());

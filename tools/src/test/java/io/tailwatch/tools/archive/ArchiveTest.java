@@ -216,11 +216,12 @@ class ArchiveTest {
         write(0, 99, query(5, 10, null));
         Histories histories = new Histories(archive);
         ArchiveFolder before = archive;
-        var restored = new ArchiveFolder.Origin(2, "test", archive.origin().graph(), WINDOW, "restored", 150);
+        var restored = new ArchiveFolder.Origin(2, "test", archive.origin().graph(), WINDOW, "restored", 150, false);
         archive = histories.claim(restored);
         write(50, 299, query(6, 10, null));
 
-        assertThat(histories.claim(new ArchiveFolder.Origin(2, "test", restored.graph(), WINDOW, "restored", 300)))
+        assertThat(histories.claim(
+                        new ArchiveFolder.Origin(2, "test", restored.graph(), WINDOW, "restored", 300, false)))
                 .isEqualTo(archive)
                 .isNotEqualTo(before);
         assertThat(histories.serving(60, 99)).isEqualTo(before);
@@ -230,13 +231,41 @@ class ArchiveTest {
         assertThatThrownBy(() -> histories.serving(90, 160)).hasMessageContaining("history 1 served ticks 90 to 99");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void refusesOnlyAnArchiveWhoseReleaseMisreadTheGraph(int format) throws IOException {
+        Path roads = folder.resolve("graph");
+        Files.writeString(roads.resolve("nodes.csv"), "osmid,y,x\n1,0,0\n2,0,0.004\n");
+        Files.writeString(
+                roads.resolve("edges.csv"),
+                "u,v,length,geometry\n1,2,667,\"LINESTRING (0.004 0, 0.004 0.001, 0 0.001, 0 0)\"\n");
+        Files.writeString(
+                archive.path().resolve("archive.json"),
+                "{'format':%d,'cluster_id':'test','graph':'%s','window':%d%s}"
+                        .formatted(
+                                format,
+                                GraphFolder.fingerprint(roads),
+                                WINDOW,
+                                format == 1 ? "" : ",'history':'h','served_from':3")
+                        .replace('\'', '"'));
+        write(0, 20, query(5, 10, null));
+
+        if (format == 1) {
+            assertThatThrownBy(() -> incident(10, 20)).hasMessageContaining("use that release's incident");
+        } else {
+            assertThat(new Histories(archive).serving(10, 20)).isEqualTo(archive);
+            assertThat(incident(10, 20).rider()).isEqualTo(5);
+        }
+    }
+
     @Test
     void refusesAnotherGraphOrCluster() throws IOException {
         write(0, 20, query(5, 10, null));
         Files.writeString(folder.resolve("graph/edges.csv"), "\n", StandardOpenOption.APPEND);
 
         assertThatThrownBy(() -> incident(10, 20)).hasMessageContaining("is not the graph");
-        assertThatThrownBy(() -> new Histories(archive).claim(new ArchiveFolder.Origin(2, "other", "", WINDOW, "h", 0)))
+        assertThatThrownBy(() ->
+                        new Histories(archive).claim(new ArchiveFolder.Origin(2, "other", "", WINDOW, "h", 0, false)))
                 .hasMessageContaining("another cluster");
     }
 

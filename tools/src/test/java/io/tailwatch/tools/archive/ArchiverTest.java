@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
@@ -17,6 +18,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +33,7 @@ class ArchiverTest {
             List.of(new Answering("a", "first", 4), new Answering("a", "restored", 9), new Answering("b", "first", 20));
 
     private int turn;
+    private long fixedThrough = 20;
     private String clock = "\"clock\":\"manual\"";
 
     private void answer(HttpExchange exchange) throws IOException {
@@ -46,9 +50,13 @@ class ArchiverTest {
         } else {
             body = """
                     {"cluster_id":"%s","history":"%s","graph":"g","window":2,%s,
-                     "fixed_through":20,"forgotten_through":-1,"queries":[]}""".formatted(TURNS.get(turn).cluster(), TURNS.get(turn).history(), clock)
+                     "fixed_through":%d,"forgotten_through":-1,"queries":[]}""".formatted(TURNS.get(turn).cluster(), TURNS.get(turn).history(), clock, fixedThrough)
                     .getBytes(UTF_8);
         }
+        reply(exchange, body);
+    }
+
+    private static void reply(HttpExchange exchange, byte[] body) throws IOException {
         exchange.sendResponseHeaders(200, body.length);
         exchange.getResponseBody().write(body);
         exchange.close();
@@ -81,9 +89,48 @@ class ArchiverTest {
         assertThatThrownBy(() -> histories.serving(3, 4)).hasMessageContaining("only from tick 21");
     }
 
+    @Test
+    void onTheManualClockARestoredClusterMayHaveServedTheSameTicksAgain(@TempDir Path folder) throws IOException {
+        Histories histories = new Histories(archive(folder, exchange -> {
+            clock = "\"clock\":\"manual\",\"restored_ms\":" + (turn == 0 ? 0 : 3200);
+            answer(exchange);
+        }));
+
+        assertThatThrownBy(() -> histories.serving(3, 4)).hasMessageContaining("history 2 may have served them again");
+    }
+
+    @Test
+    void aLogThatLeapsAheadIsSearchedAgain(@TempDir Path folder) throws IOException {
+        fixedThrough = 2000;
+        AtomicLong oldest = new AtomicLong(2);
+        AtomicInteger refusals = new AtomicInteger();
+        archive(folder, exchange -> {
+            String asked = String.valueOf(exchange.getRequestURI().getQuery());
+            if (asked.equals("from=3")) {
+                oldest.set(1900);
+            }
+            long tick = asked.startsWith("from=") ? Long.parseLong(asked.replaceAll("from=(\\d+).*", "$1")) : -1;
+            if (tick >= 0 && tick < oldest.get()) {
+                refusals.incrementAndGet();
+                exchange.sendResponseHeaders(404, -1);
+                exchange.close();
+            } else if (asked.contains("until=")) {
+                reply(exchange, PositionBatchCodec.encode(new PositionBatch.Builder(tick).build()));
+            } else {
+                answer(exchange);
+            }
+        });
+
+        assertThat(refusals).hasValueLessThan(100);
+    }
+
     private ArchiveFolder archiveAllTurns(Path folder) throws IOException {
+        return archive(folder, this::answer);
+    }
+
+    private ArchiveFolder archive(Path folder, HttpHandler cluster) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", this::answer);
+        server.createContext("/", cluster);
         server.start();
         var options = ClientOptions.of(
                 List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())));
