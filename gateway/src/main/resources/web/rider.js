@@ -22,6 +22,20 @@ const RIDERS_REMEMBERED = 20;
 
 const remembered = () => JSON.parse(sessionStorage.getItem(LAST_SEEN)) ?? [];
 
+/** Paths are what fills the storage, so they give way until the rest fits: the oldest first, and a silent rider's last. */
+function store(riders) {
+  const spare = [...riders].reverse().sort((one, other) => Boolean(one.alarm) - Boolean(other.alarm));
+  for (const rider of [{}, ...spare]) {
+    delete rider.paths;
+    try {
+      sessionStorage.setItem(LAST_SEEN, JSON.stringify(riders));
+      return;
+    } catch (error) {
+      if (error.name !== 'QuotaExceededError') throw error;
+    }
+  }
+}
+
 export const isId = (text) => /^\d{1,19}$/.test(text) && BigInt(text) < 2n ** 63n;
 
 export class RiderView {
@@ -138,7 +152,7 @@ export class RiderView {
     const alarm = verdict?.state === 'silent' ? verdict.alarm ?? verdict : null;
     this.#keepPaths();
     const last = [{ ...this.#seen, quiet: this.#quiet, alarm }, ...others];
-    sessionStorage.setItem(LAST_SEEN, JSON.stringify(last.slice(0, RIDERS_REMEMBERED)));
+    store(last.slice(0, RIDERS_REMEMBERED));
   }
 
   /** The servers forget paths after a window, and an outage or a silence can last longer. */

@@ -217,6 +217,29 @@ class MapTruthBrowserTest extends MapInBrowser {
     }
 
     @Test
+    void aFullStorageCostsEarlierRidersPathsAndNoAlarm() {
+        watchOnTheWallClock();
+        browser.executeScript("""
+                for (let size = 0, step = 1 << 23; step > 0; step >>= 1) {
+                  try {
+                    const earlier = { rider: '1', matches: [], paths: { 1: 'x'.repeat(size + step) } };
+                    sessionStorage.setItem('tailwatch-last-seen-2', JSON.stringify([earlier]));
+                    size += step;
+                  } catch {}
+                }""");
+        publish(Status.EXACT, 0, 8);
+        awaitPaths(2);
+        publish(Status.EXACT, 4, 9);
+        awaitText("#headline", "RIDER SILENT");
+        api.cluster.majority = false;
+
+        type("rider", "8");
+        awaitText("#rider-name", "Rider 8");
+        browser.findElement(By.cssSelector("#suggestions button")).click();
+        assertThat(browser.getTitle()).startsWith("RIDER SILENT");
+    }
+
+    @Test
     void anOutageLongerThanTheServersMemoryErasesNoLastPath() {
         watchOnTheWallClock();
         publish(Status.EXACT, 0, 8);
