@@ -1,7 +1,9 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.Query;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /**
  * Takes one change of queries to a client's cluster, or during a move to both.
@@ -22,7 +24,9 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
         T make(CopiedChange copy, Optional<T> first) throws InterruptedException;
     }
 
-    static <T> BothClusters<T> change(Destinations clusters, Step<T> onFirst, SecondStep<T> onSecond)
+    /** @param subject the queries that it is about */
+    static <T> BothClusters<T> change(
+            Destinations clusters, Predicate<Query> subject, Step<T> onFirst, SecondStep<T> onSecond)
             throws InterruptedException {
         Cluster old = clusters.all().get(0);
         Backoff backoff = new Backoff(old.router.options.giveUpAfter());
@@ -48,6 +52,10 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
             return new BothClusters<>(first, Optional.of(onSecond.make(new CopiedChange(old, change), first)));
         } catch (ClientException failure) {
             if (!next.isLeft()) {
+                // A 409 is for an id that a finished backend may be using, which is no reason not to finish.
+                if (first.isPresent() && failure.status() != 409) {
+                    next.mayHaveMissed(subject);
+                }
                 throw first.isPresent() ? failure.afterAnEffect() : failure;
             }
             return new BothClusters<>(first, Optional.empty());

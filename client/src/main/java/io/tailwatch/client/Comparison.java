@@ -22,15 +22,15 @@ record Comparison(Router old, Router next, Backoff backoff) {
 
     private static final int MOST_NAMED = 10;
 
-    /** For subscriptions to feeds, which any backend may have changed. */
-    void requireAlike(Predicate<String> feeds) throws InterruptedException {
+    /** Of the queries that pass the test, which any backend may have changed. */
+    void requireAlike(Predicate<Query> subject) throws InterruptedException {
         if (!ShownQuery.answers(old, backoff)) {
             return;
         }
         Map<Long, Query> onOld = ShownQuery.standing(old, backoff);
         Map<Long, Query> onNew = ShownQuery.standing(next, backoff);
         List<Long> suspects = Stream.concat(onOld.values().stream(), onNew.values().stream())
-                .filter(query -> feeds.test(query.feed()))
+                .filter(subject)
                 .map(Query::id)
                 .filter(id -> !Objects.equals(onOld.get(id), onNew.get(id)))
                 .toList();

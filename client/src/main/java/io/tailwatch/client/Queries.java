@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +33,12 @@ final class Queries {
     List<StandingQuery> add(Destinations clusters, List<Query> queries) throws InterruptedException {
         Call call = Call.json(
                 "POST", "/v1/queries", queries.stream().map(ShownQuery::of).toList());
+        Set<Long> ids = queries.stream().map(Query::id).collect(Collectors.toSet());
         BothClusters<Starts> both = BothClusters.change(
-                clusters, change -> startOriginal(change, call, clusters.isMoving()), (copy, first) -> {
+                clusters,
+                query -> ids.contains(query.id()),
+                change -> startOriginal(change, call, clusters.isMoving()),
+                (copy, first) -> {
                     Starts starts = startCopy(copy.change(), call);
                     if (first.isPresent()) {
                         copy.endOvertaken(queries, first.get().change(), call);
@@ -106,6 +112,7 @@ final class Queries {
     List<Ended> end(Destinations clusters, long id, @Nullable StandingQuery standing) throws InterruptedException {
         BothClusters<Optional<Ended>> both = BothClusters.change(
                 clusters,
+                query -> query.id() == id,
                 change -> endIn(change, id, standing, null),
                 (copy, first) -> endIn(copy.change(), id, standing, copy));
         List<Ended> ended = Stream.of(both.first(), both.second())
@@ -176,7 +183,10 @@ final class Queries {
     long endFeed(Destinations clusters, String feed) throws InterruptedException {
         Call call = Call.of("DELETE", Call.feedPath(feed) + "/queries");
         BothClusters<Long> both = BothClusters.change(
-                clusters, change -> lastTickOfFeed(change.make(call)), (copy, first) -> copy.endFeed(feed, call));
+                clusters,
+                query -> query.feed().equals(feed),
+                change -> lastTickOfFeed(change.make(call)),
+                (copy, first) -> copy.endFeed(feed, call));
         return Math.max(both.answer(), both.otherAnswer());
     }
 

@@ -42,6 +42,10 @@ final class Router implements AutoCloseable {
 
     final Http http;
     final ClientOptions options;
+
+    /** Before this tick a cluster that the client has moved to may lack queries, which were yet to be copied. */
+    volatile long hasQueriesFrom;
+
     private final List<Endpoint> endpoints;
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicInteger requests = new AtomicInteger();

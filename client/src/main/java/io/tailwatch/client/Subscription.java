@@ -409,7 +409,10 @@ public final class Subscription implements AutoCloseable {
             finish(null);
             return null;
         }
-        Stream<FeedEvent> next = cursor.advance(overruns.removeFrom(event, leg.cluster));
+        FeedEvent marked = query == null && event.tick() < leg.cluster.hasQueriesFrom
+                ? new FeedEvent(event.tick(), event.deadlineMillis(), event.results(), event.started(), true)
+                : event;
+        Stream<FeedEvent> next = cursor.advance(overruns.removeFrom(marked, leg.cluster));
         if (next != null) {
             dropLegsExcept(leg);
             inListener = true;

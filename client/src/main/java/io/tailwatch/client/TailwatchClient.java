@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ public final class TailwatchClient implements AutoCloseable {
     /**
      * Takes every subscription to the new cluster, with no tick skipped or repeated. Call it once {@code tailwatch move}
      * has said that the new cluster is ready. It refuses while that lacks a query that this client follows,
-     * alone or in a feed. If it fails, those that have not moved go on as before, and it can be repeated.
+     * alone or in a feed, or a change of this client's that has failed. If it fails, those that have not moved go on as before, and it can be repeated.
      */
     public void moveSubscriptions() throws InterruptedException {
         take(this::serveFromNew);
@@ -138,11 +139,19 @@ public final class TailwatchClient implements AutoCloseable {
         Cluster next = moving().get(1);
         if (clusters.serving().equals(old)) {
             // A client with no subscription would otherwise leave a live cluster for a dead one.
-            next.router.lastReply(Call.of("GET", "/v1/status"), backoff).bodyOfRead();
+            JsonNode status = Json.read(
+                    next.router.lastReply(Call.of("GET", "/v1/status"), backoff).bodyOfRead(), JsonNode.class);
+            // It is ready, so its queries were copied at least 2W - 1 ticks ago.
+            next.router.hasQueriesFrom = status.path("fixed_through").asLong()
+                    - 2 * status.path("window").asLong()
+                    + 1;
         }
         Set<String> feeds = subscriptions.feedPathsIn(old.router);
-        if (!feeds.isEmpty()) {
-            new Comparison(old.router, next.router, backoff).requireAlike(feed -> feeds.contains(Call.feedPath(feed)));
+        List<Predicate<Query>> missed = next.missed();
+        if (!feeds.isEmpty() || !missed.isEmpty()) {
+            new Comparison(old.router, next.router, backoff)
+                    .requireAlike(query -> feeds.contains(Call.feedPath(query.feed()))
+                            || missed.stream().anyMatch(subject -> subject.test(query)));
         }
         serveFrom(next, false, backoff);
     }

@@ -147,7 +147,7 @@ final class FakeCluster implements AutoCloseable {
 
     private synchronized Answer read(HttpExchange exchange) {
         return switch (exchange.getRequestURI().getPath()) {
-            case "/v1/status" -> new Answer(200, Map.of());
+            case "/v1/status" -> new Answer(200, Map.of("window", 2, "fixed_through", tick));
             case "/v1/queries/version" ->
                 new Answer(200, onWallClock ? Map.of("version", version, "tick", tick) : Map.of("version", version));
             case "/v1/queries" ->

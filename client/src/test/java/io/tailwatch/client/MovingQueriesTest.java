@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -472,6 +473,54 @@ class MovingQueriesTest {
 
         assertThat(client.endQuery(later)).isEqualTo(2);
         assertThat(next.standing()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMoveIsNotFinishedUntilAFailedChangeHasBeenRepeated(boolean ofTheFeed) throws Exception {
+        addToBoth();
+        Duration time = Duration.ofSeconds(2);
+        try (var brief = new TailwatchClient(old.options().withGiveUpAfter(time), next.options())) {
+            Callable<Long> end = () -> ofTheFeed ? brief.endFeed(Query.DEFAULT_FEED) : brief.endQuery(7);
+            brief.moveSubscriptions();
+            next.down = true;
+            assertThatThrownBy(end::call).isInstanceOf(ClientException.class);
+            next.down = false;
+
+            assertThatThrownBy(brief::finishMove).hasMessageContaining("[7]");
+            end.call();
+            brief.finishMove();
+            assertThat(next.standing()).isEmpty();
+        }
+    }
+
+    /** For the ticks from 1, of which the new cluster has the query from 4. */
+    private void assertThatTheFeedIsPartialBeforeTheCopy(TailwatchClient reader) throws InterruptedException {
+        old.add(FIRST);
+        publish(3);
+        next.add(FIRST);
+        publish(7);
+        client.moveSubscriptions();
+        List<Boolean> partial = new CopyOnWriteArrayList<>();
+        reader.subscribeToFeed("default", 1, 5, (event, received) -> partial.add(event.partial()))
+                .done()
+                .join();
+        assertThat(partial).containsExactly(true, true, true, false, false);
+    }
+
+    @Test
+    void aFeedsTicksFromBeforeTheCopyArePartial() throws InterruptedException {
+        assertThatTheFeedIsPartialBeforeTheCopy(client);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a cluster does not know that its queries are copies",
+            withExceptions = AssertionError.class)
+    void aFeedsTicksFromBeforeTheCopyArePartialForAClientThatTookNoPart() throws InterruptedException {
+        try (var later = new TailwatchClient(next.options())) {
+            assertThatTheFeedIsPartialBeforeTheCopy(later);
+        }
     }
 
     @Test
