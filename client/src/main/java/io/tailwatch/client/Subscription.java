@@ -329,10 +329,7 @@ public final class Subscription implements AutoCloseable {
         if (query != null && (reply.isSuccess() || status == 404)) {
             reply = ofOwnQuery(leg, connection, query, reply);
         }
-        if (reply.status() == 200) {
-            agreed(leg, reply);
-        }
-        return reply;
+        return reply.status() == 200 ? agreed(leg, reply) : reply;
     }
 
     private Reply ofOwnQuery(Leg leg, StreamConnection connection, FollowedQuery followed, Reply reply)
@@ -356,8 +353,12 @@ public final class Subscription implements AutoCloseable {
         return reply.isSuccess() ? Reply.ofAnotherQuery(leg.endpoint.url, followed.id) : reply;
     }
 
-    private synchronized void agreed(Leg leg, Reply reply) {
+    private synchronized Reply agreed(Leg leg, Reply reply) {
         if (leg.equals(successor) && !isOver()) {
+            if (leg.request.lastEventId().isEmpty() && cursor.lastDelivered().isPresent()) {
+                // One that starts from now may begin anywhere.
+                return Reply.comeAgain(leg.endpoint.url, "the first tick was delivered after this request");
+            }
             successor = null;
             dropLegsExcept(null);
             router = leg.cluster;
@@ -366,6 +367,7 @@ public final class Subscription implements AutoCloseable {
             lastFailure = null;
             leg.firstReply.add(reply);
         }
+        return reply;
     }
 
     private synchronized void dropLegsExcept(@Nullable Leg winner) {

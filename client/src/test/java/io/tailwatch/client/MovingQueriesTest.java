@@ -494,6 +494,26 @@ class MovingQueriesTest {
         }
     }
 
+    @Test
+    void aSubscriptionFromNowThatGetsItsFirstTickWhileItMovesSkipsNone() throws Exception {
+        addToBoth();
+        Subscription subscription = client.subscribeToQuery(7, Subscription.FROM_NOW, heard);
+        FakeCluster.await(() -> !old.streams.isEmpty());
+        next.holds = exchange -> {
+            if (!exchange.getRequestURI().getPath().endsWith("/results")) {
+                return false;
+            }
+            old.tick = 1;
+            next.tick = Math.max(next.tick, 2);
+            return heard.results.isEmpty();
+        };
+
+        client.moveSubscriptions();
+        next.tick = 3;
+        FakeCluster.await(() -> heard.results.size() == 3 || subscription.done().isDone());
+        assertThat(heard.results).containsExactly("1:1*", "2:1", "3:1");
+    }
+
     /** For the ticks from 1, of which the new cluster has the query from 4. */
     private void assertThatTheFeedIsPartialBeforeTheCopy(TailwatchClient reader) throws InterruptedException {
         old.add(FIRST);
