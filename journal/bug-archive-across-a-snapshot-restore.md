@@ -10,6 +10,15 @@ Found by an independent check, by a model that wrote none of the product. A quer
 
 **A design that lost.** Changing `history` at every restart of all servers would close that. But `incident` would then refuse any span with a power cut in it, though nothing was lost.
 
+Two narrower designs were worked through, and not built. Both refuse only ticks that the archive fetched after the fact.
+
+| Doubt the ticks | Why not |
+| --- | --- |
+| In a run with no position at all | A new cluster before its first sender has such a run, and so has a small fleet at rest. Plain use would be refused, and the ticks that were open at the snapshot would still pass with part of their positions. |
+| From before the longest-running server started | No server tells its start, or knows the others'. It would refuse after every power cut that also stopped the archive, and a snapshot with memory would keep its start. |
+
+No exact fix is possible: an archive that begins after the restore gets the same replies as one that begins after a power cut at the snapshot's moment, where its answer is right.
+
 **Cost.** A pause costs one more exported tick, and a new file. On a manual clock whose ticks take over 3 s that is a file for each tick, which packs worse. A start decodes the newest file.
 
 **Tests.** `RolledBackClusterTest`. Its `anArchiveThatIsBegunAfterItIsNoEvidenceOfTheLostTicks` is expected to fail.
