@@ -12,4 +12,4 @@ Found by an independent check, by a model that wrote none of the product. A rest
 
 **Cost.** After a restore on the manual clock, earlier ticks need `--history 1`. `archive.json` has format 3. Earlier formats are read as they are, and do not have the note.
 
-**Tests.** `ArchiverTest.onTheManualClockARestoredClusterMayHaveServedTheSameTicksAgain`. `ArchiveTest.refusesOnlyAnArchiveWhoseReleaseMisreadTheGraph` reads format 2.
+**Tests.** `ArchiverTest.onTheManualClockARestoredClusterMayHaveServedTheSameTicksAgain`. `ArchiveTest.anArchiveOfFormat2IsRead`.

@@ -1,15 +1,17 @@
 # An upgrade moved saved positions to other roads, if an OSMnx line ran from v to u
 
-Status: fixed.
+Found by an independent check, by a model that wrote none of the product. With 3 of 60 lines reversed, a folder of 0.3.0 opened without a word, and 19 of 595 acknowledged positions were exported on other roads.
+`incident` on the earlier archive died of an exception.
 
-Found by an independent check, by a model that wrote none of the product. After an upgrade in place from 0.3.0, 19 of 595 acknowledged positions were exported on other roads. `incident` crashed on that release's archive.
+**Cause.** Positions are stored by edge index, and a folder names its graph by the bytes of its files. [An earlier fix](bug-osmnx-line-reversed.md) made other edges from the same bytes. It gave the caches new versions, but not the data.
 
-**Cause.** [Reading such lines rightly](bug-osmnx-line-reversed.md) makes other edges of the same files, and a graph is known by its files' bytes. The log stores edges by index.
+**Fix.** Such tables have another fingerprint, so servers, `cluster` and `incident` refuse the earlier data and say why. With the file `roads-of-0.3.0` in the graph folder they are read as before, and the data opens whole.
+All other graphs keep their fingerprints.
 
-**Fix.** What 0.3.0 wrote is known by its stamp's place or its archive's format. For that, an OSMnx table is also read as 0.3.0 read it. If the edges differ, the server or `incident` refuses, and changes nothing.
+**Rejected.** Refusing alone would leave released data that no later release opens. Choosing the reading by the folder's stamp fails for a server with an empty disk. The positions cannot be converted, since some of their edges do not exist.
 
-**Not chosen.** A new fingerprint for such graphs would also refuse folders that were written under the right reading. Keeping the wrong reading for old folders would keep their wrong distances.
+**Not covered.** A backup of 0.3.0 that holds only `DATA/raft` has no stamp, so no graph is checked for it.
 
-**Cost.** Such a cluster has to be moved. The first start after an upgrade reads an OSMnx table twice more.
+**Cost.** OSMnx tables with a `geometry` column are parsed at each start. Not timed.
 
-**Tests.** `MisreadGraphTest.onlyALineFromVToUGaveEarlierReleasesOtherEdges` and `ArchiveTest.refusesOnlyAnArchiveWhoseReleaseMisreadTheGraph`.
+**Test.** `MisreadGraphTest.onlyTablesThatEarlierReleasesMisreadHaveAnotherFingerprint`.

@@ -2,6 +2,7 @@ package io.tailwatch.consensus;
 
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -91,7 +92,10 @@ final class ReplicaMover {
         OptionalInt successor =
                 successor(replica, wanted, local.tuning().steadyAfter().toMillis());
         if (!local.liveness().hasMajority()) {
-            if (now - majorityAt >= MINORITY_MILLIS && voters.size() > 1) {
+            List<Integer> heirs = heirs(voters);
+            if (!heirs.isEmpty()) {
+                add(replica, voters, heirs.get(group % heirs.size()));
+            } else if (now - majorityAt >= MINORITY_MILLIS && voters.size() > 1) {
                 begin(replica.handOver(successor.isPresent() ? successor : successor(replica, wanted, 0)));
             }
             return;
@@ -129,6 +133,16 @@ final class ReplicaMover {
         }
     }
 
+    /** If this server stands aside and no voter serves, one of these must become a voter to take the lead. */
+    private List<Integer> heirs(List<Integer> voters) {
+        Liveness liveness = local.liveness();
+        return liveness.standsAside(local.self()) && voters.stream().noneMatch(liveness::serves)
+                ? local.counted().stream()
+                        .filter(server -> Drain.accepts(liveness, server, Drain.Work.LEADS))
+                        .toList()
+                : List.of();
+    }
+
     /** The first follower that would lead, and has kept up for so long. */
     private OptionalInt successor(Replica leader, List<Integer> wanted, long steadyMillis) {
         return Stream.concat(wanted.stream(), leader.voters().stream())
@@ -142,7 +156,11 @@ final class ReplicaMover {
 
     /** A voter that can go without leaving the group with fewer voters, or fewer working ones, than it should have. */
     private Optional<Integer> surplus(List<Integer> wanted, List<Integer> voters, List<Integer> ready) {
-        if (voters.size() <= wanted.size()) {
+        // One that is down cannot be added, and waiting for it would keep a retiring voter for good.
+        long attainable = wanted.stream()
+                .filter(server -> voters.contains(server) || local.liveness().isUp(server))
+                .count();
+        if (voters.size() <= Math.max(attainable, Math.min(wanted.size(), Placement.SHARD_REPLICAS))) {
             return Optional.empty();
         }
         long enough = Math.max(wanted.stream().filter(local.liveness()::isUp).count(), (voters.size() - 1) / 2 + 1);

@@ -82,6 +82,7 @@ class ReplicationTest {
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0);
             assertThat(cluster.tally(0, SHARD).restored()).isTrue();
+            assertThat(cluster.placeAtRestore(0, SHARD).index()).isGreaterThanOrEqualTo(90);
         }
     }
 
@@ -256,6 +257,23 @@ class ReplicationTest {
             await(
                     "server 0 has no replica open",
                     () -> IntStream.range(0, 4).allMatch(g -> cluster.get(0).replica(g) == null));
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDeadVoterRetiresThoughTheServerThatShouldFollowItIsDeadToo() {
+        var tuning = TestCluster.tuning(Duration.ofMillis(300), Duration.ofSeconds(1));
+        try (var cluster = new TestCluster(folder, 6, 1, tuning)) {
+            cluster.startAll();
+            awaitPlacement(cluster, List.of(0, 1, 2, 3, 4, 5), List.of());
+            cluster.stop(5);
+            cluster.stop(4);
+            cluster.all().forEach(server -> server.place(Set.of(4), Set.of()));
+
+            await("server 4 is drained", () -> !cluster.get(0).holdsReplicas(4));
+            cluster.commit(Groups.CONTROL, 1, 1_000);
+            assertThat(cluster.get(0).voters(Groups.CONTROL)).containsExactlyInAnyOrder(0, 1, 2, 3);
         }
     }
 

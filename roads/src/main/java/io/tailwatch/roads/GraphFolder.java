@@ -3,6 +3,7 @@ package io.tailwatch.roads;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.model.Metres;
 import io.tailwatch.roads.csv.CsvTable;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -69,28 +70,14 @@ public final class GraphFolder {
         return GraphBuilder.only(graph, new Components(graph)::inLargest);
     }
 
-    /** Whether releases up to 0.3.0 made other edges of the same files, so that what they stored means other roads. */
-    public static boolean wasMisread(Path folder) {
-        return OsmnxTables.isEdgeTable(file(folder, EDGES))
-                && !Arrays.equals(edgeIds(readRoads(folder, false)), edgeIds(readRoads(folder)));
-    }
-
-    private static int[] edgeIds(RoadGraph graph) {
-        return IntStream.range(0, graph.edgeCount()).map(graph::edgeId).toArray();
-    }
-
-    private static RoadGraph readRoads(Path folder) {
-        return readRoads(folder, true);
-    }
-
     /** Leaves out the nodes that no edge uses. */
-    private static RoadGraph readRoads(Path folder, boolean turnsLines) {
+    private static RoadGraph readRoads(Path folder) {
         Path nodes = file(folder, NODES);
         Path edges = file(folder, EDGES);
         GraphBuilder builder = new GraphBuilder();
         boolean osmnx = OsmnxTables.isEdgeTable(edges);
         if (osmnx) {
-            OsmnxTables.readEdges(edges, readNodes(nodes, OsmnxTables.NODE_COLUMNS, builder), builder, turnsLines);
+            OsmnxTables.readEdges(edges, readNodes(nodes, OsmnxTables.NODE_COLUMNS, builder), builder);
         } else {
             readEdges(edges, readNodes(nodes, List.of("id", "lat", "lon"), builder), builder);
         }
@@ -257,7 +244,10 @@ public final class GraphFolder {
         }
     }
 
-    /** 32 hex digits of the SHA-256 of the two files' bytes. */
+    /**
+     * 32 hex digits of the SHA-256 of the two files' bytes. The last bit is flipped if they are read otherwise than as
+     * {@link EarlierRoads}.
+     */
     public static String fingerprint(Path folder) {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
@@ -267,11 +257,24 @@ public final class GraphFolder {
                     in.transferTo(out);
                 }
             }
-            return HexFormat.of().formatHex(digest.digest(), 0, 16);
+            byte[] hash = Arrays.copyOf(digest.digest(), 16);
+            if (hasTurnedLine(folder)) {
+                hash[hash.length - 1] ^= 1;
+            }
+            return HexFormat.of().formatHex(hash);
         } catch (IOException e) {
             throw new BadInputException(folder + ": cannot read the graph: " + e, e);
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }
+    }
+
+    private static boolean hasTurnedLine(Path folder) {
+        Path edges = file(folder, EDGES);
+        GraphBuilder builder = new GraphBuilder();
+        return OsmnxTables.turnsLines(edges)
+                && OsmnxTables.isEdgeTable(edges)
+                && OsmnxTables.hasTurnedLine(
+                        edges, readNodes(file(folder, NODES), OsmnxTables.NODE_COLUMNS, builder), builder);
     }
 }

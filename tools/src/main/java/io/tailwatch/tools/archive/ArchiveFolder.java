@@ -49,10 +49,6 @@ public record ArchiveFolder(Path path) {
             @Nullable String history,
             long servedFrom,
             boolean clockWentBack) {
-        boolean isOfRelease030() {
-            return format == OLDEST_FORMAT;
-        }
-
         boolean isSameCluster(Origin other) {
             return clusterId.equals(other.clusterId) && graph.equals(other.graph) && window == other.window;
         }

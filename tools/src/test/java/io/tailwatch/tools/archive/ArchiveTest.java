@@ -231,31 +231,16 @@ class ArchiveTest {
         assertThatThrownBy(() -> histories.serving(90, 160)).hasMessageContaining("history 1 served ticks 90 to 99");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void refusesOnlyAnArchiveWhoseReleaseMisreadTheGraph(int format) throws IOException {
-        Path roads = folder.resolve("graph");
-        Files.writeString(roads.resolve("nodes.csv"), "osmid,y,x\n1,0,0\n2,0,0.004\n");
+    @Test
+    void anArchiveOfFormat2IsRead() throws IOException {
+        Path origin = archive.path().resolve("archive.json");
         Files.writeString(
-                roads.resolve("edges.csv"),
-                "u,v,length,geometry\n1,2,667,\"LINESTRING (0.004 0, 0.004 0.001, 0 0.001, 0 0)\"\n");
-        Files.writeString(
-                archive.path().resolve("archive.json"),
-                "{'format':%d,'cluster_id':'test','graph':'%s','window':%d%s}"
-                        .formatted(
-                                format,
-                                GraphFolder.fingerprint(roads),
-                                WINDOW,
-                                format == 1 ? "" : ",'history':'h','served_from':3")
-                        .replace('\'', '"'));
+                origin,
+                Files.readString(origin).replace("\"format\":1", "\"format\":2,\"history\":\"h\",\"served_from\":3"));
         write(0, 20, query(5, 10, null));
 
-        if (format == 1) {
-            assertThatThrownBy(() -> incident(10, 20)).hasMessageContaining("use that release's incident");
-        } else {
-            assertThat(new Histories(archive).serving(10, 20)).isEqualTo(archive);
-            assertThat(incident(10, 20).rider()).isEqualTo(5);
-        }
+        assertThat(new Histories(archive).serving(10, 20)).isEqualTo(archive);
+        assertThat(incident(10, 20).results()).hasSize(11);
     }
 
     @Test
