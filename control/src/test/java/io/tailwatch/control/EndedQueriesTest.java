@@ -7,13 +7,16 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EndedQueriesTest {
-    @Test
-    void aBusyClusterKeepsThemWhileItsLogHasTheirTicks() {
-        AppliedLog first = new AppliedLog(Schedule.WALL);
-        first.apply(new Command.KeepEnded(Retention.ticksKept(Schedule.WALL, 60)));
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void aBusyClusterKeepsThemWhileItsLogHasTheirTicks(int moreOpenTicks) {
+        var schedule = new Schedule(false, 1000, 500 + 1000L * moreOpenTicks);
+        AppliedLog first = new AppliedLog(schedule);
+        first.apply(new Command.KeepEnded(Retention.ticksKept(schedule, 60)));
         first.add(
                 100,
                 LongStream.range(10, 10 + QueryTable.SPARE_ENDED)
@@ -23,9 +26,10 @@ class EndedQueriesTest {
         first.end(110, 7);
         AppliedLog log = first.restored();
 
-        LongStream.rangeClosed(111, 110 + 225).forEach(tick -> log.apply(new Command.Fix(tick)));
+        LongStream.rangeClosed(111, 110 + 225 + moreOpenTicks).forEach(tick -> log.apply(new Command.Fix(tick)));
         assertThat(log.lives(7)).hasSize(1);
-        LongStream.rangeClosed(336, 360).forEach(tick -> log.apply(new Command.Fix(tick)));
+        LongStream.rangeClosed(336 + moreOpenTicks, 360 + moreOpenTicks)
+                .forEach(tick -> log.apply(new Command.Fix(tick)));
         assertThat(log.lives(7)).isEmpty();
     }
 }

@@ -32,9 +32,11 @@ public final class Retention {
         return schedule.manual() ? 1 : Math.toIntExact(Math.ceilDiv(OUTCOME_MILLIS, schedule.tickMillis()) + 1);
     }
 
-    /** At most how many ticks a shard keeps, with some for its lag. An outage counts as one. */
+    /** At most how many ticks a shard keeps before the current one, with some for its lag. An outage counts as one. */
     public static int ticksKept(Schedule schedule, int window) {
-        return ticksOfWindows(window) + Math.max(Schedule.KEPT_TICKS, sealsRemembered(schedule)) + TickSpans.TICKS;
+        long open = schedule.manual() ? 0 : schedule.closeDelayMillis() / schedule.tickMillis();
+        long closed = ticksOfWindows(window) + Math.max(Schedule.KEPT_TICKS, sealsRemembered(schedule));
+        return Math.clamp(open + closed + TickSpans.TICKS, 0, Integer.MAX_VALUE);
     }
 
     /** At most how long a vehicle counts after its last position. The manual clock is taken to run at the usual speed. */
