@@ -35,7 +35,7 @@ public final class Retention {
     /** At most how many ticks a shard keeps before the current one, with some for its lag. An outage counts as one. */
     public static int ticksKept(Schedule schedule, int window) {
         long open = schedule.manual() ? 0 : schedule.closeDelayMillis() / schedule.tickMillis();
-        long closed = ticksOfWindows(window) + Math.max(Schedule.KEPT_TICKS, sealsRemembered(schedule));
+        int closed = ticksOfWindows(window) + Math.max(Schedule.KEPT_TICKS, sealsRemembered(schedule));
         return Math.clamp(open + closed + TickSpans.TICKS, 0, Integer.MAX_VALUE);
     }
 

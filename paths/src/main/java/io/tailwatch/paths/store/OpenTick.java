@@ -16,6 +16,7 @@ final class OpenTick {
     private int[] slots = {};
     private long[] points = {};
     private int size;
+    private int mostSlots;
     private long[] present = {};
     private int greatestEdge;
     private int greatestOffset;
@@ -51,8 +52,9 @@ final class OpenTick {
             present = Arrays.copyOf(present, Math.ceilDiv(slotLimit, Long.SIZE));
         }
         // Repeats take no place in the list, and the account has none for them.
-        if (Math.min(size + count, slotLimit) > slots.length) {
-            slots = Arrays.copyOf(slots, Math.min(size + size / 4 + count, slotLimit + slotLimit / 4));
+        mostSlots = Math.max(mostSlots, slotLimit);
+        if (Math.min(size + count, mostSlots) > slots.length) {
+            slots = Arrays.copyOf(slots, Math.min(size + size / 4 + count, mostSlots + mostSlots / 4));
             points = Arrays.copyOf(points, slots.length);
         }
         chargedBytes = mostBytes(slots.length, slotLimit);
