@@ -81,7 +81,7 @@ class GuessingTest {
     @Test
     void sendersThatConflictWithAWholeFleetKeepToTheRoomAndShutOutNoOther() {
         int fleet = 30_000;
-        cluster.shardVehicles = fleet / 3 + 500;
+        cluster.shardVehicles = fleet / 3 + 500L;
         long[] vehicles = LongStream.range(0, fleet).toArray();
         LongFunction<long[]> allAt =
                 point -> LongStream.generate(() -> point).limit(fleet).toArray();
