@@ -49,6 +49,12 @@ record ShownQuery(
         return reply.status() == 404 ? Optional.empty() : Optional.of(Json.read(reply.bodyOfRead(), ShownQuery.class));
     }
 
+    /** Whether an old cluster, which must hold nobody back if it is dead, is worth asking for its queries. */
+    static boolean answers(Router cluster, Backoff backoff) throws InterruptedException {
+        return cluster.lastReply(Call.of("GET", "/v1/queries/version"), backoff.atMost(Destinations.STANDBY_PATIENCE))
+                .isSuccess();
+    }
+
     /** By id, all that stand or are yet to start. */
     static Map<Long, Query> standing(Router cluster, Backoff backoff) throws InterruptedException {
         Map<Long, Query> all = new HashMap<>();
@@ -60,7 +66,7 @@ record ShownQuery(
         Call first = Call.of("GET", "/v1/queries").with("limit", Query.MAX_PER_REQUEST);
         List<ShownQuery> all = new ArrayList<>();
         for (Call call = first; ; ) {
-            Page page = Json.read(cluster.lastReply(call, backoff).bodyOfRead(), Page.class);
+            Page page = page(cluster, call, backoff);
             all.addAll(page.queries());
             Long after = page.nextAfter();
             if (after == null) {
@@ -68,6 +74,16 @@ record ShownQuery(
             }
             call = first.with("after", after);
         }
+    }
+
+    static boolean isListed(Router cluster, long id, Backoff backoff) throws InterruptedException {
+        Call first = Call.of("GET", "/v1/queries").with("limit", 1);
+        return page(cluster, id == 0 ? first : first.with("after", id - 1), backoff).queries().stream()
+                .anyMatch(query -> query.query() == id);
+    }
+
+    private static Page page(Router cluster, Call call, Backoff backoff) throws InterruptedException {
+        return Json.read(cluster.lastReply(call, backoff).bodyOfRead(), Page.class);
     }
 
     static Call call(String method, long id, @Nullable Long addedVersion) {

@@ -90,7 +90,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                     config,
                     network.self(),
                     liveness,
-                    new Messenger(peers, liveness, directory::restsOnThoseAside),
+                    new Messenger(peers, liveness, directory::allowsFromAside),
                     diskRecord,
                     new History(network.founding(), diskRecord, liveness),
                     new AcceptedLoss(folder, config.shards() + 1),
@@ -168,6 +168,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
+    public boolean hasVotersToMove(int group) {
+        return placement.moves(group, voters(group));
+    }
+
+    @Override
     public boolean diskFails() {
         return failingChores.containsKey("write to " + folder)
                 || groups.stream().anyMatch(group -> group.keeper().diskFails());
@@ -235,14 +240,14 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public LogPlace applied(int group) {
-        Replica replica = replica(group);
-        return replica == null ? LogPlace.NONE : replica.machine().given();
+        return groups.isEmpty() ? LogPlace.NONE : keeper(group).applied();
     }
 
     @Override
     public boolean wasUndone(int group, LogPlace place) {
         TermIndex entry = TermIndex.valueOf(place.term(), place.index());
-        return local.diskRecord().restarts(group).stream().anyMatch(restart -> restart.undid(entry));
+        return local.diskRecord().restarts(group).stream().anyMatch(restart -> restart.undid(entry))
+                || (!groups.isEmpty() && keeper(group).worksWithoutLeapTo(place.term()));
     }
 
     @Override
@@ -253,6 +258,12 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public long brokenAtMillis() {
         return local.diskRecord().brokenAtMillis();
+    }
+
+    /** In {@link Solitude} this server must still take the list of members of any that it has forgotten. */
+    @Override
+    public long resumedAtMillis(int group) {
+        return local.solitude().lasts() ? 0 : HostedGroups.super.resumedAtMillis(group);
     }
 
     @Override
@@ -298,7 +309,9 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         if (Messenger.kind(request) == Messenger.Kind.HELLO) {
             return CompletableFuture.completedFuture(Json.write(diskCheck.hello(caller)));
         }
-        return diskCheck.admitted() && !local.solitude().lasts()
+        // A server that a restore has left out may have later terms. It may only ask.
+        boolean heeded = local.isMember(caller) || Messenger.kind(request) == Messenger.Kind.STATUS;
+        return heeded && diskCheck.admitted() && !local.solitude().lasts()
                 ? groups.get(Messenger.group(request)).handle(request)
                 : CompletableFuture.completedFuture(Messenger.REFUSED);
     }
@@ -310,7 +323,9 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private void poke() {
         local.history().refresh();
         var claims = groups.stream().flatMap(group -> group.claim().stream()).toList();
-        if (local.solitude().lasts()) {
+        if (!local.isMember(local.self())) {
+            directory.forget();
+        } else if (local.solitude().lasts()) {
             directory.refreshInSilence(local.self(), claims);
         } else {
             directory.refresh(claims);

@@ -3,9 +3,12 @@ package io.tailwatch.roads;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.model.EarlierRoads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +91,31 @@ class MisreadGraphTest {
         assertThatThrownBy(() -> osmnx("1 0", "1 0.001", "1.004 0")).hasMessageContaining("between the nodes u and v");
     }
 
+    @Test
+    void onlyTablesThatEarlierReleasesMisreadHaveAnotherFingerprint() throws Exception {
+        osmnx("0 0", "0 0.001", "0.004 0.001", "0.004 0");
+        assertThat(GraphFolder.fingerprint(folder)).isEqualTo(earlierFingerprint());
+        osmnx("0.004 0", "0 0");
+        assertThat(GraphFolder.fingerprint(folder)).isEqualTo(earlierFingerprint());
+
+        osmnx("0.004 0", "0.004 0.001", "0 0.001", "0 0");
+        String earlier = earlierFingerprint();
+        String now = GraphFolder.fingerprint(folder);
+        assertThatThrownBy(() -> EarlierRoads.requireSameReading(folder, earlier, now))
+                .hasMessageContaining(EarlierRoads.MARKER);
+        EarlierRoads.requireSameReading(folder, now, now);
+
+        Files.createFile(folder.resolve(EarlierRoads.MARKER));
+        assertThat(GraphFolder.fingerprint(folder)).isEqualTo(earlier);
+        assertThat(totalDm(GraphFolder.read(folder))).isEqualTo(2 * 4585 + 4448);
+    }
+
+    private String earlierFingerprint() throws Exception {
+        MessageDigest digest = MessageDigest.getInstance("SHA-256");
+        digest.update(Files.readAllBytes(folder.resolve("nodes.csv")));
+        return HexFormat.of().formatHex(digest.digest(Files.readAllBytes(folder.resolve("edges.csv"))), 0, 16);
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -106,6 +134,43 @@ class MisreadGraphTest {
         GraphCheck.LENGTHS.waive(folder);
 
         assertThat(GraphFolder.read(folder).edgeCount()).isEqualTo(2);
+    }
+
+    /** Streets of 111 m in a row, and then crescents that are twice as long as their chords. */
+    private void osmnxStreets(String separator, int straight, String length, String crescentLength) throws IOException {
+        StringBuilder nodes = new StringBuilder("osmid,y,x\n0,50,0\n");
+        StringBuilder edges = new StringBuilder("u|v|length|geometry\n");
+        for (int i = 0; i < straight + 20; i++) {
+            double south = 50 + i / 1000.0;
+            double north = 50 + (i + 1) / 1000.0;
+            double east = i % 2 == 0 ? 0.0009 : -0.0009;
+            String crescent =
+                    "\"LINESTRING (0 %s, %s %s, %s %s, 0 %s)\"".formatted(south, east, south, east, north, north);
+            nodes.append("%s,%s,0\n".formatted(i + 1, north));
+            edges.append(
+                    "%s|%s|%s\n".formatted(i, i + 1, i < straight ? length + "|" : crescentLength + "|" + crescent));
+        }
+        Files.writeString(folder.resolve("nodes.csv"), nodes);
+        Files.writeString(folder.resolve("edges.csv"), edges.toString().replace("|", separator));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "30, 0.001, 0.0028, degrees",
+        "30, 0.111, 0.24, kilometres",
+        "2, 0.12, 0.24, kilometres",
+        "2, 8, 60, seconds"
+    })
+    void windingStreetsHideNoUnit(int straight, String length, String crescentLength, String unit) throws IOException {
+        osmnxStreets(",", straight, length, crescentLength);
+        assertThatThrownBy(() -> GraphFolder.read(folder)).hasMessageContaining(unit);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"',', 30, ''", "';', 30, ''", "',', 2, NA", "',', 0, 0.001"})
+    void theLengthOfARowWithBendsIsNotRead(String separator, int straight, String crescentLength) throws IOException {
+        osmnxStreets(separator, straight, "111.2", crescentLength);
+        assertThat(totalDm(GraphFolder.read(folder))).isEqualTo(straight * 1112L + 20 * (1112 + 2 * 643));
     }
 
     @Test

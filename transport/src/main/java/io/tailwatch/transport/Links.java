@@ -50,7 +50,9 @@ final class Links implements NoteLinks {
 
     @Override
     public void send(int server, byte[] note) {
-        to(server).ifPresent(route -> route.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
+        if (!rollCall.doubtsTheMembers()) {
+            to(server).ifPresent(route -> route.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
+        }
     }
 
     @Override
@@ -108,6 +110,14 @@ final class Links implements NoteLinks {
         long now = nanos();
         byServer.forEach((server, route) -> route.step(now, overdue.remove(server) && detector.isUp(server)));
         rollCall.step(members);
+        if (founding.isDisplaced() && majorityServes()) {
+            founding.noteMajorityServes();
+        }
+    }
+
+    private boolean majorityServes() {
+        List<Member> counted = detector.counted();
+        return counted.stream().filter(member -> detector.isUp(member.id())).count() > counted.size() / 2;
     }
 
     Optional<Route> to(int server) {
