@@ -8,6 +8,8 @@
 
 **Fix.** It is true only once no group has a voter to gain or lose under the newest zones.
 
+It still turns false for a moment when a lead is handed over, which moves no replica.
+
 **Cost.** It is also false for the whole of any other move of replicas, as after `add-server`, and not only in parts of it.
 
 **Test.** `TargetPlacementTest`.
