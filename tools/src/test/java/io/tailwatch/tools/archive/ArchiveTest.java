@@ -216,11 +216,12 @@ class ArchiveTest {
         write(0, 99, query(5, 10, null));
         Histories histories = new Histories(archive);
         ArchiveFolder before = archive;
-        var restored = new ArchiveFolder.Origin(2, "test", archive.origin().graph(), WINDOW, "restored", 150);
+        var restored = new ArchiveFolder.Origin(2, "test", archive.origin().graph(), WINDOW, "restored", 150, false);
         archive = histories.claim(restored);
         write(50, 299, query(6, 10, null));
 
-        assertThat(histories.claim(new ArchiveFolder.Origin(2, "test", restored.graph(), WINDOW, "restored", 300)))
+        assertThat(histories.claim(
+                        new ArchiveFolder.Origin(2, "test", restored.graph(), WINDOW, "restored", 300, false)))
                 .isEqualTo(archive)
                 .isNotEqualTo(before);
         assertThat(histories.serving(60, 99)).isEqualTo(before);
@@ -231,12 +232,25 @@ class ArchiveTest {
     }
 
     @Test
+    void anArchiveOfFormat2IsRead() throws IOException {
+        Path origin = archive.path().resolve("archive.json");
+        Files.writeString(
+                origin,
+                Files.readString(origin).replace("\"format\":1", "\"format\":2,\"history\":\"h\",\"served_from\":3"));
+        write(0, 20, query(5, 10, null));
+
+        assertThat(new Histories(archive).serving(10, 20)).isEqualTo(archive);
+        assertThat(incident(10, 20).results()).hasSize(11);
+    }
+
+    @Test
     void refusesAnotherGraphOrCluster() throws IOException {
         write(0, 20, query(5, 10, null));
         Files.writeString(folder.resolve("graph/edges.csv"), "\n", StandardOpenOption.APPEND);
 
         assertThatThrownBy(() -> incident(10, 20)).hasMessageContaining("is not the graph");
-        assertThatThrownBy(() -> new Histories(archive).claim(new ArchiveFolder.Origin(2, "other", "", WINDOW, "h", 0)))
+        assertThatThrownBy(() ->
+                        new Histories(archive).claim(new ArchiveFolder.Origin(2, "other", "", WINDOW, "h", 0, false)))
                 .hasMessageContaining("another cluster");
     }
 
