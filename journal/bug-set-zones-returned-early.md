@@ -8,8 +8,10 @@
 
 **Fix.** It is true only once no group has a voter to gain or lose under the newest zones.
 
+It also ignored the majority of all servers, which six with one down lose with a zone. That was found by reading, and now counts too.
+
 It still turns false for a moment when a lead is handed over, which moves no replica.
 
 **Cost.** It is also false for the whole of any other move of replicas, as after `add-server`, and not only in parts of it.
 
-**Test.** `TargetPlacementTest`.
+**Test.** `TargetPlacementTest` and `ZoneProblemsTest`.

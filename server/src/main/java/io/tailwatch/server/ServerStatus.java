@@ -98,7 +98,7 @@ record ServerStatus(
                                 draining(liveness, member.id())))
                         .toList(),
                 clusterState.membership().retired().stream().sorted().toList(),
-                ZoneProblems.survivesAnyLoss(liveness.members(), groups, config.shards()),
+                ZoneProblems.survivesAnyLoss(liveness, groups, config.shards()),
                 config.schedule().manual() ? "manual" : "wall",
                 config.schedule().tickMillis(),
                 config.schedule().closeDelayMillis(),

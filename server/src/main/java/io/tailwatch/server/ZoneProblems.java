@@ -2,6 +2,7 @@ package io.tailwatch.server;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import java.util.List;
@@ -12,14 +13,21 @@ import java.util.stream.IntStream;
 final class ZoneProblems {
     private ZoneProblems() {}
 
-    /** Whether every group is led, has no voters to move, and has a majority of its voters caught up outside each zone. */
-    static boolean survivesAnyLoss(List<Member> members, HostedGroups groups, int shards) {
-        Zones zones = Zones.of(members);
+    /** Whether every group is led and has no voters to move, and each zone leaves a majority of them and of the servers. */
+    static boolean survivesAnyLoss(Liveness liveness, HostedGroups groups, int shards) {
+        Zones zones = Zones.of(liveness.members());
         return !zones.equals(Zones.NONE)
+                && keepsItsMajority(zones, liveness)
                 && IntStream.rangeClosed(0, shards)
                         .allMatch(group -> groups.leader(group).isPresent()
                                 && !groups.hasVotersToMove(group)
                                 && survivesAnyLoss(zones, groups.voters(group), groups.replicas(group)));
+    }
+
+    static boolean keepsItsMajority(Zones zones, Liveness liveness) {
+        List<Integer> counted = liveness.counted().stream().map(Member::id).toList();
+        return survivesAnyLoss(
+                zones, counted, counted.stream().filter(liveness::isUp).toList());
     }
 
     static boolean survivesAnyLoss(Zones zones, List<Integer> voters, List<Integer> caughtUp) {
