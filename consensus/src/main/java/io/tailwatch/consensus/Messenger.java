@@ -126,6 +126,8 @@ final class Messenger {
             return CompletableFuture.failedFuture(new NotSentException("this server has no majority"));
         }
         ByteBuffer.wrap(request).put((byte) Arrays.binarySearch(KINDS, kind)).putInt(group);
-        return peers.call(server, kind.topic, request, kind.timeout);
+        // Or a distant server's answers would all come too late.
+        Duration timeout = kind.timeout.plusMillis(2 * liveness.roundTripMillis(server));
+        return peers.call(server, kind.topic, request, timeout);
     }
 }

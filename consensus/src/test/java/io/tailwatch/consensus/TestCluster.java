@@ -175,6 +175,10 @@ final class TestCluster implements AutoCloseable {
         return this;
     }
 
+    void slow(int server, Duration eachWay) {
+        relays.slow(server, eachWay);
+    }
+
     void cutOff(int server) {
         members.forEach(other -> cut(server, other.id()));
     }

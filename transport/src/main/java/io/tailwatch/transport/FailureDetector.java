@@ -155,6 +155,12 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
+    public long roundTripMillis(int server) {
+        PeerWatch peer = byId.get(server);
+        return peer == null ? 0 : Math.clamp(peer.roundTrip, 0, LEASE) / MILLI;
+    }
+
+    @Override
     public long nowMillis() {
         return time.nowMillis();
     }

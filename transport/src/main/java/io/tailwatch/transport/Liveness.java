@@ -70,6 +70,11 @@ public interface Liveness {
         return 0;
     }
 
+    /** The same to that server, as last measured, and a second at most. */
+    default long roundTripMillis(int server) {
+        return 0;
+    }
+
     /**
      * The majority's Unix time. To be trusted only while {@link #hasMajority()}. It never follows a leap of this server's clocks of a
      * second or more, so after a pause of that length it is behind until the majority is back.

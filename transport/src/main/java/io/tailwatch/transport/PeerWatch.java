@@ -29,7 +29,7 @@ final class PeerWatch {
     boolean wasUp;
 
     /** The latest that no stall of this server's own has lengthened, without the time that the peer held it. */
-    long roundTrip;
+    volatile long roundTrip;
 
     private byte[] reportBytes = {};
     private @Nullable Beat latest;

@@ -5,7 +5,9 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,6 +17,7 @@ public final class Relays implements AutoCloseable {
     private record Direction(int from, int to) {}
 
     private final Set<Direction> cut = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Duration> delays = new ConcurrentHashMap<>();
     private final List<AutoCloseable> sockets = new CopyOnWriteArrayList<>();
 
     /** The configuration for one server, in which every other is behind a relay. */
@@ -34,6 +37,11 @@ public final class Relays implements AutoCloseable {
 
     public void cut(int from, int to) {
         cut.add(new Direction(from, to));
+    }
+
+    /** Everything to and from that server takes at least this long each way. */
+    public void slow(int server, Duration delay) {
+        delays.put(server, delay);
     }
 
     /** Connections that have lost bytes stay dead, so only new ones help. */
@@ -89,10 +97,12 @@ public final class Relays implements AutoCloseable {
             for (int read = 0; read >= 0; read = from.getInputStream().read(buffer)) {
                 dead |= cut.contains(direction);
                 if (!dead) {
+                    Thread.sleep(delays.getOrDefault(direction.from(), Duration.ZERO)
+                            .plus(delays.getOrDefault(direction.to(), Duration.ZERO)));
                     to.getOutputStream().write(buffer, 0, read);
                 }
             }
-        } catch (IOException _) {
+        } catch (IOException | InterruptedException _) {
             // One end has closed.
         }
     }
