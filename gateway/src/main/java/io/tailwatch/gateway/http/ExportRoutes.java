@@ -148,11 +148,21 @@ final class ExportRoutes {
                 } else {
                     admitted = true;
                     admit(this);
-                    readNext();
+                    readAfterTrying(parts.config().shards() - 1);
                 }
             } catch (Refusal full) {
                 fail(full);
             }
+        }
+
+        /** Shards drop a tick at different times, and a whole tick is too large to hold back. So the others are tried first. */
+        private void readAfterTrying(int lastShard) {
+            if (lastShard == 0 || response.closed() || response.ended()) {
+                readNext();
+                return;
+            }
+            reading = parts.log().readTick(lastShard, tick);
+            Future.fromCompletionStage(reading, eventLoop).onComplete(_ -> readAfterTrying(lastShard - 1), this::fail);
         }
 
         private void readNext() {

@@ -101,7 +101,7 @@ final class TestGateway implements AutoCloseable {
         return new Gateway.Parts(
                 platform,
                 self,
-                new ClusterConfig(ClusterConfig.FORMAT, "test", List.of(self), 1, 60, cluster.schedule, "cost"),
+                new ClusterConfig(ClusterConfig.FORMAT, "test", List.of(self), 2, 60, cluster.schedule, "cost"),
                 roads,
                 cluster,
                 cluster,
