@@ -164,6 +164,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: '2 shards cannot save positions'}
+  - name: one server neither hides a shard without a leader nor feigns one
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_shards_leaderless{instance="a"}', values: 5x10 0x5}
+      - {series: 'tailwatch_shards_leaderless{instance="b"}', values: 0x10 2x5}
+      - {series: 'tailwatch_shards_leaderless{instance="c"}', values: 0x10 2x5}
+    alert_rule_test:
+      - {alertname: TailwatchShardLeaderless, eval_time: 10m}
+      - alertname: TailwatchShardLeaderless
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: '2 shards cannot save positions'}
   - name: replicas lag
     interval: 1m
     input_series:

@@ -72,7 +72,8 @@ groups:
         labels: {severity: page}
         annotations: {summary: Half or more of the servers do not answer}
       - alert: TailwatchShardLeaderless
-        expr: max(tailwatch_shards_leaderless) > 0
+        # The median, since a server that is cut off knows no leaders.
+        expr: quantile(0.5, tailwatch_shards_leaderless) > 0
         for: 30s
         labels: {severity: page}
         annotations: {summary: '{{ $value }} shards cannot save positions'}

@@ -12,6 +12,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,15 @@ public final class PositionExport implements AutoCloseable {
 
     /** Waits until the next tick has closed. A tick that has left the log is a {@link ClientException} with 404. */
     public PositionBatch next() throws InterruptedException {
+        Optional<PositionBatch> tick;
+        do {
+            tick = poll();
+        } while (tick.isEmpty());
+        return tick.get();
+    }
+
+    /** The same, but empty if the tick is still open after a few seconds. */
+    public Optional<PositionBatch> poll() throws InterruptedException {
         Backoff backoff = router.newBackoff();
         while (true) {
             requireInUse(nextTick);
@@ -55,15 +65,14 @@ public final class PositionExport implements AutoCloseable {
                     PositionBatch whole = readTick(open.body());
                     requireInUse(whole.tick());
                     source = open.text("Tailwatch-Cluster") + " " + open.text("Tailwatch-History");
-                    return whole;
+                    return Optional.of(whole);
                 }
                 failure = Reply.of(endpoint.url, open.status(), open.body().readAllBytes());
             } catch (SocketTimeoutException silence) {
                 if (isStillOpen()) {
                     close();
                     endpoint = router.best();
-                    backoff = router.newBackoff();
-                    continue;
+                    return Optional.empty();
                 }
                 failure = Reply.failed(endpoint.url, silence);
             } catch (IOException e) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Query 7 lists vehicles 1 and 2, and its rider is 5. */
 class QueryTokenTest {
@@ -129,6 +130,17 @@ class QueryTokenTest {
             }
         }
         api.get("/v1/queries/7/results?added_version=3&access_token=" + before).assertRefused(403, "another query");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a copy does not name its original", withExceptions = AssertionError.class)
+    void inTheOtherClusterOfAMoveItDoesNotReadTheSameRidersNextQuery() {
+        var ofTheOldCluster = new QueryTokens.Grant("7", "5", 0, 1000, 1000, null, false, "old");
+        api.cluster.book.endNow(7);
+        api.cluster.book.addNow(List.of(Query.of(7, 5, 2)));
+
+        assertThat(ofTheOldCluster.isFor(api.cluster.book.find(7).orElseThrow(), "test"))
+                .isFalse();
     }
 
     @Test

@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Follows a cluster's export into an archive, through any outage of the cluster. */
@@ -93,9 +95,9 @@ public final class Archiver {
                 throw new BadInputException("another archive is being written in " + folder.path());
             }
             open(folder);
-            // Before anything is written, since the disk may be full.
-            doChores();
             while (true) {
+                // Before anything is written, since the disk may be full.
+                doChores();
                 try (TailwatchClient client = connector.connect()) {
                     follow(client);
                 } catch (ClientException e) {
@@ -121,7 +123,7 @@ public final class Archiver {
         for (int steps = 0; steps <= MOST_SINGLE_STEPS; steps++) {
             try (PositionExport export = client.export(nextTick, Query.FOREVER)) {
                 for (long dueNanos = System.nanoTime(); ; ) {
-                    PositionBatch tick = export.next();
+                    PositionBatch tick = awaitNext(export);
                     requireSource(export.source());
                     if (System.nanoTime() - dueNanos >= 0 && hasGoneBack(client)) {
                         return;
@@ -141,6 +143,18 @@ public final class Archiver {
                     return;
                 }
             }
+        }
+    }
+
+    /** A manual clock may stand still for days, and files must expire meanwhile, the newest too. */
+    private PositionBatch awaitNext(PositionExport export) throws IOException, InterruptedException {
+        while (true) {
+            Optional<PositionBatch> tick = export.poll();
+            if (tick.isPresent()) {
+                return tick.get();
+            }
+            writer.close();
+            doChores();
         }
     }
 
@@ -315,12 +329,11 @@ public final class Archiver {
         }
         waiting = true;
         writer.close();
-        doChores();
         Thread.sleep(PAUSE);
     }
 
     private void doChores() throws IOException {
-        if (System.nanoTime() - choresNanos >= CHORES_EVERY.toNanos()) {
+        if (System.nanoTime() - choresNanos >= Math.min(CHORES_EVERY.toNanos(), TimeUnit.NANOSECONDS.convert(kept))) {
             choresNanos = System.nanoTime();
             for (ArchiveFolder history : histories.all().values()) {
                 history.deleteWrittenBefore(Instant.now().minus(kept), writer.openFile());

@@ -25,12 +25,13 @@ record Precedence(MoveRecord record, long oldTick) {
             return idWasShared;
         }
         StandingQuery onOld = newestOnOld.get();
-        if (!onOld.query().equals(onNew.query())) {
-            return wasShared || onNew.firstTick() < onOld.firstTick();
-        }
-        boolean beganTogether = onNew.firstTick() <= Math.max(onOld.lastTick(), onOld.firstTick() + APART_TICKS);
         boolean ended =
                 onOld.lastTick() <= oldTick || onOld.lastTick() < onOld.query().untilTick();
+        if (!onOld.query().equals(onNew.query())) {
+            // What the last pass copied is newer than the version that it noted.
+            return wasShared || (idWasShared && !ended) || onNew.firstTick() < onOld.firstTick();
+        }
+        boolean beganTogether = onNew.firstTick() <= Math.max(onOld.lastTick(), onOld.firstTick() + APART_TICKS);
         return ended && (wasShared || beganTogether);
     }
 

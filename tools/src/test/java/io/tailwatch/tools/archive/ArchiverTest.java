@@ -18,6 +18,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ class ArchiverTest {
 
     private int turn;
     private long fixedThrough = 20;
+    private Duration kept = Duration.ofHours(1);
     private String clock = "\"clock\":\"manual\"";
 
     private void answer(HttpExchange exchange) throws IOException {
@@ -124,6 +126,26 @@ class ArchiverTest {
         assertThat(refusals).hasValueLessThan(100);
     }
 
+    @Test
+    void filesExpireWhileTheManualClockStandsStill(@TempDir Path folder) throws IOException {
+        fixedThrough = 2;
+        kept = Duration.ofMillis(1);
+        AtomicInteger waits = new AtomicInteger();
+        List<Long> left = new CopyOnWriteArrayList<>();
+        archive(folder, exchange -> {
+            if (!"from=3".equals(exchange.getRequestURI().getQuery())) {
+                answer(exchange);
+            } else if (waits.getAndIncrement() > 0) {
+                left.addAll(new ArchiveFolder(folder).files().keySet());
+                turn = 2;
+                answer(exchange);
+            }
+        });
+
+        assertThat(waits).hasValueGreaterThan(1);
+        assertThat(left).isEmpty();
+    }
+
     private ArchiveFolder archiveAllTurns(Path folder) throws IOException {
         return archive(folder, this::answer);
     }
@@ -136,9 +158,7 @@ class ArchiverTest {
                 List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())));
         ArchiveFolder archive = new ArchiveFolder(folder);
         try {
-            assertThatThrownBy(
-                            new Archiver(() -> new TailwatchClient(options), archive, Duration.ofHours(1), _ -> {})
-                                    ::run)
+            assertThatThrownBy(new Archiver(() -> new TailwatchClient(options), archive, kept, _ -> {})::run)
                     .hasMessageContaining("archive of another cluster");
         } finally {
             server.stop(0);

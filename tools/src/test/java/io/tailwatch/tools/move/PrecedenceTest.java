@@ -71,6 +71,12 @@ class PrecedenceTest {
     }
 
     @Test
+    void aCopyWhoseOriginalWasReplacedInTheSameTickIsEnded() {
+        assertThat(BEFORE_READY.isOver(standing(RIDE, 201), Optional.of(standing(OTHER_RIDE, 201))))
+                .isTrue();
+    }
+
+    @Test
     void oneThatTheOldClusterEndedIsEndedEvenOnceItIsForgotten() {
         for (Precedence either : List.of(BEFORE_READY, AFTER_READY)) {
             assertThat(either.isOver(standing(RIDE, 110), ended(RIDE, 100, 300)))
