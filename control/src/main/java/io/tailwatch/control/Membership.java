@@ -104,7 +104,8 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         if (!has(id)) {
             throw new QueryBook.ChangeException(QueryBook.ChangeException.Kind.NOT_FOUND, "there is no server " + id);
         }
-        if (members.size() - retiring.size() <= 3) {
+        boolean holdsNothing = members.stream().anyMatch(member -> member.id() == id && member.joining());
+        if (!holdsNothing && members.size() - retiring.size() <= 3) {
             throw new QueryBook.ChangeException(
                     QueryBook.ChangeException.Kind.CONFLICT,
                     "retiring server " + id + " would leave fewer than three replicas; add a server first");

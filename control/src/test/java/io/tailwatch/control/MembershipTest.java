@@ -1,6 +1,7 @@
 package io.tailwatch.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.transport.Member;
@@ -56,6 +57,14 @@ class MembershipTest {
         Member last = four.members().getLast();
         assertThat(four.objectionTo(last)).isEmpty();
         assertThat(four.startingToRetire(3).objectionTo(last).orElse("")).contains("is retiring");
+    }
+
+    @Test
+    void aServerThatWasNeverHeardRetiresFromAClusterOfAnySize() {
+        Membership grown = founders(1).adding(founders(2).members().getLast().withJoining(true));
+
+        assertThat(grown.startingToRetire(1).retiring()).containsExactly(1);
+        assertThatThrownBy(() -> grown.startingToRetire(0)).hasMessageContaining("fewer than three");
     }
 
     private record Resumed(long brokenAtMillis, long controlResumedAtMillis) implements Groups {

@@ -274,7 +274,7 @@ public final class FailureDetector implements Liveness {
         roundTripMillis = Neighbours.quickRoundTrip(peers) / MILLI;
         boolean turn = ++steps % STEPS_PER_TURN == 0;
         followMembers(now);
-        boolean askAll = time.step(now, !peers.isEmpty());
+        boolean askAll = time.step(now, peers.stream().anyMatch(peer -> !joining.contains(peer.id)));
         BitSet accused = readReports();
         boolean changed = judge(accused);
         changed |= countMajority(now, turn, accused);

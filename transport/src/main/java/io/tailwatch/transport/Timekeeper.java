@@ -158,8 +158,8 @@ final class Timekeeper {
     }
 
     /** Says whether all peers must be asked at once. */
-    boolean step(long now, boolean hasPeers) {
-        alone = !hasPeers;
+    boolean step(long now, boolean hasCountedPeers) {
+        alone = !hasCountedPeers;
         Mark last = mark;
         if (last != null) {
             boolean gap = last.hasGapUntil(now);

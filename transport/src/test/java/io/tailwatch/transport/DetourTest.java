@@ -22,12 +22,11 @@ class DetourTest {
     private final Relays relays = new Relays();
     private final List<Integer> callers = new CopyOnWriteArrayList<>();
     private final AtomicInteger copies = new AtomicInteger();
-    private final SlowClock clock = new SlowClock();
     private final Peers peers;
 
     DetourTest(@TempDir Path folder) {
         networks = new LocalNetworks(folder);
-        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member, clock));
+        config.members().forEach(member -> networks.start(relays.seenBy(member.id(), config), member));
         networks.awaitAllUp();
         peers = networks.get(0);
         networks.get(1).serve(Topic.RESULTS, (caller, request) -> {
@@ -44,14 +43,12 @@ class DetourTest {
 
     @Test
     void onlyARepeatableCallGoesRoundAStalledLink() {
-        slowDownOnOpenLinks();
         relays.cut(0, 1);
         CompletableFuture<byte[]> once = peers.call(1, Topic.RESULTS, new byte[] {1}, TIMEOUT);
         CompletableFuture<byte[]> repeatable =
                 peers.callRepeatable(1, Topic.RESULTS, new byte[] {2}, TIMEOUT, copies::incrementAndGet);
 
         assertThat(overdue(repeatable)).containsExactly(2);
-        clock.setSlowerBy(1);
         await("the other call's end", once::isDone);
         assertThat(once).isCompletedExceptionally();
         assertThat(callers).containsOnly(2).hasSize(copies.get());
@@ -59,7 +56,6 @@ class DetourTest {
 
     @Test
     void aLostReplyIsAskedForAgain() {
-        slowDownOnOpenLinks();
         relays.cut(1, 0);
         CompletableFuture<byte[]> reply = peers.callRepeatable(1, Topic.RESULTS, new byte[] {3}, TIMEOUT);
 
@@ -83,27 +79,12 @@ class DetourTest {
 
     @Test
     void aLinkThatStaysBrokenStillCountsAsDown() {
-        clock.setSlowerBy(5);
         relays.cut(0, 1);
         await("1 down", () -> {
             peers.suspect(1);
             return !networks.get(0).liveness().isUp(1);
         });
         assertThat(networks.get(0).liveness().isUp(2)).isTrue();
-    }
-
-    /** A detour has one second by the servers' clocks to be found, and must be three times as quick as the wait so far. */
-    private void slowDownOnOpenLinks() {
-        clock.setSlowerBy(25);
-        for (int[] link : new int[][] {{0, 1}, {0, 2}, {2, 1}}) {
-            networks.get(link[1]).serve(Topic.PROBE, (_, request) -> CompletableFuture.completedFuture(request));
-            await(
-                    "an open link",
-                    () -> networks.get(link[0])
-                            .call(link[1], Topic.PROBE, new byte[0], TIMEOUT)
-                            .handle((_, failure) -> failure == null)
-                            .join());
-        }
     }
 
     /** As callers do, it suspects again and again: no suspicion counts just after a reply, such as a roll call's. */

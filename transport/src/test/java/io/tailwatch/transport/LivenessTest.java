@@ -234,6 +234,22 @@ class LivenessTest {
     }
 
     @Test
+    void aLoneServerIsSureOfItsTimeThoughAJoinerIsSilent() {
+        ClusterConfig one = LocalNetworks.config(1, 1, 6, Schedule.WALL);
+        List<Member> grown =
+                List.of(one.members().getFirst(), LocalNetworks.member(1).withJoining(true));
+        networks.start(one, grown.getFirst());
+        liveness(0).setMembers(2, grown);
+        await(
+                "the joiner's loss",
+                () -> liveness(0).members().equals(grown) && liveness(0).verdict(1) == Liveness.Verdict.LOST);
+
+        await(
+                "a sure time",
+                () -> !liveness(0).mayBeAhead() && liveness(0).checkTime().getAsBoolean());
+    }
+
+    @Test
     void aJoinerNeitherCostsAMajorityNorMakesOne() {
         var grown = new ArrayList<>(config.members());
         IntStream.range(3, 5).forEach(id -> grown.add(LocalNetworks.member(id).withJoining(true)));
