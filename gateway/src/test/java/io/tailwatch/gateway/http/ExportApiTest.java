@@ -67,6 +67,18 @@ class ExportApiTest {
     }
 
     @Test
+    void aTickThatOnlyALaterShardHasDroppedIsRefusedInWords() throws IOException {
+        api.cluster.book.fix(1000);
+        api.cluster.secondShardDropsSoonerBy = 3;
+        long oldest = 1000 - Schedule.KEPT_TICKS + 3;
+
+        api.get("/v1/positions?from=" + (oldest - 1)).assertRefused(404, "left the log");
+        try (InputStream in = export("from=" + oldest + "&until=" + oldest)) {
+            assertThat(next(in)).isEqualTo(oldest + " [][][]");
+        }
+    }
+
+    @Test
     void exportsOfTheFutureLeaveThePlacesToOthersAndBeginWhenTheirTickComes() throws IOException {
         api.cluster.book.fix(6);
         List<Socket> waiting = new ArrayList<>();

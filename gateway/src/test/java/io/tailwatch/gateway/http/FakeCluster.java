@@ -44,6 +44,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     final Map<Long, NavigableMap<Long, Long>> saved = new HashMap<>();
     Executor loop = Runnable::run;
     public volatile boolean majority = true;
+    volatile int secondShardDropsSoonerBy;
     volatile boolean ready = true;
     volatile boolean starting;
     volatile long now;
@@ -198,9 +199,10 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public CompletableFuture<TickPositions> readTick(int shard, long tick) {
-        return tick < book.fixedThrough() - Schedule.KEPT_TICKS
+        return tick < book.fixedThrough() - Schedule.KEPT_TICKS + (shard == 0 ? 0 : secondShardDropsSoonerBy)
                 ? CompletableFuture.failedFuture(new ExpiredException("tick " + tick + " has left the log"))
-                : book.whenFixed(tick).thenApplyAsync(_ -> savedAt(tick));
+                : book.whenFixed(tick)
+                        .thenApplyAsync(_ -> shard == 0 ? savedAt(tick) : new TickPositions(new long[0], new long[0]));
     }
 
     private synchronized TickPositions savedAt(long tick) {
