@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-Found by an independent check, by a model that wrote none of the product, as a lead. The rule took the maximum of the shards whose leader a server does not know.
+Found by an independent check, by a model that wrote none of the product, as a lead. A server that hears no other reports every shard as leaderless, and the rule took the maximum.
 
 **Fix.** It takes the median, like [the rule for results](bug-alert-silenced-by-one-server.md).
 
