@@ -165,27 +165,39 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [archive-lost-ended-queries](bug-archive-lost-ended-queries.md) | An archive that was down for 150 ticks lost queries for good | Yes |
 | [archive-mixed-histories](bug-archive-mixed-histories.md) | An archive mixed clusters and histories, and incident then wrote wrong results | Yes |
 | [archive-on-a-full-disk](bug-archive-on-a-full-disk.md) | An archive whose disk had filled never ran again | Yes |
+| [archive-stalled-after-an-old-backup](bug-archive-stalled-after-an-old-backup.md) | After an old backup was restored, the archive stalled in silence | Yes |
 | [archive-with-a-small-window](bug-archive-with-a-small-window.md) | With a small window, an archive that was away for under 200 ticks lost some | Yes |
 | [audit-flood-pushed-out-another-token](bug-audit-flood-pushed-out-another-token.md) | A token that flooded the audit log pushed out another token's lines | Yes |
 | [backends-at-different-steps](bug-backends-at-different-steps.md) | In a move, backends that are at different steps can refuse each other | No |
 | [backup-did-not-restore](bug-backup-did-not-restore.md) | Backups made as the manual said did not start, or started under another graph | Yes |
 | [bearings-and-datum](bug-bearings-and-datum.md) | Bearings in radians, and positions in another datum, gave exact and wrong results | Yes |
+| [change-on-its-way-called-missed](bug-change-on-its-way-called-missed.md) | `moveSubscriptions` called a change missed that was on its way | Yes |
 | [client-calls-never-ended](bug-client-calls-never-ended.md) | Calls of the Java client could wait for ever | Yes |
 | [client-repaired-from-a-stale-cluster](bug-client-repaired-from-a-stale-cluster.md) | In a move the client undid other backends' changes, and could not leave a dead cluster | Yes |
+| [clock-leap-fixed-queries-ahead](bug-clock-leap-fixed-queries-ahead.md) | One server's clock leap fixed the whole cluster's queries an hour ahead | Yes |
+| [cluster-folder-restored-in-part](bug-cluster-folder-restored-in-part.md) | `cluster` began anew beside the data of a folder that was restored in part | Yes |
 | [clusters-ended-a-query-at-different-ticks](bug-clusters-ended-a-query-at-different-ticks.md) | In a move, listeners got a tick after the last one that `endQuery` returned | No |
 | [coordinates-waited-for-the-warm-up](bug-coordinates-waited-for-the-warm-up.md) | A ready server with one thread refused timely coordinates as late | Yes |
 | [counter-leap-hides-a-fork](bug-counter-leap-hides-a-fork.md) | A counter's leap hid a lone founder's fork | Yes |
 | [cuts-that-standing-aside-does-not-mend](bug-cuts-that-standing-aside-does-not-mend.md) | Two kinds of partial cut stopped results, although a working majority could be chosen | Yes |
+| [distant-voter-answered-too-late](bug-distant-voter-answered-too-late.md) | A restarted replica never got its proof from a distant voter | Yes |
 | [early-position-during-a-leap](bug-early-position-during-a-leap.md) | A clock that leapt during the check of an early position gave it another outcome | Yes |
 | [empty-folder-condemned-disk](bug-empty-folder-condemned-disk.md) | One start on an empty folder made the real disk count as lost | Yes |
+| [end-at-the-last-tick-skipped-the-new-cluster](bug-end-at-the-last-tick-skipped-the-new-cluster.md) | In a move, an end that fell on the query's `until_tick` was not made in the new cluster | Yes |
+| [end-returned-an-earlier-querys-tick](bug-end-returned-an-earlier-querys-tick.md) | In a move, `endQuery` returned the last tick of the id's earlier query | Yes |
 | [ended-riders](bug-ended-riders.md) | Riders of ended queries got past the limit on vehicles | Yes |
+| [export-broke-off-at-the-logs-end](bug-export-broke-off-at-the-logs-end.md) | A tick that only some shards had dropped was exported as 200, and broken off | Yes |
+| [export-lacked-a-finished-backends-positions](bug-export-lacked-a-finished-backends-positions.md) | In a move, an export lacked the positions of backends that had finished | Yes |
 | [export-stayed-on-the-left-cluster](bug-export-stayed-on-the-left-cluster.md) | The client's export gave empty ticks after a move, and gave up on a tick that was still open | Yes |
 | [failing-disk-kept-its-replicas](bug-failing-disk-kept-its-replicas.md) | A server whose disk failed outright stayed ready, and kept its dead replicas | Yes |
+| [feed-before-the-copy-looked-whole](bug-feed-before-the-copy-looked-whole.md) | After a move, a feed's ticks from before the copy were empty and looked whole | In part |
 | [feed-end-left-a-repeated-query](bug-feed-end-left-a-repeated-query.md) | Ending a feed succeeded, and left a query whose `PUT` had just been repeated | Yes |
 | [feed-left-out-forgotten-queries](bug-feed-left-out-forgotten-queries.md) | A feed's old ticks left out ended queries, with nothing marked | Yes |
 | [feed-listing-left-out-booked-queries](bug-feed-listing-left-out-booked-queries.md) | A feed's listing left out the queries that were yet to start | Yes |
+| [finish-passed-over-a-failed-change](bug-finish-passed-over-a-failed-change.md) | `finishMove` passed over a change that had failed in the new cluster | Yes |
 | [forest-test-limit](bug-forest-test-limit.md) | A test's limit had been set to the figure that the code gave | Yes |
 | [founded-twice](bug-founded-twice.md) | Founders with empty disks founded the cluster again | Yes |
+| [founder-rolled-back-just-after-growth](bug-founder-rolled-back-just-after-growth.md) | Servers that lost power just after the growth vouched for a rolled-back founder | Yes |
 | [fresh-configuration-founds](bug-fresh-configuration-founds.md) | A replaced machine with a fresh, writable configuration founded the cluster again | Yes |
 | [frozen-machine-calls-early](bug-frozen-machine-calls-early.md) | A machine that had been frozen called timely positions early | Yes |
 | [frozen-machine-writes-late-as-exact](bug-frozen-machine-writes-late-as-exact.md) | A machine that is frozen can write a late event as on time | No |
@@ -195,8 +207,11 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [handover-wedged-a-shard](bug-handover-wedged-a-shard.md) | A handover that failed at once left a shard refusing every position, while all looked well | Yes |
 | [https-chain-not-reloaded](bug-https-chain-not-reloaded.md) | A mended https.pem with the same leaf was never taken up | Yes |
 | [https-ignored-when-listening-everywhere](bug-https-ignored-when-listening-everywhere.md) | A server that listened on every address ignored https.pem for its own host | Yes |
+| [hung-disk-fills-the-heap](bug-hung-disk-fills-the-heap.md) | While its disk hung, a server's leaders filled its heap | Yes |
 | [hung-disk-trusted-with-results](bug-hung-disk-trusted-with-results.md) | A server whose disk hung was still trusted with copies of results | Yes |
+| [idle-archive-deleted-nothing](bug-idle-archive-deleted-nothing.md) | An archive deleted nothing while the manual clock stood still | Yes |
 | [import-misread-the-map](bug-import-misread-the-map.md) | graph import dropped open roads, cut the wrong ones, and retired ids of unchanged roads | Yes |
+| [import-replaced-another-graph](bug-import-replaced-another-graph.md) | An import with `--keep-ids-from` replaced another graph unasked | Yes |
 | [incident-view-wrong-vehicles](bug-incident-view-wrong-vehicles.md) | The incident view showed the wrong vehicles, and a silent rider as present | Yes |
 | [joiner-died-while-fed](bug-joiner-died-while-fed.md) | A server that died while it was fed a replica blocked that leader's moves for good | Yes |
 | [joint-voters-vouched](bug-joint-voters-vouched.md) | Voters in the middle of a change vouched for an empty disk | Yes |
@@ -205,16 +220,24 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [large-member-id](bug-large-member-id.md) | One request with a large member id ended every server, and every restart | Yes |
 | [largest-addition-was-refused](bug-largest-addition-was-refused.md) | The largest valid request to add queries got 503, and a feed's name could be half a character | Yes |
 | [largest-part-hid-a-wrong-graph](bug-largest-part-hid-a-wrong-graph.md) | largest-part turned a graph that the checks refuse into one that passes | Yes |
+| [leader-outlived-its-followers](bug-leader-outlived-its-followers.md) | A leader that outlived its followers kept their wait from ending | Yes |
 | [leaping-probes-undercharged](bug-leaping-probes-undercharged.md) | The probes of riders that leap were charged a third of their size | Yes |
+| [ledger-kept-the-wrong-restarts](bug-ledger-kept-the-wrong-restarts.md) | A ledger forgot a restore, and remembered restarts of a lost history | Yes |
+| [left-query-kept-a-later-one-from-ending](bug-left-query-kept-a-later-one-from-ending.md) | A query that was left in the old cluster kept the same rider's next one from being ended | Yes |
 | [listener-got-the-next-rider](bug-listener-got-the-next-rider.md) | A listener was given the results of the next rider who had its query's id | Yes |
 | [listeners-froze-the-client](bug-listeners-froze-the-client.md) | On Java 21, listeners that called the client froze it, and one that threw got the same tick for ever | Yes |
 | [lists-passed-unchecked](bug-lists-passed-unchecked.md) | token list and certificate list said that every server had files which none had | Yes |
 | [log-larger-than-the-heap](bug-log-larger-than-the-heap.md) | A server whose saved log does not fit its heap could not start | Yes |
 | [lone-founder-rolled-back](bug-lone-founder-rolled-back.md) | A lone founder that is rolled back to before the cluster grew serves alone | No |
+| [lone-server-stopped-after-add-server](bug-lone-server-stopped-after-add-server.md) | A cluster of one stopped serving from `add-server` until the new server ran | Yes |
 | [long-close-delay-fills-the-heap](bug-long-close-delay-fills-the-heap.md) | With a long close delay, an admitted fleet ran all servers out of heap | Yes |
+| [long-close-delay-forgot-rides](bug-long-close-delay-forgot-rides.md) | With a long close delay, a ride was forgotten before its ticks closed | Yes |
 | [loops-waited-for-the-disk](bug-loops-waited-for-the-disk.md) | One hung disk stopped a server's loops | Yes |
+| [lost-history-resumed-later](bug-lost-history-resumed-later.md) | A lost history that resumed after the restore beat it | In part |
+| [lost-history-under-a-fast-clock](bug-lost-history-under-a-fast-clock.md) | A lost history that had resumed under a fast clock beat the restore | Yes |
 | [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reported its lost queries only in its log | Yes |
 | [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | No |
+| [manual-clock-served-ticks-twice](bug-manual-clock-served-ticks-twice.md) | On the manual clock, `incident` gave the lost history for ticks that were served again | Yes |
 | [map-counted-unknown-ticks](bug-map-counted-unknown-ticks.md) | The live map counted time in the list across unknown ticks | Yes |
 | [map-dropped-the-alarm](bug-map-dropped-the-alarm.md) | In an outage the live map dropped a silent rider's alarm | Yes |
 | [map-erased-the-last-place](bug-map-erased-the-last-place.md) | The live map erased a silent rider's last place | Yes |
@@ -222,8 +245,12 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [map-frozen-under-exact](bug-map-frozen-under-exact.md) | The live map stood still under "Exact and on time" | Yes |
 | [map-read-the-wrong-minute](bug-map-read-the-wrong-minute.md) | Back from another page, the live map read the wrong minute | Yes |
 | [map-showed-another-riders-list](bug-map-showed-another-riders-list.md) | The live map showed one rider's list under another's name | Yes |
+| [map-stuck-with-a-full-storage](bug-map-stuck-with-a-full-storage.md) | The map could not change riders once its storage was full | Yes |
 | [map-through-changes](bug-map-through-changes.md) | The live map misled after a clock step, a move, a lost right or growth | Yes |
 | [members-after-restore](bug-members-after-restore.md) | A restored cluster counted by the members of the history that it had given up | Yes |
+| [move-copied-nothing-while-queries-changed](bug-move-copied-nothing-while-queries-changed.md) | `move` copied little while queries were changing, and then blamed a client | Yes |
+| [move-ended-a-short-query-early](bug-move-ended-a-short-query-early.md) | `move` ended a short query early, and blamed its client | Yes |
+| [move-kept-a-copy-that-was-replaced-at-once](bug-move-kept-a-copy-that-was-replaced-at-once.md) | `move` never ended a copy whose original was replaced at once | Yes |
 | [move-miscounted-queries](bug-move-miscounted-queries.md) | move from 0.2.0 said Ready with a query missing | Yes |
 | [move-missed-vehicles](bug-move-missed-vehicles.md) | move said Ready while a vehicle reported only to the old cluster | Yes |
 | [move-record-outlived-the-new-cluster](bug-move-record-outlived-the-new-cluster.md) | `move` trusted the record of an earlier founding of the new cluster | Yes |
@@ -232,44 +259,59 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [move-saw-an-old-only-change](bug-move-saw-an-old-only-change.md) | move saw a backend change only the old cluster, and said Ready | Yes |
 | [network-assumptions](bug-network-assumptions.md) | Three things were wrongly assumed of Vert.x and Netty | Yes |
 | [new-archive-after-a-restore](bug-new-archive-after-a-restore.md) | An archive that was first started after a restore gave wrong evidence | Yes |
+| [nginx-said-200-with-no-server](bug-nginx-said-200-with-no-server.md) | With no server up, the documented nginx answered 200 to any `fetch` of a stream | Yes |
 | [nginx-said-not-saved](bug-nginx-said-not-saved.md) | Behind the documented nginx, positions that were answered "not saved" were saved | Yes |
 | [numbers-misread](bug-numbers-misread.md) | Thousands were read as fractions, and ticks with three decimals were dropped | Yes |
-| [old-copy-of-a-lone-founder](bug-old-copy-of-a-lone-founder.md) | An old file copy of a lone founder makes two whole disks give way | No |
+| [old-copy-of-a-lone-founder](bug-old-copy-of-a-lone-founder.md) | An old file copy of a lone founder made two whole disks give way | Yes |
 | [old-feed-reads-hold-up-resumes](bug-old-feed-reads-hold-up-resumes.md) | Streams that read a large feed from long ago kept a rider's resume stale | Yes |
-| [one-bad-host-puts-others-aside](bug-one-bad-host-puts-others-aside.md) | One host's failing links put three good servers aside | No |
+| [one-bad-host-puts-others-aside](bug-one-bad-host-puts-others-aside.md) | One host's failing links put three good servers aside | Yes |
 | [one-end-ended-two-queries](bug-one-end-ended-two-queries.md) | Behind a proxy that repeats, one `endQuery` also ended another backend's later query | Yes |
 | [one-phone-takes-all-streams](bug-one-phone-takes-all-streams.md) | One phone's token could take all of a server's streams | Yes |
+| [one-server-feigned-leaderless-shards](bug-one-server-feigned-leaderless-shards.md) | One cut-off server could set off the alert for shards without a leader | Yes |
 | [one-untrusted-server-ended-client-calls](bug-one-untrusted-server-ended-client-calls.md) | One server with an untrusted certificate ended the client's subscriptions and failed its positions | Yes |
 | [open-ticks-before-the-first](bug-open-ticks-before-the-first.md) | On the manual clock, ticks before the first named one could fill the heap | Yes |
-| [open-ticks-close-replicas](bug-open-ticks-close-replicas.md) | With hundreds of open ticks, a healthy server closes replicas | No |
+| [open-ticks-close-replicas](bug-open-ticks-close-replicas.md) | With hundreds of open ticks, a healthy server closed replicas | Yes |
+| [opening-replica-hid-its-place](bug-opening-replica-hid-its-place.md) | A replica that was being opened had state, and said that it had applied nothing | Yes |
 | [osmnx-lengths-unchecked](bug-osmnx-lengths-unchecked.md) | OSMnx tables passed with lengths in any unit | Yes |
 | [osmnx-line-reversed](bug-osmnx-line-reversed.md) | An OSMnx line that ran from v to u was joined to the wrong ends | Yes |
-| [osmnx-units-among-winding-streets](bug-osmnx-units-among-winding-streets.md) | An OSMnx table in another unit passes if many of its streets wind | No |
+| [osmnx-units-among-winding-streets](bug-osmnx-units-among-winding-streets.md) | An OSMnx table in another unit passed if many of its streets wound | Yes |
 | [outputs-overwrote-inputs](bug-outputs-overwrote-inputs.md) | Commands overwrote their inputs, and left half an output | Yes |
 | [partly-cut-server-keeps-its-lease](bug-partly-cut-server-keeps-its-lease.md) | A server that kept only its neighbours accepted work for over 3 s | Yes |
 | [passing-disk-error-erased-logs](bug-passing-disk-error-erased-logs.md) | A passing disk error let any leader erase a follower's log | Yes |
+| [phone-token-reads-the-next-ride-after-a-move](bug-phone-token-reads-the-next-ride-after-a-move.md) | In the other cluster of a move, an ended ride's token reads the same rider's next query | No |
 | [phone-token-revived](bug-phone-token-revived.md) | A deleted query's token worked again when the same ride was booked again | Yes |
 | [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version can undo a later change | No |
 | [positions-stayed-on-disk](bug-positions-stayed-on-disk.md) | Positions stayed on a running server's disk for over eight minutes | Yes |
+| [proposal-answered-from-a-lost-view](bug-proposal-answered-from-a-lost-view.md) | A starting server could answer a change from a lost control state | Yes |
+| [queries-larger-than-the-heap](bug-queries-larger-than-the-heap.md) | A server whose queries did not fit its heap ran out as it started | Yes |
+| [rations-not-charged](bug-rations-not-charged.md) | Rations of conflicts took heap that nobody had reserved | Yes |
 | [ready-with-an-old-view](bug-ready-with-an-old-view.md) | A server was ready, and answered, with an old copy of the control state | Yes |
 | [refused-addition-started-later](bug-refused-addition-started-later.md) | A delayed copy of an addition that had been refused started its queries | Yes |
 | [refused-event-source-audited-as-started](bug-refused-event-source-audited-as-started.md) | A refused `EventSource` was audited as a stream that had started | Yes |
 | [region-without-room](bug-region-without-room.md) | An admitted fleet in one district ran the servers out of heap, one after another | Yes |
+| [rejecting-cut-was-not-bridged](bug-rejecting-cut-was-not-bridged.md) | A partial cut that turned connections away left a shard leaderless | Yes |
 | [repair-hid-a-copy](bug-repair-hid-a-copy.md) | A backup that needed repair passed for the original at its second start | Yes |
 | [repeats-far-ahead-fill-the-heap](bug-repeats-far-ahead-fill-the-heap.md) | On the manual clock, repeating one saved batch filled every heap | Yes |
 | [replaced-secrets-kept-working](bug-replaced-secrets-kept-working.md) | Removed secrets kept working while the tokens file was broken, blank or missing | Yes |
 | [replay-waited-for-itself](bug-replay-waited-for-itself.md) | replay waited for ticks that only its own close would admit | Yes |
 | [reply-over-a-message](bug-reply-over-a-message.md) | A region could need more from one shard than a message holds, and probes were not charged | Yes |
+| [restart-during-a-restore](bug-restart-during-a-restore.md) | A restart during the restore of a rolling backup left the cluster waiting | Yes |
 | [restore-condemned-good-disks](bug-restore-condemned-good-disks.md) | After a restore, the next power cut condemned the restored disks | Yes |
 | [restored-cluster-gave-a-version-again](bug-restored-cluster-gave-a-version-again.md) | A restored cluster gave an `added_version` out again, to another rider's query | Yes |
 | [resumes-exhaust-heap](bug-resumes-exhaust-heap.md) | Twelve resumes of a large feed ran a server out of heap | Yes |
 | [retire-server-early-or-never](bug-retire-server-early-or-never.md) | `retire-server` returned early or never, and `set-zones` could return early | Yes |
 | [retired-founders-awaited](bug-retired-founders-awaited.md) | A server with an empty disk waited for founders that had retired | Yes |
+| [retired-server-took-over](bug-retired-server-took-over.md) | A retired server that came back from its backup took over the running cluster | Yes |
+| [retirement-took-the-majority](bug-retirement-took-the-majority.md) | Retiring a live server could take the majority away | Yes |
+| [retirement-waited-for-a-dead-server](bug-retirement-waited-for-a-dead-server.md) | `retire-server` never returned while another dead server was no control voter | Yes |
 | [rolled-back-disk](bug-rolled-back-disk.md) | A rolled-back volume voted, and acknowledged data was lost | Yes |
+| [rolled-back-founder-grew-again](bug-rolled-back-founder-grew-again.md) | A rolled-back founder that was given a new server joined two histories | Yes |
 | [rolling-restart-piles-up](bug-rolling-restart-piles-up.md) | A rolling restart by the manual piled the whole city on the last server | Yes |
+| [same-body-passed-for-the-copy](bug-same-body-passed-for-the-copy.md) | The same body, added again during a move, passed for a query's copy | In part |
 | [score-over-2-60](bug-score-over-2-60.md) | An exact result left out a vehicle whose score was over 2^60 | Yes |
 | [second-founding-served-on](bug-second-founding-served-on.md) | A second founding served on after it had met the first | Yes |
 | [servers-added-after-the-backup](bug-servers-added-after-the-backup.md) | Servers that were added after a backup ran a second cluster, or split the restored one | Yes |
+| [set-zones-returned-early](bug-set-zones-returned-early.md) | `set-zones` returned while replicas were still to move | Yes |
 | [short-export-replayed](bug-short-export-replayed.md) | An export that was too short replayed as exact | Yes |
 | [snapshots-joined-histories](bug-snapshots-joined-histories.md) | A restore of volume snapshots without one server joined two histories | Yes |
 | [sole-voter-unfenced](bug-sole-voter-unfenced.md) | A replica that took itself for the sole voter led without a fence | Yes |
@@ -278,15 +320,17 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [start-without-tokens-file](bug-start-without-tokens-file.md) | A secured server that started without `tokens.json` needed no token | Yes |
 | [status-names-vehicles](bug-status-names-vehicles.md) | The status gave any token some vehicles and their exact places | Yes |
 | [stop-leaves-a-shard-without-majority](bug-stop-leaves-a-shard-without-majority.md) | A stopping server left at once although its shard's other replica was down | Yes |
+| [subscription-from-now-failed-in-a-move](bug-subscription-from-now-failed-in-a-move.md) | A subscription from now failed if it got its first tick while it moved | Yes |
 | [subscription-skipped-the-ticks-before-a-copy](bug-subscription-skipped-the-ticks-before-a-copy.md) | After a move, a subscription skipped the ticks before its query was copied | Yes |
 | [terms-leapt-alike](bug-terms-leapt-alike.md) | After a restore, a group's term could be one that it had used before | Yes |
 | [thread-for-every-batch](bug-thread-for-every-batch.md) | On Java 17 a dead cluster cost a thread for every batch, and small batches were given up too soon | Yes |
-| [token-names-share-a-ration](bug-token-names-share-a-ration.md) | Two tokens can share a ration of conflicts | No |
+| [token-names-share-a-ration](bug-token-names-share-a-ration.md) | Two tokens could share a ration of conflicts | Yes |
 | [truncation-and-closing](bug-truncation-and-closing.md) | A truncated log was not synced, and closing a replica could hang | Yes |
 | [two-add-servers-lose-keys](bug-two-add-servers-lose-keys.md) | Of two `add-server` commands at once, the refused one deleted the other's keys | Yes |
 | [two-zones-cut-apart](bug-two-zones-cut-apart.md) | A broken link between two zones made every result stale until it was mended | Yes |
 | [unknown-voter-refused](bug-unknown-voter-refused.md) | A replica with an old list of voters refused the only possible leader | Yes |
 | [unreadable-scratch-page](bug-unreadable-scratch-page.md) | A scratch page that could not be read was not taken for damage | Yes |
+| [upgrade-moved-positions-to-other-roads](bug-upgrade-moved-positions-to-other-roads.md) | An upgrade moved saved positions to other roads, if an OSMnx line ran from v to u | Yes |
 | [waiting-exports-take-all-connections](bug-waiting-exports-take-all-connections.md) | Exports of a future tick took every connection of a server | Yes |
 | [warm-up-exhausts-heap](bug-warm-up-exhausts-heap.md) | The warm-up exhausted a heap that the server had just accepted | Yes |
 | [zeros-hid-ids-from-the-audit-log](bug-zeros-hid-ids-from-the-audit-log.md) | Zeros before an id hid from the audit log what was read | Yes |

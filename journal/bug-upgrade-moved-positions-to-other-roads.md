@@ -10,6 +10,9 @@ All other graphs keep their fingerprints.
 
 **Rejected.** Refusing alone would leave released data that no later release opens. Choosing the reading by the folder's stamp fails for a server with an empty disk. The positions cannot be converted, since some of their edges do not exist.
 
+**A flaw in the fix.** A second check found that caches of unreleased builds held the new roads under the old fingerprint, so the caches have new versions again. Data of those builds, from 2b3b339 to 03d5adc, on such tables
+is refused, and the marker would misread it. No release wrote any.
+
 **Not covered.** A backup of 0.3.0 that holds only `DATA/raft` has no stamp, so no graph is checked for it.
 
 **Cost.** OSMnx tables with a `geometry` column are parsed at each start. Not timed.

@@ -31,7 +31,7 @@ final class IndexCache {
     private static final Logger LOG = LoggerFactory.getLogger(IndexCache.class);
 
     static final IndexCache INDEX = new IndexCache("roads", IndexFile.VERSION, "road index", Level.INFO);
-    static final IndexCache GRAPH = new IndexCache("graph", 4, "graph's image", Level.DEBUG);
+    static final IndexCache GRAPH = new IndexCache("graph", 5, "graph's image", Level.DEBUG);
 
     /** Room for a few cities besides the graph being opened. */
     private static final long CACHE_BYTES = 4_000_000_000L;

@@ -166,7 +166,7 @@ class IndexCacheTest {
     void theCachedGraphEqualsTheFilesEvenAfterDamage() throws IOException {
         MemorySegment parsed = GraphFolder.read(folder).image();
         assertThat(open().graph().image().mismatch(parsed)).isEqualTo(-1);
-        Path image = mapped().resolveSibling("graph-v4.bin");
+        Path image = mapped().resolveSibling("graph-v5.bin");
         byte[] damaged = Files.readAllBytes(image);
         damaged[damaged.length / 2] ^= 1;
         Files.delete(image);
@@ -180,7 +180,7 @@ class IndexCacheTest {
     @Test
     void anIndexServesWhereNoImageCanBeWritten() throws IOException {
         open();
-        Files.delete(file.resolveSibling("graph-v4.bin"));
+        Files.delete(file.resolveSibling("graph-v5.bin"));
         Files.delete(file.resolveSibling("lock"));
         Files.createDirectory(file.resolveSibling("lock"));
 
