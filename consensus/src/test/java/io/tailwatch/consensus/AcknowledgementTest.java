@@ -51,8 +51,10 @@ class AcknowledgementTest {
 
     AcknowledgementTest(@TempDir Path disk) throws IOException {
         cluster = disk.toString();
-        var allUp = (Liveness)
-                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Liveness.class}, (_, _, _) -> true);
+        var allUp = (Liveness) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Liveness.class},
+                (_, method, _) -> method.getName().equals("roundTripMillis") ? (Object) 0L : true);
         var config = new ClusterConfig(
                 ClusterConfig.FORMAT, cluster, List.of(new Member(0, "", 0, 0)), 1, 60, Schedule.WALL, "cost");
         var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofHours(1));
