@@ -1,5 +1,7 @@
 package io.tailwatch.control;
 
+import io.tailwatch.runtime.Fatal;
+
 /**
  * The table of queries is about to outgrow this process's heap, which can only be if they were admitted under a larger
  * one. A server can do nothing without the table. Of this class, so that the control group's files are not blamed.
@@ -20,12 +22,7 @@ public final class QueriesTooLargeError extends OutOfMemoryError {
     /** It goes to the process's handler first, since Raft would only open the replica again and again. */
     static void throwIfOverTheHeap(long tableBytes) {
         if (tableBytes > mostTableBytesIn(HEAP_BYTES)) {
-            var error = new QueriesTooLargeError();
-            var handler = Thread.getDefaultUncaughtExceptionHandler();
-            if (handler != null) {
-                handler.uncaughtException(Thread.currentThread(), error);
-            }
-            throw error;
+            throw Fatal.report(new QueriesTooLargeError());
         }
     }
 }
