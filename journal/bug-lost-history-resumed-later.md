@@ -19,7 +19,7 @@ Status: fixed for which history survives a restore from copies or an accepted lo
 
 **Not covered.** A member of the backup that was not restored, and works in the lost majority, brings its later term with it. Snapshots of one moment are no break, so they rank by their resume alone.
 
-**Cost.** Snapshots from before a restore or an accepted loss no longer bring back their own members while a server of the later history runs. Start those with empty disks.
+**Mended later.** This fix made [snapshots from before a break lose their members](bug-snapshots-from-before-a-move.md).
 
 **Tests.** `MembershipTest.listsRankByTheirLastRestoreAndThenByTheirLastResume`, `RestoreTest.aLostHistoryThatWentOnOutOfReachGivesWayToTheRestore`.
 `RestoreTest.aMajorityThatReachesNoRestoredServerDoesNotGoOn` shows the start, and is expected to fail.

@@ -1,6 +1,7 @@
 package io.tailwatch.control;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.transport.ListVersion;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.MemberList;
 import java.util.Comparator;
@@ -21,9 +22,6 @@ import java.util.stream.Stream;
  * @param retired ids that may not be used again
  */
 public record Membership(long version, List<Member> members, Set<Integer> retiring, Set<Integer> retired) {
-    /** Room for 34 years of seconds. */
-    private static final int RESUME_BITS = 30;
-
     public boolean has(int id) {
         return members.stream().anyMatch(member -> member.id() == id);
     }
@@ -141,12 +139,10 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
     }
 
     /** A history that was given up may resume after the restore, so a known restore or loss counts before any resume. */
-    private static long leastVersion(Groups groups) {
-        long brokenAt = groups.brokenAtMillis() / 1_000;
-        long resumedAtMillis = groups.resumedAtMillis(Groups.CONTROL);
-        return brokenAt == 0
-                ? resumedAtMillis
-                : (brokenAt << RESUME_BITS) + Math.clamp(resumedAtMillis / 1_000 - brokenAt, 0, (1 << RESUME_BITS) - 1);
+    private long leastVersion(Groups groups) {
+        // The list may have taken over the break of a history that it outranked.
+        long brokenAtMillis = Math.max(groups.brokenAtMillis(), ListVersion.brokenAtMillis(version));
+        return ListVersion.of(brokenAtMillis, groups.resumedAtMillis(Groups.CONTROL));
     }
 
     private boolean isOutdated(long heardVersion, long leastVersion) {

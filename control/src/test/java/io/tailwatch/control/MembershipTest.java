@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.transport.ListVersion;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.MemberList;
 import java.util.List;
@@ -24,8 +25,8 @@ class MembershipTest {
             assertThat(founders.isSettled(groups)).isFalse();
             Membership restored = founders.reconciled((Command.ReconcileMembers)
                     founders.reconciliation(listOf(founders), groups).orElseThrow());
-            assertThat(restored.version()).isGreaterThanOrEqualTo(2_000);
-            assertThat(restored).isEqualTo(new Membership(restored.version(), founders.members(), Set.of(), Set.of()));
+            long version = groups.brokenAtMillis() == 0 ? 2_000 : 2L << 30;
+            assertThat(restored).isEqualTo(new Membership(version, founders.members(), Set.of(), Set.of()));
             assertThat(restored.isSettled(groups)).isTrue();
             assertThat(restored.reconciliation(listOf(restored), groups)).isEmpty();
         }
@@ -49,6 +50,16 @@ class MembershipTest {
                         .map(Membership::version))
                 .isSorted()
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aListThatTookOverABreakStillLeapsAtEachResume() {
+        long now = 1_800_000_000_000L;
+        var raised =
+                new Membership(ListVersion.of(now, now + 5_000), founders(3).members(), Set.of(), Set.of());
+
+        assertThat(raised.isSettled(new Resumed(0, now + 5_000))).isTrue();
+        assertThat(raised.isSettled(new Resumed(0, now + 6_000))).isFalse();
     }
 
     @Test

@@ -228,7 +228,22 @@ public final class FailureDetector implements Liveness {
     /** A retired server runs on, and its list may be from a history that a restore has given up. */
     void offer(int sender, MemberList offered) {
         if (offered.has(sender)) {
+            outrankIfUndone(sender, offered.version());
             setMembers(offered.version(), offered.members());
+        }
+    }
+
+    /**
+     * Going back to volume snapshots notes no break, yet it undoes the breaks that came after them. It shows in a server
+     * that was added after all of ours, though its list resumed before ours. Our list then takes over that break.
+     */
+    void outrankIfUndone(int sender, long version) {
+        MemberList own = newestList();
+        long raised = ListVersion.of(ListVersion.brokenAtMillis(version), ListVersion.resumedAtMillis(own.version()));
+        if (version > own.version()
+                && raised > version
+                && own.members().stream().allMatch(member -> member.id() < sender)) {
+            setMembers(raised, own.members());
         }
     }
 
