@@ -27,6 +27,6 @@ many vehicles is limited only by the shard's ration of repeats, and finds no cho
 
 **Cost.** While a token has over 20 conflicts a second for a vehicle from separate requests, its repeats are `unavailable`, and get their true outcome once that ends. If two tokens report different
 places for one vehicle, the one that is always second gets `unavailable` in place of most `conflict`s after 300. A gateway sends a leader one message for each token in a round. A leader keeps about 80 bytes,
-which the account [now charges](bug-rations-not-charged.md), for each token and vehicle with a recent conflict, and looks up each position of such a token. The time that takes was not measured.
+which the account [charges once for each vehicle](bug-rations-not-charged.md), for each token and vehicle with a recent conflict, and looks up each position of such a token. The time that takes was not measured.
 
 **Test.** `GuessingTest`, `AuditLogTest.positionsLeaveALineOnlyIfTheyDifferFromTheSavedOnes` and `eachTokenThatReadsNoPlacesHasItsOwnRationOfConflicts`.

@@ -30,23 +30,18 @@ final class ConflictRation {
     /** One for each tick that is kept by default, and some for ticks that were accepted under another leader. */
     private static final long BLIND_SAVED_UP_NANOS = 300 * NANOS_A_BLIND_CONFLICT;
 
-    /** A sender takes at most so many times the accounts that it leaves free, so none can fill their room. */
-    private static final int TAKEN_FOR_EACH_LEFT = 7;
-
-    /** A sender may have so many accounts whatever the others have taken. */
-    private static final int LEAST_ACCOUNTS = 256;
-
-    private final VehicleRoom room;
     private final LongSupplier nanos;
     private final LongPredicate isInLog;
 
-    /** By sender and vehicle, from a conflict until both rations are whole again. */
+    /**
+     * By sender and vehicle, from a conflict until both rations are whole again. Senders share no bound, since one that
+     * found it reached would lose its honest repeats' outcomes: journal/bug-rations-not-charged.md.
+     */
     private final Map<Long, Long2ObjectMap<Account>> accounts = new HashMap<>();
 
     private long sweptAt;
 
-    ConflictRation(VehicleRoom room, LongSupplier nanos, LongPredicate isInLog) {
-        this.room = room;
+    ConflictRation(LongSupplier nanos, LongPredicate isInLog) {
         this.nanos = nanos;
         this.isInLog = isInLog;
         sweptAt = nanos.getAsLong();
@@ -62,15 +57,11 @@ final class ConflictRation {
         Long2ObjectMap<Account> own = accounts.computeIfAbsent(sender, _ -> new Long2ObjectOpenHashMap<>());
         long[] vehicles = Save.unpack(batch).vehicles();
         byte[] codes = found.forEachOf(vehicles.length);
-        double mostAccounts = mostAccountsOf(own);
         for (int i = 0; i < codes.length; i++) {
-            boolean hasRoom = own.size() < mostAccounts;
-            Account account = hasRoom && codes[i] == Outcome.CONFLICT.code()
+            Account account = codes[i] == Outcome.CONFLICT.code()
                     ? own.computeIfAbsent(vehicles[i], (long _) -> new Account(now))
                     : own.get(vehicles[i]);
-            boolean told = account == null
-                    ? hasRoom || !compares(codes[i])
-                    : account.tells(batch.tick(), codes[i], stranger, now);
+            boolean told = account == null || account.tells(batch.tick(), codes[i], stranger, now);
             codes[i] = !told
                     ? Overload.TOO_MANY_CONFLICTS.code()
                     : codes[i] == PositionTable.REPEATED ? Outcome.ACCEPTED.code() : codes[i];
@@ -79,12 +70,6 @@ final class ConflictRation {
             accounts.remove(sender);
         }
         return Outcomes.decided(codes, codes.length);
-    }
-
-    private double mostAccountsOf(Long2ObjectMap<Account> own) {
-        long others = accounts.values().stream().mapToLong(Map::size).sum() - own.size();
-        double left = (1 + VehicleRoom.RESERVE) * (double) room.perShard().getAsLong() - (double) others;
-        return Math.max(LEAST_ACCOUNTS, left * TAKEN_FOR_EACH_LEFT / (TAKEN_FOR_EACH_LEFT + 1));
     }
 
     private static boolean compares(int code) {

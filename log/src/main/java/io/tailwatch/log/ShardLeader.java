@@ -64,7 +64,7 @@ final class ShardLeader {
         this.shard = shard;
         this.parts = parts;
         admission = new ShardAdmission(room, secondsKept, parts::nanos);
-        conflicts = new ConflictRation(room, parts::nanos, this::isInLog);
+        conflicts = new ConflictRation(parts::nanos, this::isInLog);
         sealFromNanos = parts.nanos();
         rounds = parts.rounds();
         offers = new Gathering<>(parts.loop(), this::decide);
