@@ -34,6 +34,10 @@ final class PeerWatch {
     private byte[] reportBytes = {};
     private @Nullable Beat latest;
     private PeerClock clock = new PeerClock(0);
+
+    /** From when the time was last confirmed. It outlasts the peer's run, as its wall clock does. */
+    private @Nullable ClockReading whenRight;
+
     private long received;
     private long newsCount;
     private long membersVersion;
@@ -217,6 +221,19 @@ final class PeerWatch {
         return latest != null && clock.isKnown()
                 ? Optional.of(clock.bounds().plus(latest.wallOffset()))
                 : Optional.empty();
+    }
+
+    void noteRightTime(long ownWall, long agreed) {
+        wallOffset().ifPresent(wall -> whenRight = new ClockReading(wall, ownWall, agreed));
+    }
+
+    /** Whether its wall clock stands to these offsets as it did when the time was last right. */
+    boolean hasKeptPaceWith(long ownWall, long agreed) {
+        ClockReading earlier = whenRight;
+        return earlier != null
+                && wallOffset()
+                        .filter(wall -> new ClockReading(wall, ownWall, agreed).keptPaceWith(earlier))
+                        .isPresent();
     }
 
     boolean keepsTime() {

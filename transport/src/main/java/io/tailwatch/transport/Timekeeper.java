@@ -184,10 +184,12 @@ final class Timekeeper {
         if (!due && !doubtful) {
             return;
         }
+        List<PeerWatch> heard = new ArrayList<>();
         List<Span> clocks = new ArrayList<>(List.of(new Span(wallOffset, wallOffset)));
         List<Span> agreed = new ArrayList<>();
         for (PeerWatch peer : peers) {
             if (now - peer.inTouchAt(now) < LEASE && peer.hasAnsweredSince(doubtedAt)) {
+                heard.add(peer);
                 peer.wallOffset().ifPresent(clocks::add);
                 peer.agreedOffset().ifPresent(agreed::add);
             }
@@ -196,13 +198,23 @@ final class Timekeeper {
             long own = clock.agreedOffset().orElse(wallOffset);
             Optional<Span> nearest = agreed.stream().min(Comparator.comparingLong(span -> span.distanceTo(own)));
             boolean confirmed = clock.update(wallOffset, clocks, nearest);
-            if (confirmed || !omitsGap()) {
-                clock.agreedOffset().ifPresent(offset -> mark = new Mark(now, now + offset, false));
-            }
+            clock.agreedOffset().ifPresent(offset -> {
+                if (confirmed) {
+                    heard.forEach(peer -> peer.noteRightTime(wallOffset, offset));
+                }
+                if (confirmed || !omitsGap() || wasPause(heard, offset)) {
+                    mark = new Mark(now, now + offset, false);
+                }
+            });
             sureWallOffset = doubtful ? wallOffset : sureWallOffset;
             sureAt = now;
             doubtful = false;
         }
+    }
+
+    /** A peer that has restarted keeps no time, but its wall clock, even a wrong one, has measured the gap. */
+    private boolean wasPause(List<PeerWatch> heard, long offset) {
+        return !clock.isDisputed() && heard.stream().allMatch(peer -> peer.hasKeptPaceWith(wallOffset, offset));
     }
 
     private boolean omitsGap() {

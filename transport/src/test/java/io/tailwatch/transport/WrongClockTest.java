@@ -154,6 +154,50 @@ class WrongClockTest {
     }
 
     @Test
+    void aPauseWhileAnotherRestartsCostsOnlyTimeThoughOneOfTheirClocksIsWrong() {
+        for (int restarted = 0; restarted < 2; restarted++) {
+            int survivor = 1 - restarted;
+            cluster.wallErrors[1] = 2_000 * MILLI;
+            restartAround(restarted, () -> {
+                cluster.pause(survivor, 2_000);
+                cluster.time.advance(Duration.ofMillis(2_100));
+            });
+            watch(1_000);
+            assertThat(cluster.all.subList(0, 2)).allMatch(Liveness::hasMajority);
+            requireRightTimeThroughout(100);
+        }
+    }
+
+    @Test
+    void butALeapInItsPlaceIsNotBelieved() {
+        for (long millis : new long[] {1_000, 2_000, HOUR_MILLIS}) {
+            restartAround(0, () -> {
+                // A step ahead matches one of the leaps, if that is of the monotonic clock alone.
+                cluster.wallErrors[0] = (wallToo ? -2_000 : 2_000) * MILLI;
+                shift(millis);
+            });
+            for (int look = 0; look < 200; look++) {
+                cluster.time.advance(Duration.ofMillis(5));
+                assertThat(errorOf(1)).isLessThanOrEqualTo(TOLERANCE_MILLIS);
+                assertThat(!cluster.all.get(0).hasMajority() || Math.abs(errorOf(0)) <= TOLERANCE_MILLIS)
+                        .isTrue();
+            }
+            cluster.wallErrors[0] = 0;
+            cluster.wallErrors[1] = 0;
+        }
+    }
+
+    private void restartAround(int server, Runnable whileDown) {
+        cluster.time.advance(Duration.ofSeconds(1));
+        assertThat(cluster.all.subList(0, 2)).allMatch(Liveness::hasMajority);
+        cluster.cut = (from, to) -> from == server || to == server;
+        cluster.time.advance(Duration.ofMillis(1_500));
+        whileDown.run();
+        cluster.restart(server);
+        cluster.cut = (_, _) -> false;
+    }
+
+    @Test
     void stepsOfAWallClockAloneNeverMoveAnybodysTime() {
         for (long millis : new long[] {5_000, -5_000, 5_000}) {
             cluster.wallErrors[1] = millis * MILLI;
