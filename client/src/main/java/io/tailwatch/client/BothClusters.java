@@ -1,9 +1,10 @@
 package io.tailwatch.client;
 
-import io.tailwatch.model.Query;
+import io.tailwatch.client.MissedChanges.Change;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 
 /**
  * Takes one change of queries to a client's cluster, or during a move to both.
@@ -24,9 +25,8 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
         T make(CopiedChange copy, Optional<T> first) throws InterruptedException;
     }
 
-    /** @param subject the queries that it is about */
     static <T> BothClusters<T> change(
-            Destinations clusters, Predicate<Query> subject, Step<T> onFirst, SecondStep<T> onSecond)
+            Destinations clusters, List<Change> parts, Step<T> onFirst, SecondStep<T> onSecond)
             throws InterruptedException {
         Cluster old = clusters.all().get(0);
         Backoff backoff = new Backoff(old.router.options.giveUpAfter());
@@ -35,6 +35,7 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
                     Optional.of(onFirst.make(new QueryChange(old.router, backoff))), Optional.empty());
         }
         Cluster next = clusters.all().get(1);
+        Map<Change, ClientException> missedBefore = next.missed.soFar();
         OptionalLong afterTick = OptionalLong.empty();
         Optional<T> first = Optional.empty();
         try {
@@ -49,12 +50,16 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
         try {
             QueryChange change = new QueryChange(next.router, backoff);
             change.takeEffectAfter(afterTick);
-            return new BothClusters<>(first, Optional.of(onSecond.make(new CopiedChange(old, change), first)));
+            T second = onSecond.make(new CopiedChange(old, change), first);
+            next.missed.forget(parts, missedBefore);
+            return new BothClusters<>(first, Optional.of(second));
         } catch (ClientException failure) {
             if (!next.isLeft()) {
                 // A 409 is for an id that a finished backend may be using, which is no reason not to finish.
-                if (first.isPresent() && failure.status() != 409) {
-                    next.mayHaveMissed(subject);
+                if (failure.status() == 409) {
+                    next.missed.forget(parts, missedBefore);
+                } else if (first.isPresent()) {
+                    next.missed.add(parts, failure);
                 }
                 throw first.isPresent() ? failure.afterAnEffect() : failure;
             }

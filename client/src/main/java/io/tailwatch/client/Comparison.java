@@ -22,10 +22,10 @@ record Comparison(Router old, Router next, Backoff backoff) {
 
     private static final int MOST_NAMED = 10;
 
-    /** Of the queries that pass the test, which any backend may have changed. */
-    void requireAlike(Predicate<Query> subject) throws InterruptedException {
+    /** Of the queries that pass the test, which any backend may have changed. False if the old cluster is away. */
+    boolean requireAlike(Predicate<Query> subject) throws InterruptedException {
         if (!ShownQuery.answers(old, backoff)) {
-            return;
+            return false;
         }
         Map<Long, Query> onOld = ShownQuery.standing(old, backoff);
         Map<Long, Query> onNew = ShownQuery.standing(next, backoff);
@@ -44,6 +44,7 @@ record Comparison(Router old, Router next, Backoff backoff) {
             behind = differing(behind);
         }
         requireEmpty(behind);
+        return true;
     }
 
     private SortedSet<Long> differing(Collection<Long> ids) throws InterruptedException {

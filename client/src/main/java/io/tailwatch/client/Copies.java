@@ -4,9 +4,11 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +19,21 @@ import org.jspecify.annotations.Nullable;
 final class Copies {
     private static final Duration LONGEST_LISTING = Duration.ofSeconds(10);
 
+    /** Each takes a request. */
+    private static final int MOST_FIRST_TICKS = 1000;
+
+    /** @param firstTick {@link Query#FOREVER} if it is not known */
+    private record Life(long version, long firstTick) {}
+
     private record Known(WeakReference<StandingQuery> key, Map<Router, Long> versions) {}
 
     private final Map<StandingQuery, Known> known = new WeakHashMap<>();
 
     /**
      * @param finishedAt the new cluster's version when the move was finished
-     * @param leftBehind by id, the added versions of the queries that the old cluster then listed, if it could
+     * @param leftBehind by id, the queries that the old cluster then listed, if it could
      */
-    private record Move(Router old, long finishedAt, Map<Long, Long> leftBehind) {}
+    private record Move(Router old, long finishedAt, Map<Long, Life> leftBehind) {}
 
     /** By the cluster that it has moved to. */
     private final Map<Router, Move> moves = new HashMap<>();
@@ -36,27 +44,50 @@ final class Copies {
 
     void finishMove(Router old, Router next, Backoff backoff) throws InterruptedException {
         long finishedAt = new QueryChange(next, backoff).version();
-        Move move = new Move(old, finishedAt, addedVersionsIn(old, backoff));
+        Move move = new Move(old, finishedAt, livesIn(old, backoff));
         synchronized (this) {
             moves.put(next, move);
         }
     }
 
-    /** A move can be finished without the old cluster. */
-    private static Map<Long, Long> addedVersionsIn(Router old, Backoff backoff) throws InterruptedException {
-        Map<Long, Long> versions = new HashMap<>();
+    private synchronized long arrivedAt(Router cluster) {
+        Move move = moves.get(cluster);
+        return move == null ? Long.MAX_VALUE : move.finishedAt();
+    }
+
+    private Map<Long, Life> livesIn(Router old, Backoff backoff) throws InterruptedException {
+        Map<Long, Life> lives = new HashMap<>();
         try {
-            List<ShownQuery> queries = ShownQuery.answers(old, backoff)
-                    ? ShownQuery.list(old, backoff.atMost(LONGEST_LISTING))
-                    : List.of();
-            for (ShownQuery query : queries) {
-                if (query.addedVersion() != null) {
-                    versions.put(query.query(), query.addedVersion());
+            if (ShownQuery.answers(old, backoff)) {
+                Backoff listing = backoff.atMost(LONGEST_LISTING);
+                for (ShownQuery query : ShownQuery.list(old, listing)) {
+                    if (query.addedVersion() != null) {
+                        lives.put(query.query(), new Life(query.addedVersion(), Query.FOREVER));
+                    }
                 }
+                readFirstTicks(old, lives, listing);
             }
-            return versions;
         } catch (RuntimeException cannotList) {
-            return Map.of();
+            // A move can be finished without the old cluster.
+        }
+        return lives;
+    }
+
+    /** Of the first to be added after this client had moved to the cluster, as those of backends that were behind are. */
+    private void readFirstTicks(Router cluster, Map<Long, Life> lives, Backoff backoff) throws InterruptedException {
+        long arrivedAt = arrivedAt(cluster);
+        List<Map.Entry<Long, Life>> earliest = lives.entrySet().stream()
+                .filter(life -> life.getValue().version() > arrivedAt)
+                .sorted(Comparator.comparingLong(life -> life.getValue().version()))
+                .limit(MOST_FIRST_TICKS)
+                .toList();
+        for (Map.Entry<Long, Life> life : earliest) {
+            if (backoff.left().isNegative()) {
+                return;
+            }
+            long version = life.getValue().version();
+            ShownQuery.read(cluster, life.getKey(), version, backoff)
+                    .ifPresent(query -> life.setValue(new Life(version, query.first())));
         }
     }
 
@@ -94,12 +125,16 @@ final class Copies {
         if (!found.stated().equals(standing.query())) {
             return false;
         }
-        if (version == null || version.equals(versionIn(cluster, standing))) {
+        return version == null || isSame(cluster, standing, new Life(version, found.first()));
+    }
+
+    private boolean isSame(Router cluster, StandingQuery standing, Life found) {
+        if (Objects.equals(found.version(), versionIn(cluster, standing))) {
             return true;
         }
         return mayHaveCopy(cluster, standing)
-                && (mayHaveBeenCopiedAs(version, cluster, standing)
-                        || (standing.query().fromTick() == Query.AT_ONCE && found.first() <= standing.firstTick()));
+                && (mayHaveBeenCopiedAs(found.version(), cluster, standing)
+                        || (standing.query().fromTick() == Query.AT_ONCE && found.firstTick() <= standing.firstTick()));
     }
 
     /** If a later query had the id in the old cluster, then what has it in the new one is that query's copy. */
@@ -108,11 +143,8 @@ final class Copies {
         if (move == null) {
             return true;
         }
-        Long original = move.leftBehind().get(standing.query().id());
-        return version <= move.finishedAt()
-                && (original == null
-                        || original.equals(versionIn(move.old(), standing))
-                        || (mayHaveCopy(move.old(), standing) && mayHaveBeenCopiedAs(original, move.old(), standing)));
+        Life original = move.leftBehind().get(standing.query().id());
+        return version <= move.finishedAt() && (original == null || isSame(move.old(), standing, original));
     }
 
     private static boolean hasVersion(StandingQuery standing) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The saved positions of one tick after another. It goes on at another server when one fails. It reads one cluster, and fails
- * once the client's subscriptions have left that. For one thread.
+ * at a tick of which a move may have left that without some. For one thread.
  */
 public final class PositionExport implements AutoCloseable {
     /** Far longer than an election, and far shorter than a tick stays in the log. */
@@ -108,8 +108,14 @@ public final class PositionExport implements AutoCloseable {
 
     /** Once subscribers have moved, any sender may leave the cluster. It goes on closing ticks, without their positions. */
     private void requireInUse(long tick) {
+        if (tick < router.hasPositionsFrom) {
+            throw new ClientException(
+                    404,
+                    "the new cluster may lack positions before tick %d; export those with a client of the old one"
+                            .formatted(router.hasPositionsFrom));
+        }
         boolean isLeft = !serving.get().router.equals(router);
-        if (isLeft || router.isClosed()) {
+        if ((isLeft && tick > router.hasPositionsThrough) || router.isClosed()) {
             close();
             nextTick = tick;
             throw isLeft

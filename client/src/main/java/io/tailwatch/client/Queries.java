@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import io.tailwatch.client.MissedChanges.Change;
 import io.tailwatch.client.QueryChange.Ended;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
@@ -11,8 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +32,9 @@ final class Queries {
     List<StandingQuery> add(Destinations clusters, List<Query> queries) throws InterruptedException {
         Call call = Call.json(
                 "POST", "/v1/queries", queries.stream().map(ShownQuery::of).toList());
-        Set<Long> ids = queries.stream().map(Query::id).collect(Collectors.toSet());
         BothClusters<Starts> both = BothClusters.change(
                 clusters,
-                query -> ids.contains(query.id()),
+                queries.stream().map(Change::adding).toList(),
                 change -> startOriginal(change, call, clusters.isMoving()),
                 (copy, first) -> {
                     Starts starts = startCopy(copy.change(), call);
@@ -112,7 +110,7 @@ final class Queries {
     List<Ended> end(Destinations clusters, long id, @Nullable StandingQuery standing) throws InterruptedException {
         BothClusters<Optional<Ended>> both = BothClusters.change(
                 clusters,
-                query -> query.id() == id,
+                List.of(Change.ending(id, standing)),
                 change -> endIn(change, id, standing, null),
                 (copy, first) -> endIn(copy.change(), id, standing, copy));
         List<Ended> ended = Stream.of(both.first(), both.second())
@@ -184,7 +182,7 @@ final class Queries {
         Call call = Call.of("DELETE", Call.feedPath(feed) + "/queries");
         BothClusters<Long> both = BothClusters.change(
                 clusters,
-                query -> query.feed().equals(feed),
+                List.of(Change.endingFeed(feed)),
                 change -> lastTickOfFeed(change.make(call)),
                 (copy, first) -> copy.endFeed(feed, call));
         return Math.max(both.answer(), both.otherAnswer());

@@ -145,15 +145,32 @@ public final class TailwatchClient implements AutoCloseable {
             next.router.hasQueriesFrom = status.path("fixed_through").asLong()
                     - 2 * status.path("window").asLong()
                     + 1;
+            long closed = closedThrough(status);
+            old.router.hasPositionsThrough = closed;
+            next.router.hasPositionsFrom = closed - 2 * status.path("window").asLong() + 2;
         }
         Set<String> feeds = subscriptions.feedPathsIn(old.router);
-        List<Predicate<Query>> missed = next.missed();
+        Map<MissedChanges.Change, ClientException> missed = next.missed.soFar();
         if (!feeds.isEmpty() || !missed.isEmpty()) {
-            new Comparison(old.router, next.router, backoff)
-                    .requireAlike(query -> feeds.contains(Call.feedPath(query.feed()))
-                            || missed.stream().anyMatch(subject -> subject.test(query)));
+            Predicate<Query> subject =
+                    MissedChanges.subjectOf(missed.keySet()).or(query -> feeds.contains(Call.feedPath(query.feed())));
+            if (new Comparison(old.router, next.router, backoff).requireAlike(subject)) {
+                next.missed.forget(missed.keySet(), missed);
+            }
         }
         serveFrom(next, false, backoff);
+    }
+
+    /** On the wall clock a tick is fixed as it starts, and closes some time after it ends. */
+    private static long closedThrough(JsonNode status) {
+        long fixed = status.path("fixed_through").asLong();
+        return status.path("clock").asText().equals("manual")
+                ? fixed
+                : fixed
+                        - 1
+                        + Math.floorDiv(
+                                -status.path("close_delay_ms").asLong(),
+                                status.path("tick_ms").asLong(1));
     }
 
     /** The cluster serves only once every stream that was open has got there, so a failure leaves the other in charge. */

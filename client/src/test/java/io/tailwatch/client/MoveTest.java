@@ -177,6 +177,52 @@ class MoveTest {
         }
     }
 
+    /** Ticks up to 18 have closed, and every tick is empty. */
+    private static FakeServer exporting() throws IOException {
+        return new FakeServer((number, exchange) -> {
+            if (!exchange.getRequestURI().getPath().equals("/v1/positions")) {
+                FakeServer.reply(
+                        exchange,
+                        200,
+                        "{'clock':'wall','tick_ms':1000,'close_delay_ms':200,'window':3,'fixed_through':20}");
+                return;
+            }
+            long from = Long.parseLong(exchange.getRequestURI().getQuery().replace("from=", ""));
+            exchange.sendResponseHeaders(200, 0);
+            for (long tick = from; tick <= 20; tick++) {
+                exchange.getResponseBody().write(PositionBatchCodec.encode(new PositionBatch.Builder(tick).build()));
+            }
+        });
+    }
+
+    @Test
+    void anExportGoesOnThroughTheTicksThatHadClosedWhenSubscriptionsMoved() throws IOException, InterruptedException {
+        try (FakeServer old = exporting();
+                FakeServer next = exporting();
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next));
+                PositionExport export = client.export(5, Query.FOREVER)) {
+            client.moveSubscriptions();
+            for (long tick = 5; tick <= 18; tick++) {
+                assertThat(export.next().tick()).isEqualTo(tick);
+            }
+            assertThatThrownBy(export::next).hasMessageContaining("open another from tick 19");
+        }
+    }
+
+    @Test
+    void theNewClusterExportsNoTickThatItMayNotHaveBeenSent() throws IOException, InterruptedException {
+        try (FakeServer old = exporting();
+                FakeServer next = exporting();
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next))) {
+            client.moveSubscriptions();
+            try (PositionExport early = client.export(13, Query.FOREVER);
+                    PositionExport whole = client.export(14, Query.FOREVER)) {
+                assertThatThrownBy(early::next).hasMessageContaining("before tick 14");
+                assertThat(whole.next().tick()).isEqualTo(14);
+            }
+        }
+    }
+
     @Test
     void anExportWaitsForAnOpenTickPastItsTimeToGiveUp() throws IOException, InterruptedException {
         try (FakeServer server = new FakeServer((number, exchange) -> {

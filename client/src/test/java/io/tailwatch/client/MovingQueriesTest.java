@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -322,6 +323,31 @@ class MovingQueriesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatAnUnfinishedBackendHasAddedIsKnownAfterTheNextMoveUnlessItWasReplaced(boolean isReplaced)
+            throws IOException, InterruptedException {
+        client.finishMove();
+        StandingQuery standing = addToBoth();
+        if (isReplaced) {
+            replaceByTheSame(next);
+        }
+        try (var third = new FakeCluster(2000)) {
+            client.beginMove(third.options());
+            third.tick = 4;
+            third.add(FIRST);
+            client.finishMove();
+
+            if (isReplaced) {
+                assertThatThrownBy(() -> client.endQuery(standing)).hasMessageContaining("no query 7 that is this one");
+                assertThat(third.standing()).containsExactly(FIRST);
+            } else {
+                assertThat(client.endQuery(standing)).isEqualTo(4);
+                assertThat(third.standing()).isEmpty();
+            }
+        }
+    }
+
     @Test
     void aRepeatedAdditionGivesTheObjectThatKeepsItsCopysVersion() throws InterruptedException {
         assertThat(client.addQuery(FIRST)).isSameAs(client.addQuery(FIRST));
@@ -494,6 +520,38 @@ class MovingQueriesTest {
         }
     }
 
+    enum Settled {
+        BY_A_REPEAT,
+        BY_A_COPY,
+        BY_A_REPEAT_THAT_FINDS_THE_ID_TAKEN
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFailedChangeThatIsSettledKeepsNoMoveFromFinishing(Settled how) throws InterruptedException {
+        try (var brief = new TailwatchClient(old.options().withGiveUpAfter(Duration.ofSeconds(2)), next.options())) {
+            next.down = true;
+            assertThatThrownBy(() -> brief.addQuery(FIRST)).isInstanceOf(ClientException.class);
+            next.down = false;
+            if (how == Settled.BY_A_REPEAT) {
+                brief.addQuery(FIRST);
+            } else {
+                next.add(FIRST);
+            }
+            if (how == Settled.BY_A_COPY) {
+                brief.moveSubscriptions();
+            }
+            next.end(7);
+            next.add(firstOver(600, Query.FOREVER));
+            if (how == Settled.BY_A_REPEAT_THAT_FINDS_THE_ID_TAKEN) {
+                assertThatThrownBy(() -> brief.addQuery(FIRST)).hasMessageContaining("do so too");
+            }
+
+            brief.finishMove();
+            assertThat(next.standing()).containsExactly(firstOver(600, Query.FOREVER));
+        }
+    }
+
     @Test
     void aSubscriptionFromNowThatGetsItsFirstTickWhileItMovesSkipsNone() throws Exception {
         addToBoth();
@@ -554,6 +612,18 @@ class MovingQueriesTest {
         try (var other = new TailwatchClient(old.options(), next.options())) {
             assertThatFeedStopsAtTheLastTickOfAnEndBy(other);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "two clusters that start a query at different ticks", withExceptions = AssertionError.class)
+    void aFeedGetsNoResultBeforeTheFirstTickThatAnAdditionReturned() throws InterruptedException {
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        next.changesLateBy = 1;
+
+        long firstTick = client.addQuery(FIRST).firstTick();
+        publish(3);
+        heard.await(3);
+        assertThat(heard.results).first().isEqualTo(firstTick + ":1*");
     }
 
     private void assertThatFeedStopsAtTheLastTickOfAnEndBy(TailwatchClient ender) throws InterruptedException {
