@@ -12,4 +12,4 @@ Found by an independent check, by a model that wrote none of the product. One ba
 
 **Cost and limit.** Up to 1,000 more reads, within the 10 s that the listing has. If more queries than that stand from step 5 of one move until the next, the others get the 404, which says to end them by id.
 
-**Test.** `MovingQueriesTest.whatAnUnfinishedBackendHasAddedIsKnownAfterTheNextMoveUnlessItWasReplaced`.
+**Test.** `MovingQueriesTest.whatAnUnfinishedBackendHasAddedIsKnownAfterTheNextMoveUnlessItWasReplaced`. `anUnfinishedBackendsQueryIsKnownAfterTheNextMoveBehindAThousandOthers` is expected to fail.

@@ -349,6 +349,25 @@ class MovingQueriesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a listing has no first ticks", withExceptions = AssertionError.class)
+    void anUnfinishedBackendsQueryIsKnownAfterTheNextMoveBehindAThousandOthers()
+            throws IOException, InterruptedException {
+        client.finishMove();
+        for (long id = 1000; id < 2000; id++) {
+            next.add(Query.of(id, 3, 1));
+        }
+        StandingQuery standing = addToBoth();
+        try (var third = new FakeCluster(2000)) {
+            client.beginMove(third.options());
+            third.tick = 4;
+            third.add(FIRST);
+            client.finishMove();
+
+            assertThatCode(() -> client.endQuery(standing)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
     void aRepeatedAdditionGivesTheObjectThatKeepsItsCopysVersion() throws InterruptedException {
         assertThat(client.addQuery(FIRST)).isSameAs(client.addQuery(FIRST));
     }
