@@ -353,7 +353,8 @@ class MovingQueriesTest {
     void anUnfinishedBackendsQueryIsKnownAfterTheNextMoveBehindAThousandOthers()
             throws IOException, InterruptedException {
         client.finishMove();
-        for (long id = 1000; id < 2000; id++) {
+        // With exactly 1,000, the copy would get the version of its original.
+        for (long id = 1000; id < 2010; id++) {
             next.add(Query.of(id, 3, 1));
         }
         StandingQuery standing = addToBoth();
