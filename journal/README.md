@@ -195,6 +195,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [feed-left-out-forgotten-queries](bug-feed-left-out-forgotten-queries.md) | A feed's old ticks left out ended queries, with nothing marked | Yes |
 | [feed-listing-left-out-booked-queries](bug-feed-listing-left-out-booked-queries.md) | A feed's listing left out the queries that were yet to start | Yes |
 | [finish-passed-over-a-failed-change](bug-finish-passed-over-a-failed-change.md) | `finishMove` passed over a change that had failed in the new cluster | Yes |
+| [finish-refused-over-a-repeated-change](bug-finish-refused-over-a-repeated-change.md) | `finishMove` refused over a change that had been repeated | Yes |
 | [forest-test-limit](bug-forest-test-limit.md) | A test's limit had been set to the figure that the code gave | Yes |
 | [founded-twice](bug-founded-twice.md) | Founders with empty disks founded the cluster again | Yes |
 | [founder-rolled-back-just-after-growth](bug-founder-rolled-back-just-after-growth.md) | Servers that lost power just after the growth vouched for a rolled-back founder | Yes |
@@ -268,6 +269,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [one-end-ended-two-queries](bug-one-end-ended-two-queries.md) | Behind a proxy that repeats, one `endQuery` also ended another backend's later query | Yes |
 | [one-phone-takes-all-streams](bug-one-phone-takes-all-streams.md) | One phone's token could take all of a server's streams | Yes |
 | [one-server-feigned-leaderless-shards](bug-one-server-feigned-leaderless-shards.md) | One cut-off server could set off the alert for shards without a leader | Yes |
+| [one-token-withheld-anothers-repeats](bug-one-token-withheld-anothers-repeats.md) | One token's conflicts withheld the outcomes of another's honest repeats | Yes |
 | [one-untrusted-server-ended-client-calls](bug-one-untrusted-server-ended-client-calls.md) | One server with an untrusted certificate ended the client's subscriptions and failed its positions | Yes |
 | [open-ticks-before-the-first](bug-open-ticks-before-the-first.md) | On the manual clock, ticks before the first named one could fill the heap | Yes |
 | [open-ticks-close-replicas](bug-open-ticks-close-replicas.md) | With hundreds of open ticks, a healthy server closed replicas | Yes |
@@ -278,18 +280,21 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [outputs-overwrote-inputs](bug-outputs-overwrote-inputs.md) | Commands overwrote their inputs, and left half an output | Yes |
 | [partly-cut-server-keeps-its-lease](bug-partly-cut-server-keeps-its-lease.md) | A server that kept only its neighbours accepted work for over 3 s | Yes |
 | [passing-disk-error-erased-logs](bug-passing-disk-error-erased-logs.md) | A passing disk error let any leader erase a follower's log | Yes |
+| [pause-and-restart-with-a-wrong-clock](bug-pause-and-restart-with-a-wrong-clock.md) | With one wrong clock, a pause of one server while the other restarted stopped both | Yes |
 | [phone-token-reads-the-next-ride-after-a-move](bug-phone-token-reads-the-next-ride-after-a-move.md) | In the other cluster of a move, an ended ride's token reads the same rider's next query | No |
 | [phone-token-revived](bug-phone-token-revived.md) | A deleted query's token worked again when the same ride was booked again | Yes |
 | [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version can undo a later change | No |
 | [positions-stayed-on-disk](bug-positions-stayed-on-disk.md) | Positions stayed on a running server's disk for over eight minutes | Yes |
 | [proposal-answered-from-a-lost-view](bug-proposal-answered-from-a-lost-view.md) | A starting server could answer a change from a lost control state | Yes |
 | [queries-larger-than-the-heap](bug-queries-larger-than-the-heap.md) | A server whose queries did not fit its heap ran out as it started | Yes |
-| [rations-not-charged](bug-rations-not-charged.md) | Rations of conflicts took heap that nobody had reserved | Yes |
+| [query-of-step-5-lost-in-the-next-move](bug-query-of-step-5-lost-in-the-next-move.md) | A query that was added in step 5 was 404 after the next move | In part |
+| [rations-not-charged](bug-rations-not-charged.md) | Rations of conflicts take heap that nobody has reserved | No |
 | [ready-with-an-old-view](bug-ready-with-an-old-view.md) | A server was ready, and answered, with an old copy of the control state | Yes |
 | [refused-addition-started-later](bug-refused-addition-started-later.md) | A delayed copy of an addition that had been refused started its queries | Yes |
 | [refused-event-source-audited-as-started](bug-refused-event-source-audited-as-started.md) | A refused `EventSource` was audited as a stream that had started | Yes |
 | [region-without-room](bug-region-without-room.md) | An admitted fleet in one district ran the servers out of heap, one after another | Yes |
 | [rejecting-cut-was-not-bridged](bug-rejecting-cut-was-not-bridged.md) | A partial cut that turned connections away left a shard leaderless | Yes |
+| [reopened-export-gave-empty-ticks](bug-reopened-export-gave-empty-ticks.md) | An export that was opened again in a move gave saved ticks as empty | Yes |
 | [repair-hid-a-copy](bug-repair-hid-a-copy.md) | A backup that needed repair passed for the original at its second start | Yes |
 | [repeats-far-ahead-fill-the-heap](bug-repeats-far-ahead-fill-the-heap.md) | On the manual clock, repeating one saved batch filled every heap | Yes |
 | [replaced-secrets-kept-working](bug-replaced-secrets-kept-working.md) | Removed secrets kept working while the tokens file was broken, blank or missing | Yes |
@@ -313,6 +318,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [servers-added-after-the-backup](bug-servers-added-after-the-backup.md) | Servers that were added after a backup ran a second cluster, or split the restored one | Yes |
 | [set-zones-returned-early](bug-set-zones-returned-early.md) | `set-zones` returned while replicas were still to move | Yes |
 | [short-export-replayed](bug-short-export-replayed.md) | An export that was too short replayed as exact | Yes |
+| [snapshots-from-before-a-move](bug-snapshots-from-before-a-move.md) | Volumes from before a move lost their members to the history that they undid | Yes |
 | [snapshots-joined-histories](bug-snapshots-joined-histories.md) | A restore of volume snapshots without one server joined two histories | Yes |
 | [sole-voter-unfenced](bug-sole-voter-unfenced.md) | A replica that took itself for the sole voter led without a fence | Yes |
 | [stale-view-after-restore](bug-stale-view-after-restore.md) | A server that ran through a restore kept the lost queries | Yes |

@@ -1,7 +1,5 @@
 # Volumes from before a move lost their members to the history that they undid
 
-Status: fixed where the two lists of members share a server. Open where they share none.
-
 **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** Three servers were moved by copying. Two were added, and two founders retired. The three went back to their old volumes, and served. When the added servers started, all five took the lost list of members, and no query was answered again.
@@ -12,9 +10,8 @@ Status: fixed where the two lists of members share a server. Open where they sha
 
 **Rejected.** Refusing a stranger's list while there is a majority. The stranger would keep its list, and win at the next restart.
 
-**Open.** Servers that replaced all others send no beat to the former ones. They only ask them in the roll call, which raises no list, so they go on as a second cluster.
+Servers that replaced all others send no beat to the former ones, so a question in the roll call raises the list too.
 
 **Cost.** If a restored cluster adds a server with a higher id than any in the lost history, and that history resumed later, the later resume wins again. A server that has missed changes to the restored members can raise its old list, if it meets a lost server before any restored one.
 
 **Tests.** `UndoneBreakTest`, `MembershipTest.aListThatTookOverABreakStillLeapsAtEachResume`.
-`UndoneBreakTest.serversThatReplacedAllOthersAfterAMoveCountNoMajority` is expected to fail.

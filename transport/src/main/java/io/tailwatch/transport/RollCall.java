@@ -55,11 +55,13 @@ final class RollCall {
 
     /** A reply has the time for which this server has had a majority, and then its list if that is newer. */
     void serve(Handlers handlers) {
-        handlers.put(Topic.MEMBERS, (_, version) -> {
+        handlers.put(Topic.MEMBERS, (caller, request) -> {
+            long version = new ByteReader(request).signed();
+            links.detector.outrankIfUndone(caller, version);
             MemberList own = links.detector.memberList();
             return CompletableFuture.completedFuture(new ByteWriter(16)
                     .unsigned(links.detector.hasMajority() ? links.nanos() - withoutMajorityNanos : 0)
-                    .block(own.version() > new ByteReader(version).signed() ? Json.write(own) : new byte[0])
+                    .block(own.version() > version ? Json.write(own) : new byte[0])
                     .toArray());
         });
     }

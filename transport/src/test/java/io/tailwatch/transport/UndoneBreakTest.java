@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One list of members has a restore or a move in its past. The other has none, and resumed later. */
 class UndoneBreakTest {
@@ -52,9 +51,6 @@ class UndoneBreakTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a roll call does not make the asked server raise its list",
-            withExceptions = AssertionError.class)
     void serversThatReplacedAllOthersAfterAMoveCountNoMajority() {
         start(founders, RESUMED_LATER, founders);
         networks.awaitAllUp();

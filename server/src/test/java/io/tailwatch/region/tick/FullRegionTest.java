@@ -3,6 +3,7 @@ package io.tailwatch.region.tick;
 import static io.tailwatch.region.tick.SteppedCores.QUERIES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.region.results.TickResults;
 import java.time.Duration;
@@ -15,8 +16,12 @@ class FullRegionTest {
     private static final long HEAP = 1_900_000;
     private static final int VEHICLES = 600;
 
+    /** A vehicle is charged more on the manual clock, and the whole fleet must still be admitted. */
+    private static final long HEAP_ON_THE_MANUAL_CLOCK = 2_000_000;
+
     private static SteppedCores cluster(Schedule schedule) {
-        SteppedCores cores = new SteppedCores(SERVERS, schedule, 1, HEAP);
+        SteppedCores cores =
+                new SteppedCores(SERVERS, schedule, 1, schedule.manual() ? HEAP_ON_THE_MANUAL_CLOCK : HEAP);
         assertThat(cores.gateway.memory().regionPaths()).isLessThan(VEHICLES / 2);
         return cores;
     }
@@ -46,6 +51,7 @@ class FullRegionTest {
         cores.crowded = true;
         cores.save(cores.positions(0));
         cores.time.advance(Duration.ofSeconds(1));
+        assertThat(cores.lastSave.getNow(new byte[0])).hasSize(VEHICLES).containsOnly(Outcome.ACCEPTED.code());
         var _ = cores.gateway.queries().close(0);
         cores.time.advance(Duration.ofSeconds(2));
         TickResults results = cores.follow(0);

@@ -32,6 +32,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Whole servers in simulated time. Server 0 has the only replica of every group, and is the gateway. */
@@ -57,6 +58,8 @@ final class SteppedCores {
 
     /** Whether all vehicles report from one street. */
     boolean crowded;
+
+    CompletableFuture<byte[]> lastSave = new CompletableFuture<>();
 
     SteppedCores(int servers, Schedule schedule, long seed) {
         this(servers, schedule, seed, 4L << 30);
@@ -123,7 +126,7 @@ final class SteppedCores {
     void save(PositionBatch batch) {
         long[] points = new long[batch.size()];
         Arrays.setAll(points, i -> Point.of(ROADS.graph().edgeIndex(batch.edgeIds()[i]), batch.offsetsDm()[i]));
-        var _ = gateway.log().save(batch.tick(), batch.vehicles(), points);
+        lastSave = gateway.log().save(batch.tick(), batch.vehicles(), points);
     }
 
     /** Gathers a tick's results as a stream would. */
