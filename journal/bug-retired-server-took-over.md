@@ -1,5 +1,7 @@
 # A retired server that came back from its backup took over the running cluster
 
+Status: open. It is fixed while the true cluster keeps its majority; see "Not covered".
+
 **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** A cluster of one was backed up, grew to four, and retired its founder. The founder's machine came back from the backup, and served alone. Each true server that was then restarted took the founder's list of members, and said that it was not a member. `add-server`, which that asks for, gave up acknowledged data.
@@ -12,6 +14,6 @@
 
 **Cost.** One more field in a reply. A lost history that has a majority no longer loses the servers that restart one at a time.
 
-**Not covered.** If retired servers resume from old volume snapshots with a majority of their own, and the true cluster then loses its majority and restarts, that is just what a wanted restore looks like, and the old servers win.
+**Not covered.** If retired servers resume from old volume snapshots with a majority of their own, and the true cluster then loses its majority and restarts, that is just what a wanted restore looks like, and the old servers win. Telling the two apart takes the operator's word that a restore is wanted, which was not tried.
 
-**Test.** `RollCallTest.aRetiredServerFromItsBackupDoesNotTakeOverAClusterThatRuns`.
+**Test.** `RollCallTest.aRetiredServerFromItsBackupDoesNotTakeOverAClusterThatRuns`. `retiredServersFromSnapshotsDoNotTakeOverAClusterThatRestarts` shows what is open, and is expected to fail.

@@ -12,10 +12,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers that hold the members of a history which a restore has given up. */
 class RollCallTest {
     private static final long RESTORED_AT = 1_000;
+    private static final long RESUMED_AT_MILLIS = 1_800_000_000_000L;
 
     private final ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.MANUAL);
     private final List<Member> added = servers(3, 7);
@@ -62,6 +64,21 @@ class RollCallTest {
 
         networks.stop(3);
         assertKeepsItsMembers(networks.start(config, present.getFirst()).liveness(), present);
+    }
+
+    @Test
+    @ExpectedToFail(value = "their newer list passes for a restore", withExceptions = AssertionError.class)
+    void retiredServersFromSnapshotsDoNotTakeOverAClusterThatRestarts() {
+        List<Member> present = servers(3, 6);
+        remember(present, 8, present);
+        List<Member> retired = config.members();
+        remember(retired, ListVersion.of(0, RESUMED_AT_MILLIS), retired);
+        retired.forEach(member -> networks.start(config, member));
+        networks.awaitAllUp();
+
+        present.forEach(member -> networks.start(config, member));
+        present.forEach(
+                member -> assertKeepsItsMembers(networks.get(member.id()).liveness(), present));
     }
 
     private static void assertKeepsItsMembers(Liveness started, List<Member> members) {
