@@ -158,6 +158,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | Entry | What went wrong | Fixed? |
 | --- | --- | --- |
 | [add-server-took-the-majority](bug-add-server-took-the-majority.md) | `add-server` stopped a serving cluster, and a refused one stayed in its folder | Yes |
+| [added-server-cannot-move](bug-added-server-cannot-move.md) | A grown cluster that is restored on new addresses does not start | No |
 | [added-while-retiring](bug-added-while-retiring.md) | `add-server` said "Added" of a server that was retiring | Yes |
 | [addition-raced-the-end-of-its-feed](bug-addition-raced-the-end-of-its-feed.md) | In a move, an addition that raced the end of its feed was lost or revived | Yes |
 | [alert-silenced-by-one-server](bug-alert-silenced-by-one-server.md) | One restarted server silenced the alert that results had stopped | Yes |
@@ -171,6 +172,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [backends-at-different-steps](bug-backends-at-different-steps.md) | In a move, backends that are at different steps can refuse each other | No |
 | [backup-did-not-restore](bug-backup-did-not-restore.md) | Backups made as the manual said did not start, or started under another graph | Yes |
 | [bearings-and-datum](bug-bearings-and-datum.md) | Bearings in radians, and positions in another datum, gave exact and wrong results | Yes |
+| [blocked-dialler-stayed-ready](bug-blocked-dialler-stayed-ready.md) | A firewall stops one server's connections to another, and nobody stands aside | No |
 | [change-on-its-way-called-missed](bug-change-on-its-way-called-missed.md) | `moveSubscriptions` called a change missed that was on its way | Yes |
 | [client-calls-never-ended](bug-client-calls-never-ended.md) | Calls of the Java client could wait for ever | Yes |
 | [client-repaired-from-a-stale-cluster](bug-client-repaired-from-a-stale-cluster.md) | In a move the client undid other backends' changes, and could not leave a dead cluster | Yes |
@@ -306,7 +308,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [resumes-exhaust-heap](bug-resumes-exhaust-heap.md) | Twelve resumes of a large feed ran a server out of heap | Yes |
 | [retire-server-early-or-never](bug-retire-server-early-or-never.md) | `retire-server` returned early or never, and `set-zones` could return early | Yes |
 | [retired-founders-awaited](bug-retired-founders-awaited.md) | A server with an empty disk waited for founders that had retired | Yes |
-| [retired-server-took-over](bug-retired-server-took-over.md) | A retired server that came back from its backup took over the running cluster | Yes |
+| [retired-server-took-over](bug-retired-server-took-over.md) | A retired server that came back from its backup took over the running cluster | No |
 | [retirement-took-the-majority](bug-retirement-took-the-majority.md) | Retiring a live server could take the majority away | Yes |
 | [retirement-waited-for-a-dead-server](bug-retirement-waited-for-a-dead-server.md) | `retire-server` never returned while another dead server was no control voter | Yes |
 | [rolled-back-disk](bug-rolled-back-disk.md) | A rolled-back volume voted, and acknowledged data was lost | Yes |

@@ -7,4 +7,6 @@ With a mistyped host there was no way back, since `retire-server` refused to lea
 
 **Fix.** Only peers that count towards the majority do. A server that was never heard holds nothing, and retires from a cluster of any size.
 
-**Tests.** `LivenessTest.aLoneServerIsSureOfItsTimeThoughAJoinerIsSilent` and `MembershipTest.aServerThatWasNeverHeardRetiresFromAClusterOfAnySize`.
+**A flaw in the fix.** A second check retired one of three, whose successor had a mistyped host, and then the successor. Two servers were left. So the exception does not hold while a counted server is retiring.
+
+**Tests.** `LivenessTest.aLoneServerIsSureOfItsTimeThoughAJoinerIsSilent`, `MembershipTest.aServerThatWasNeverHeardRetiresFromAClusterOfAnySize` and `butNotWhileItIsToReplaceOneOfThree`.

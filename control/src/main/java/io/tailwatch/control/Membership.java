@@ -102,8 +102,11 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         if (!has(id)) {
             throw new QueryBook.ChangeException(QueryBook.ChangeException.Kind.NOT_FOUND, "there is no server " + id);
         }
-        boolean holdsNothing = members.stream().anyMatch(member -> member.id() == id && member.joining());
-        if (!holdsNothing && members.size() - retiring.size() <= 3) {
+        // A server that was never heard holds nothing, but one that is retiring may be counting on it.
+        boolean isSpare = members.stream()
+                .filter(member -> member.id() == id || retiring.contains(member.id()))
+                .allMatch(Member::joining);
+        if (!isSpare && members.size() - retiring.size() <= 3) {
             throw new QueryBook.ChangeException(
                     QueryBook.ChangeException.Kind.CONFLICT,
                     "retiring server " + id + " would leave fewer than three replicas; add a server first");

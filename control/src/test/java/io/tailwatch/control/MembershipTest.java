@@ -78,6 +78,15 @@ class MembershipTest {
         assertThatThrownBy(() -> grown.startingToRetire(0)).hasMessageContaining("fewer than three");
     }
 
+    @Test
+    void butNotWhileItIsToReplaceOneOfThree() {
+        Membership replacing = founders(3)
+                .adding(founders(4).members().getLast().withJoining(true))
+                .startingToRetire(0);
+
+        assertThatThrownBy(() -> replacing.startingToRetire(3)).hasMessageContaining("fewer than three");
+    }
+
     private record Resumed(long brokenAtMillis, long controlResumedAtMillis) implements Groups {
         @Override
         public long resumedAtMillis(int group) {
