@@ -95,8 +95,11 @@ public interface QueryBook {
         return lives(id).reversed().stream().findFirst();
     }
 
-    /** The feed's queries that cover the tick, in order of id. Final once the tick is {@link #fixedThrough fixed}. */
-    List<StandingQuery> ofFeed(String feed, long tick);
+    /**
+     * The feed's queries that cover any of these ticks, in order of id. Final once the last is {@link #fixedThrough fixed}.
+     * Each call passes over all the feed's queries, also those that have ended.
+     */
+    List<StandingQuery> ofFeed(String feed, long firstTick, long lastTick);
 
     /** The first so many of the feed's queries that stand or are yet to start. */
     List<StandingQuery> standingIn(String feed, int limit);

@@ -129,8 +129,13 @@ final class QueryTable {
         return found;
     }
 
-    List<StandingQuery> ofFeed(String feed, long tick, int limit) {
-        return inFeed(feed, -1, limit, query -> query.covers(tick)).stream()
+    List<StandingQuery> ofFeed(String feed, long firstTick, long lastTick) {
+        return inFeed(
+                        feed,
+                        -1,
+                        Integer.MAX_VALUE,
+                        query -> query.covers(Math.clamp(query.firstTick(), firstTick, lastTick)))
+                .stream()
                 .map(StoredQuery::standing)
                 .toList();
     }

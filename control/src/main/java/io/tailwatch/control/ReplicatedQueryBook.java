@@ -173,8 +173,8 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public List<StandingQuery> ofFeed(String feed, long tick) {
-        return view.state().queries().ofFeed(feed, tick, Integer.MAX_VALUE);
+    public List<StandingQuery> ofFeed(String feed, long firstTick, long lastTick) {
+        return view.state().queries().ofFeed(feed, firstTick, lastTick);
     }
 
     @Override

@@ -53,7 +53,13 @@ class QueryTableTest {
                     lives.stream().filter(life -> life.lastTick() > tick).toList();
 
             assertThat(covering).extracting(life -> life.query().id()).doesNotHaveDuplicates();
-            assertThat(table.ofFeed("f1", tick, ids))
+            assertThat(table.ofFeed("f1", tick - 3, tick))
+                    .isEqualTo(lives.stream()
+                            .filter(life -> life.query().feed().equals("f1"))
+                            .filter(life ->
+                                    LongStream.rangeClosed(tick - 3, tick).anyMatch(life::covers))
+                            .toList());
+            assertThat(table.ofFeed("f1", tick, tick))
                     .isEqualTo(covering.stream()
                             .filter(life -> life.query().feed().equals("f1"))
                             .toList());

@@ -70,7 +70,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
     }
 
     /**
-     * Takes fewer ticks than are wanted if they prove heavy, or slow to look up, as a large feed's are even when they are empty. No stream
+     * Takes fewer ticks than are wanted if they prove heavy, or slow to sort out, as a large feed's are even when they are empty. No stream
      * changes meanwhile, as each is in this batch alone.
      */
     static Order of(
@@ -79,9 +79,12 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
         streams.forEach(stream -> byKind.computeIfAbsent(Kind.of(stream.subscription), _ -> new ArrayList<>(1))
                 .add(stream));
         List<Share> shares = new ArrayList<>(byKind.size());
+        // Once for all the ticks, since a lookup may pass over thousands of ended queries.
+        List<List<StandingQuery>> candidates = new ArrayList<>(byKind.size());
         int expected = 0;
         for (List<Subscriber> alike : byKind.values()) {
             shares.add(new Share(alike, new ArrayList<>(mostTicks)));
+            candidates.add(alike.getFirst().subject.queries(book, fromTick, fromTick + mostTicks - 1));
             expected += alike.getFirst().results;
         }
         WantedQueries queries = new WantedQueries(expected);
@@ -91,9 +94,10 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
         for (long weight = 0;
                 ticks == 0 || (ticks < mostTicks && weight < BATCH_WEIGHT && nanos.getAsLong() - endNanos < 0);
                 ticks++) {
-            for (Share share : shares) {
+            for (int i = 0; i < shares.size(); i++) {
+                Share share = shares.get(i);
                 Subject subject = share.streams.getFirst().subject;
-                List<StandingQuery> event = subject.queries(book, fromTick + ticks);
+                List<StandingQuery> event = covering(candidates.get(i), fromTick + ticks);
                 if (share.lines.size() == ticks && !(event.isEmpty() && subject instanceof Subject.Single)) {
                     // Asked after the queries, so that it covers any that were forgotten meanwhile.
                     boolean partial = subject instanceof Subject.Feed && fromTick + ticks <= book.forgottenThrough();
@@ -103,6 +107,12 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
             }
         }
         return new Order(ticks, queries, shares);
+    }
+
+    private static List<StandingQuery> covering(List<StandingQuery> candidates, long tick) {
+        List<StandingQuery> found = new ArrayList<>(candidates);
+        found.removeIf(query -> !query.covers(tick));
+        return found;
     }
 
     private static Line line(List<StandingQuery> event, long tick, WantedQueries queries, boolean partial) {

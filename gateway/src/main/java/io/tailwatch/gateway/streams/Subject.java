@@ -3,12 +3,13 @@ package io.tailwatch.gateway.streams;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
+import java.util.ArrayList;
 import java.util.List;
 
 /** What a stream is about. Streams with equal subjects share the work of collecting and encoding. */
 public sealed interface Subject {
-    /** The queries that have a result for a fixed tick, in order of id. */
-    List<StandingQuery> queries(QueryBook book, long tick);
+    /** At least the queries that have a result for any of these fixed ticks, in order of id. */
+    List<StandingQuery> queries(QueryBook book, long fromTick, long toTick);
 
     long firstTick();
 
@@ -18,8 +19,8 @@ public sealed interface Subject {
     /** All the queries of a feed. It has an event for every tick, even with no queries. */
     record Feed(String name) implements Subject {
         @Override
-        public List<StandingQuery> queries(QueryBook book, long tick) {
-            return book.ofFeed(name, tick);
+        public List<StandingQuery> queries(QueryBook book, long fromTick, long toTick) {
+            return book.ofFeed(name, fromTick, toTick);
         }
 
         @Override
@@ -40,13 +41,14 @@ public sealed interface Subject {
         }
 
         @Override
-        public List<StandingQuery> queries(QueryBook book, long tick) {
+        public List<StandingQuery> queries(QueryBook book, long fromTick, long toTick) {
+            List<StandingQuery> own = new ArrayList<>(1);
             for (StandingQuery life : book.lives(query.id())) {
-                if (is(life) && life.covers(tick)) {
-                    return List.of(life);
+                if (is(life)) {
+                    own.add(life);
                 }
             }
-            return List.of();
+            return own;
         }
 
         @Override

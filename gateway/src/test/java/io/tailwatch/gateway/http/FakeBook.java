@@ -32,6 +32,9 @@ public final class FakeBook implements QueryBook {
 
     volatile long forgottenThrough = -1;
 
+    /** Stands for the time that it takes to pass over a feed's ended queries. */
+    public volatile Runnable onFeedLookup = () -> {};
+
     final List<Long> afterTicks = new CopyOnWriteArrayList<>();
 
     /** Added through another server, and unknown here until a sync. */
@@ -138,8 +141,10 @@ public final class FakeBook implements QueryBook {
     }
 
     @Override
-    public List<StandingQuery> ofFeed(String feed, long tick) {
-        return select(life -> life.covers(tick) && life.query().feed().equals(feed));
+    public List<StandingQuery> ofFeed(String feed, long from, long to) {
+        onFeedLookup.run();
+        return select(life -> life.covers(Math.clamp(life.firstTick(), from, to))
+                && life.query().feed().equals(feed));
     }
 
     @Override

@@ -140,9 +140,10 @@ class MapBrowserTest extends MapInBrowser {
         await("the page has subscribed", () -> api.gauge("tailwatch.streams") == 1);
         api.cluster.book.close(0).join();
         awaitText("#matches tr:nth-child(10)", "1 tick");
-        assertThat(api.cluster.book.ofFeed("map", 1).getFirst().query().rider()).isEqualTo(5);
+        assertThat(api.cluster.book.ofFeed("map", 1, 1).getFirst().query().rider())
+                .isEqualTo(5);
         open("/");
-        await("the query has ended", () -> api.cluster.book.ofFeed("map", 1).isEmpty());
+        await("the query has ended", () -> api.cluster.book.ofFeed("map", 1, 1).isEmpty());
     }
 
     @Test

@@ -51,7 +51,7 @@ class MapFailoverBrowserTest extends MapInBrowser {
         type("rider", "8");
         await(
                 "the live server takes its query",
-                () -> !api.cluster.book.ofFeed("map", tick + 9).isEmpty());
+                () -> !api.cluster.book.ofFeed("map", tick + 9, tick + 9).isEmpty());
     }
 
     @Test

@@ -7,6 +7,7 @@ import static io.tailwatch.gateway.streams.SteppedGateway.WALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.gateway.streams.SteppedGateway.Client;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
@@ -491,6 +492,24 @@ class DeliveryTest {
         assertThat(feed.statuses().substring(0, (ticks - 1) * (queries + 1))).doesNotContain("l", "e", "n");
         assertThat(feed.events.getLast().results()).allMatch(result -> result.status() == Status.EXACT);
         assertThat(gateway.requests).isLessThanOrEqualTo(3 * REGIONS);
+    }
+
+    @Test
+    void aFeedThatIsSlowToLookUpIsSoonAtThePresentAndEachTickHasItsOwnQueries() {
+        begin(1);
+        gateway.cluster.book.addNow(List.of(new Query(7, 7, 1, "a", List.of(), START + 20, START + 22)));
+        gateway.run(START + 160, START + 160);
+        gateway.cluster.book.onFeedLookup =
+                () -> gateway.pausedNanos += Duration.ofMillis(6).toNanos();
+        Client feed = gateway.feed("a", START + 1);
+        gateway.pass(500);
+        assertThat(feed.ticks())
+                .isEqualTo(
+                        LongStream.rangeClosed(START + 1, START + 160).boxed().toList());
+        assertThat(feed.events)
+                .filteredOn(event -> event.results().size() != REGIONS)
+                .map(event -> event.tick() - START)
+                .containsExactly(20L, 21L, 22L);
     }
 
     @Test
