@@ -305,6 +305,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [restart-during-a-restore](bug-restart-during-a-restore.md) | A restart during the restore of a rolling backup left the cluster waiting | Yes |
 | [restore-condemned-good-disks](bug-restore-condemned-good-disks.md) | After a restore, the next power cut condemned the restored disks | Yes |
 | [restored-cluster-gave-a-version-again](bug-restored-cluster-gave-a-version-again.md) | A restored cluster gave an `added_version` out again, to another rider's query | Yes |
+| [resumed-feed-looked-up-each-tick](bug-resumed-feed-looked-up-each-tick.md) | A resumed feed passed over all its ended queries once for every tick | Yes |
 | [resumes-exhaust-heap](bug-resumes-exhaust-heap.md) | Twelve resumes of a large feed ran a server out of heap | Yes |
 | [retire-server-early-or-never](bug-retire-server-early-or-never.md) | `retire-server` returned early or never, and `set-zones` could return early | Yes |
 | [retired-founders-awaited](bug-retired-founders-awaited.md) | A server with an empty disk waited for founders that had retired | Yes |
@@ -320,6 +321,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [servers-added-after-the-backup](bug-servers-added-after-the-backup.md) | Servers that were added after a backup ran a second cluster, or split the restored one | Yes |
 | [set-zones-returned-early](bug-set-zones-returned-early.md) | `set-zones` returned while replicas were still to move | Yes |
 | [short-export-replayed](bug-short-export-replayed.md) | An export that was too short replayed as exact | Yes |
+| [slow-link-keeps-its-region](bug-slow-link-keeps-its-region.md) | A server with a very slow link keeps its region for a few ticks | No |
 | [snapshots-from-before-a-move](bug-snapshots-from-before-a-move.md) | Volumes from before a move lost their members to the history that they undid | Yes |
 | [snapshots-joined-histories](bug-snapshots-joined-histories.md) | A restore of volume snapshots without one server joined two histories | Yes |
 | [sole-voter-unfenced](bug-sole-voter-unfenced.md) | A replica that took itself for the sole voter led without a fence | Yes |

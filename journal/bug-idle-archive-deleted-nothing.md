@@ -13,3 +13,5 @@ Found by an independent check, by a model that wrote none of the product. Files 
 **Cost.** None: such a pause already began a new file.
 
 **Test.** `ArchiverTest.filesExpireWhileTheManualClockStandsStill`.
+
+**A flaw in the fix.** It closed the open file after any silence of 5 s, so a second check got one file for each tick of over 5 s. The file is now closed only once it is due to expire. That has no test of its own.

@@ -96,7 +96,12 @@ class SmallerHeapTest {
 
             assertThat(log).contains("queries need more memory", "-Xmx").doesNotContain("OutOfMemoryError", "a bug");
             assertThat(exitCode).isEqualTo(Main.BAD_INPUT);
-            while (client.status(server.url()).at("/headroom/queries").asInt() == 0) {
+            assertThat(client.request("GET", "/v1/queries/" + (QUERIES - 1), null)
+                            .path("rider")
+                            .asInt())
+                    .isEqualTo(QUERIES - 1);
+            // The status follows the replay of the log with a lag.
+            while (client.status(server.url()).at("/headroom/queries").asInt() < QUERIES) {
                 Thread.sleep(100);
             }
             var status = client.status(server.url());

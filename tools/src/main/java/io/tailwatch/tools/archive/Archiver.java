@@ -148,12 +148,14 @@ public final class Archiver {
 
     /** A manual clock may stand still for days, and files must expire meanwhile, the newest too. */
     private PositionBatch awaitNext(PositionExport export) throws IOException, InterruptedException {
-        while (true) {
+        for (long since = System.nanoTime(); ; ) {
             Optional<PositionBatch> tick = export.poll();
             if (tick.isPresent()) {
                 return tick.get();
             }
-            writer.close();
+            if (Duration.ofNanos(System.nanoTime() - since).compareTo(kept) >= 0) {
+                writer.close();
+            }
             doChores();
         }
     }
