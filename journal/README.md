@@ -238,6 +238,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [loops-waited-for-the-disk](bug-loops-waited-for-the-disk.md) | One hung disk stopped a server's loops | Yes |
 | [lost-history-resumed-later](bug-lost-history-resumed-later.md) | A lost history that resumed after the restore beat it | In part |
 | [lost-history-under-a-fast-clock](bug-lost-history-under-a-fast-clock.md) | A lost history that had resumed under a fast clock beat the restore | Yes |
+| [lost-members-win-after-an-addition](bug-lost-members-win-after-an-addition.md) | After going back to volumes from before a move, one addition lets the lost members win | No |
 | [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reported its lost queries only in its log | Yes |
 | [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | No |
 | [manual-clock-served-ticks-twice](bug-manual-clock-served-ticks-twice.md) | On the manual clock, `incident` gave the lost history for ticks that were served again | Yes |
@@ -298,6 +299,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [rejecting-cut-was-not-bridged](bug-rejecting-cut-was-not-bridged.md) | A partial cut that turned connections away left a shard leaderless | Yes |
 | [reopened-export-gave-empty-ticks](bug-reopened-export-gave-empty-ticks.md) | An export that was opened again in a move gave saved ticks as empty | Yes |
 | [repair-hid-a-copy](bug-repair-hid-a-copy.md) | A backup that needed repair passed for the original at its second start | Yes |
+| [repeated-end-hid-a-failed-addition](bug-repeated-end-hid-a-failed-addition.md) | In a move, a repeated end hides the failed addition that followed it | No |
 | [repeats-far-ahead-fill-the-heap](bug-repeats-far-ahead-fill-the-heap.md) | On the manual clock, repeating one saved batch filled every heap | Yes |
 | [replaced-secrets-kept-working](bug-replaced-secrets-kept-working.md) | Removed secrets kept working while the tokens file was broken, blank or missing | Yes |
 | [replay-waited-for-itself](bug-replay-waited-for-itself.md) | replay waited for ticks that only its own close would admit | Yes |

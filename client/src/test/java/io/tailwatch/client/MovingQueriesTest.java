@@ -573,6 +573,23 @@ class MovingQueriesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a repeated end passes for a finished backend's", withExceptions = AssertionError.class)
+    void aRepeatedEndDoesNotSettleTheFailedAdditionAfterIt() throws InterruptedException {
+        try (var brief = new TailwatchClient(old.options().withGiveUpAfter(Duration.ofSeconds(2)), next.options())) {
+            addToBoth();
+            publish(1);
+            old.end(7);
+            next.down = true;
+            assertThatThrownBy(() -> brief.addQuery(SECOND)).isInstanceOf(ClientException.class);
+            next.down = false;
+            publish(10);
+            next.end(7);
+
+            assertThatThrownBy(brief::finishMove).hasMessageContaining("missed changes");
+        }
+    }
+
+    @Test
     void aSubscriptionFromNowThatGetsItsFirstTickWhileItMovesSkipsNone() throws Exception {
         addToBoth();
         Subscription subscription = client.subscribeToQuery(7, Subscription.FROM_NOW, heard);

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One list of members has a restore or a move in its past. The other has none, and resumed later. */
 class UndoneBreakTest {
@@ -41,6 +42,19 @@ class UndoneBreakTest {
         networks.awaitAllUp();
         start(added, WITH_BREAK, grown);
         assertAllListTheFounders();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only an id above all of ours shows an undone break", withExceptions = AssertionError.class)
+    void alsoIfTheyHaveAddedAServerSince() {
+        List<Member> restored = Stream.concat(founders.stream(), Stream.of(LocalNetworks.member(5)))
+                .toList();
+        start(restored, RESUMED_LATER, restored);
+        networks.awaitAllUp();
+        start(added, WITH_BREAK, grown);
+
+        await("one list", () -> lists().distinct().count() == 1);
+        assertThat(lists()).allMatch(list -> list.members().equals(restored));
     }
 
     @Test
