@@ -332,7 +332,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [start-without-tokens-file](bug-start-without-tokens-file.md) | A secured server that started without `tokens.json` needed no token | Yes |
 | [status-names-vehicles](bug-status-names-vehicles.md) | The status gave any token some vehicles and their exact places | Yes |
 | [stop-leaves-a-shard-without-majority](bug-stop-leaves-a-shard-without-majority.md) | A stopping server left at once although its shard's other replica was down | Yes |
-| [stream-held-up-in-seed-90209](bug-stream-held-up-in-seed-90209.md) | Overlapping faults hold up a stream in the simulation | No |
+| [stream-held-up-in-seed-90209](bug-stream-held-up-in-seed-90209.md) | One server's slow start excused the control leader's slow disk | Yes |
 | [subscription-from-now-failed-in-a-move](bug-subscription-from-now-failed-in-a-move.md) | A subscription from now failed if it got its first tick while it moved | Yes |
 | [subscription-skipped-the-ticks-before-a-copy](bug-subscription-skipped-the-ticks-before-a-copy.md) | After a move, a subscription skipped the ticks before its query was copied | Yes |
 | [terms-leapt-alike](bug-terms-leapt-alike.md) | After a restore, a group's term could be one that it had used before | Yes |

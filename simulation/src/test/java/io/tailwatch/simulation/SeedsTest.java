@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dseeds=7,100-199} on all cores. {@code -Dtrace} prints all that happens. */
 class SeedsTest {
@@ -19,9 +18,7 @@ class SeedsTest {
                 .isEmpty();
     }
 
-    /** Other changes can make it pass too. Then keep its faults, as {@link FoundBugsTest} does. */
     @Test
-    @ExpectedToFail(value = "overlapping faults hold up a stream", withExceptions = AssertionError.class)
     void noStreamIsHeldUpInSeed90209() {
         assertThat(Simulation.run(Scenario.of(90_209)).broken()).isEmpty();
     }

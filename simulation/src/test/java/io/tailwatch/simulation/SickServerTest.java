@@ -106,6 +106,25 @@ class SickServerTest {
                 .hasSizeLessThanOrEqualTo(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aLeaderWithASlowDiskIsReplacedThoughAnotherHasJustStartedSlowly(int seed) {
+        Simulation.pass(new Scenario(seed, 3, 3, 12, false, 20, (crew, injector) -> {
+            crew.world.run(12_000);
+            int leader = crew.cluster.consensus.leaderOf(0);
+            SimulatedServer starting = crew.cluster.server((leader + 1) % 3);
+            injector.inject(Fault.SLOW_START, starting, 800);
+            starting.host.setSyncMillis(700);
+            crew.world.run(900);
+            assertThat(crew.cluster.consensus.leaderOf(0)).isEqualTo(leader);
+            injector.inject(Fault.SLOW_DISK, crew.cluster.server(leader), 8000);
+            crew.cluster.server(leader).host.setSyncMillis(700);
+            crew.world.run(4000);
+            assertThat(crew.cluster.consensus.leaderOf(0)).isNotEqualTo(leader);
+            crew.world.run(8000);
+        }));
+    }
+
     @Test
     void twoSlowServersBothGiveUpTheirWork() {
         assertThat(ticksLost(2, 7, (crew, injector) -> {

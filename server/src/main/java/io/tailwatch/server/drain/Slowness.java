@@ -41,6 +41,9 @@ final class Slowness {
 
     private static final int STARTING_FACTOR = 8;
 
+    /** The syncs of a start say nothing of a disk once they are over, and must not excuse a leader's slow one. */
+    private static final double STARTING_DISK_PERIOD_MILLIS = 1_000;
+
     private final int self;
     private final long startNanos;
     private final Platform platform;
@@ -88,6 +91,10 @@ final class Slowness {
                 .collect(Collectors.joining(", ", "it waits for its ", ""));
     }
 
+    private boolean isStarting() {
+        return platform.nanos() - startNanos < STARTING.toNanos();
+    }
+
     private Waits waitsFor(Symptom symptom) {
         return waits.get(SYMPTOMS.indexOf(symptom));
     }
@@ -107,7 +114,8 @@ final class Slowness {
                     case CORES -> coreWait.sample(elapsed);
                     case DISK -> diskWait;
                 };
-                waits.get(i).add(wait, elapsed);
+                boolean brief = SYMPTOMS.get(i) == Symptom.DISK && isStarting();
+                waits.get(i).add(wait, elapsed, brief ? STARTING_DISK_PERIOD_MILLIS : Waits.PERIOD_MILLIS);
             }
         }
     }
@@ -130,7 +138,7 @@ final class Slowness {
 
     private boolean isSlow(Symptom symptom, BooleanSupplier leads) {
         Waits own = waitsFor(symptom);
-        double least = Waits.SLOW_MILLIS * (platform.nanos() - startNanos < STARTING.toNanos() ? STARTING_FACTOR : 1);
+        double least = Waits.SLOW_MILLIS * (isStarting() ? STARTING_FACTOR : 1);
         if (own.mean() < least) {
             return false;
         }

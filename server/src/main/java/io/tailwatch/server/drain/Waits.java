@@ -7,8 +7,8 @@ final class Waits {
 
     private static final double FADE_MILLIS = 400;
 
-    /** The worst mean is remembered for one or two of these. */
-    private static final double PERIOD_MILLIS = 4_000;
+    /** The worst mean is usually remembered for one or two of these. */
+    static final double PERIOD_MILLIS = 4_000;
 
     /** Below this the mean is not worth telling. */
     static final int LEAST_TOLD_MILLIS = 16;
@@ -26,14 +26,14 @@ final class Waits {
         return 1 - StrictMath.exp(-elapsedMillis / fadeMillis);
     }
 
-    void add(double wait, double elapsedMillis) {
+    void add(double wait, double elapsedMillis, double rememberedMillis) {
         latest = wait;
         mean += weight(elapsedMillis, FADE_MILLIS) * (wait - mean);
         slowForMillis = wait >= SLOW_MILLIS ? slowForMillis + elapsedMillis : 0;
         slowLatelyMillis = Math.clamp(
                 slowLatelyMillis + (mean >= SLOW_MILLIS ? elapsedMillis : -elapsedMillis / 4), 0, PERIOD_MILLIS);
         periodMillis += elapsedMillis;
-        if (periodMillis > PERIOD_MILLIS) {
+        if (periodMillis > rememberedMillis) {
             worstBefore = worst;
             worst = 0;
             periodMillis = 0;
