@@ -21,3 +21,5 @@ Found by reading. No server was seen to run out.
 **Still open.** Each further token that conflicts for a whole fleet takes 80 bytes a vehicle that are not charged. Enough of them can run a leader's heap out; it exits and keeps its files. A former leader also keeps the rations that are not whole yet.
 
 **Test.** `GuessingTest.rationsKeepToTheMemoryThatIsCharged` is expected to fail.
+
+`FullRegionTest`'s case on the manual clock got 5% more heap after the charge, since 12 of its 600 vehicles were refused. It now also asserts that all are admitted.
