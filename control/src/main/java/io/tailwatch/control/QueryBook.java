@@ -141,4 +141,9 @@ public interface QueryBook {
 
     /** Manual clock: closes every tick up to this one. Later positions for them are refused. */
     CompletableFuture<Void> close(long tick);
+
+    /** The added version of an earlier release's query whose id that release used again. It is far below the real ones. */
+    static long standInVersion(long firstTick) {
+        return firstTick + 1;
+    }
 }

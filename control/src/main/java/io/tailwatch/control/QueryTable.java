@@ -129,6 +129,19 @@ final class QueryTable {
         return found;
     }
 
+    /** An earlier release's queries have no version. Only the last of an id is shown so, or one version would name several. */
+    StandingQuery shown(StoredQuery query) {
+        boolean replaced = query.addedVersion() == StandingQuery.NO_VERSION
+                && query.hasAnEnd()
+                && lives(query.id()).stream()
+                        .anyMatch(later -> later.generation() > query.generation()
+                                && later.addedVersion() == StandingQuery.NO_VERSION);
+        return replaced
+                ? new StandingQuery(
+                        query.query(), query.firstTick(), query.lastTick(), QueryBook.standInVersion(query.firstTick()))
+                : query.standing();
+    }
+
     List<StandingQuery> ofFeed(String feed, long firstTick, long lastTick) {
         return inFeed(
                         feed,
@@ -136,7 +149,7 @@ final class QueryTable {
                         Integer.MAX_VALUE,
                         query -> query.covers(Math.clamp(query.firstTick(), firstTick, lastTick)))
                 .stream()
-                .map(StoredQuery::standing)
+                .map(this::shown)
                 .toList();
     }
 
@@ -162,9 +175,7 @@ final class QueryTable {
     }
 
     List<StandingQuery> standingIn(String feed, int limit) {
-        return inFeed(feed, -1, limit, this::stands).stream()
-                .map(StoredQuery::standing)
-                .toList();
+        return inFeed(feed, -1, limit, this::stands).stream().map(this::shown).toList();
     }
 
     private boolean stands(StoredQuery query) {
@@ -189,7 +200,7 @@ final class QueryTable {
             return (found.size() < limit || found.getLast().id() == query.id()) && found.add(query);
         });
         return new QueryBook.Page(
-                found.stream().map(StoredQuery::standing).toList(),
+                found.stream().map(this::shown).toList(),
                 isLast ? OptionalLong.empty() : OptionalLong.of(found.getLast().id()),
                 fixedThrough,
                 forgottenThrough());

@@ -167,9 +167,8 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     @Override
     public List<StandingQuery> lives(long id) {
-        return view.state().queries().lives(id).stream()
-                .map(StoredQuery::standing)
-                .toList();
+        QueryTable table = view.state().queries();
+        return table.lives(id).stream().map(table::shown).toList();
     }
 
     @Override

@@ -277,7 +277,7 @@ final class Transition {
         StoredQuery query = queries.newest(id);
         Long addedVersion = command.addedVersion();
         if (addedVersion != null && (query == null || query.addedVersion() != addedVersion)) {
-            return CommandReply.ended(version, earlier(id, addedVersion).standing());
+            return CommandReply.ended(version, earlier(id, addedVersion));
         }
         if (query != null && !query.deleted()) {
             if (changedSince(id, since)) {
@@ -295,8 +295,9 @@ final class Transition {
     }
 
     /** It has ended, since a later query has its id. */
-    private StoredQuery earlier(long id, long addedVersion) {
+    private StandingQuery earlier(long id, long addedVersion) {
         return queries.lives(id).reversed().stream()
+                .map(queries::shown)
                 .filter(life -> life.addedVersion() == addedVersion)
                 .findFirst()
                 .orElseThrow(() ->

@@ -50,6 +50,23 @@ class QueryIdentityTest {
     }
 
     @Test
+    void twoQueriesThatAnEarlierReleaseGaveOneIdHaveTwoVersions() {
+        add(100, FIRST, null);
+        log.end(102, 7);
+        add(103, SECOND, null);
+
+        List<StandingQuery> listed =
+                log.restored().state.queries().begunOrEndedSince(0, -1, 10).queries();
+        StandingQuery first = listed.getFirst();
+        assertThat(first.query()).isEqualTo(FIRST);
+        assertThat(end(105, first.addedVersion(), QueryBook.AT_ONCE).lastEnded())
+                .isEqualTo(first);
+        assertThat(log.at(200)).containsExactly(SECOND);
+        assertThat(end(106, StandingQuery.NO_VERSION, QueryBook.AT_ONCE).lastEnded())
+                .isEqualTo(new StandingQuery(SECOND, 104, 106));
+    }
+
+    @Test
     void aFeedsEndNeverSucceedsAndLeavesAQueryThatWasOnlyRepeated() {
         log.add(100, FIRST);
         Command end = log.endingFeed(105, Query.DEFAULT_FEED);

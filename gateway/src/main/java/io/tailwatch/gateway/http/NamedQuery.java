@@ -23,7 +23,7 @@ record NamedQuery(long id, OptionalLong addedVersion) {
                 version == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(PARAMETER, version)));
     }
 
-    /** Oldest first. Only the queries of earlier releases share a version. */
+    /** Oldest first. */
     List<StandingQuery> candidates(QueryBook book) {
         return book.lives(id).stream()
                 .filter(life -> life.addedVersion() == addedVersion.orElse(life.addedVersion()))

@@ -9,6 +9,7 @@ import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
+import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import java.text.ParseException;
@@ -66,8 +67,14 @@ final class QueryTokens {
             return query.equals(Long.toString(standing.query().id()))
                     && rider.equals(Long.toString(standing.query().rider()))
                     && (clusterId.equals(cluster)
-                            ? standing.addedVersion() == addedVersion && standing.firstTick() == firstTick
+                            ? hasVersionOf(standing) && standing.firstTick() == firstTick
                             : standing.lastTick() >= firstTick);
+        }
+
+        private boolean hasVersionOf(StandingQuery standing) {
+            return standing.addedVersion() == addedVersion
+                    || (addedVersion == StandingQuery.NO_VERSION
+                            && standing.addedVersion() == QueryBook.standInVersion(firstTick));
         }
     }
 

@@ -60,7 +60,7 @@ public sealed interface Subject {
             return last;
         }
 
-        /** The queries of earlier releases all have one version. */
+        /** Those of an earlier release share a version if they were to start at one tick. */
         private boolean is(StandingQuery life) {
             return life.addedVersion() == addedVersion
                     && life.firstTick() == firstTick

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.http.Tokens.Right;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
@@ -141,6 +142,16 @@ class QueryTokenTest {
 
         assertThat(ofTheOldCluster.isFor(api.cluster.book.find(7).orElseThrow(), "test"))
                 .isFalse();
+    }
+
+    @Test
+    void oneOfAnEarlierReleaseReadsItsQueryAfterTheIdWasUsedAgain() {
+        var grant = new QueryTokens.Grant("7", "5", 40, StandingQuery.NO_VERSION, 1000, null, false, "test");
+        Query query = Query.of(7, 5, 2);
+
+        assertThat(grant.isFor(new StandingQuery(query, 40, 50, QueryBook.standInVersion(40)), "test"))
+                .isTrue();
+        assertThat(grant.isFor(new StandingQuery(query, 40, 50, 9120), "test")).isFalse();
     }
 
     @Test
