@@ -78,7 +78,7 @@ public enum GraphCheck {
     }
 
     private Optional<String> failure(Path edges, RoadGraph graph) {
-        try (CsvTable table = CsvTable.open(edges)) {
+        try (CsvTable table = CsvTable.openOfGraph(edges)) {
             if (this != LENGTHS && OsmnxTables.isEdgeTable(table)) {
                 return Optional.empty(); // reading it has merged the mirrors and made the bends nodes
             }
@@ -102,7 +102,7 @@ public enum GraphCheck {
 
     /** Where the column leaves it open whether 1,250 is a fraction, the straight lines must show that it is. */
     private static Optional<String> thousands(Path edges, RoadGraph graph) {
-        try (CsvTable table = CsvTable.open(edges)) {
+        try (CsvTable table = CsvTable.openOfGraph(edges)) {
             LengthRows rows = LengthRows.of(table, graph);
             int length = rows.column();
             long leadOfFractions = 0;

@@ -105,7 +105,7 @@ public final class GraphFolder {
     private static Long2IntOpenHashMap readNodes(Path file, List<String> columns, GraphBuilder builder) {
         Long2IntOpenHashMap nodeById = new Long2IntOpenHashMap();
         nodeById.defaultReturnValue(-1);
-        try (CsvTable table = CsvTable.open(file)) {
+        try (CsvTable table = CsvTable.openOfGraph(file)) {
             int id = table.column(columns.get(0));
             int lat = table.column(columns.get(1));
             int lon = table.column(columns.get(2));
@@ -122,7 +122,7 @@ public final class GraphFolder {
 
     private static void readEdges(Path file, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
         IntOpenHashSet seen = new IntOpenHashSet(nodeById.size());
-        try (CsvTable table = CsvTable.open(file)) {
+        try (CsvTable table = CsvTable.openOfGraph(file)) {
             int id = table.column("id");
             int from = table.column("from");
             int to = table.column("to");

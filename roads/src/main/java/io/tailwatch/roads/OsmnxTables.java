@@ -23,7 +23,7 @@ final class OsmnxTables {
     private OsmnxTables() {}
 
     static boolean isEdgeTable(Path file) {
-        try (CsvTable table = CsvTable.open(file)) {
+        try (CsvTable table = CsvTable.openOfGraph(file)) {
             return isEdgeTable(table);
         }
     }
@@ -33,7 +33,7 @@ final class OsmnxTables {
     }
 
     static void readEdges(Path file, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
-        try (CsvTable table = CsvTable.open(file)) {
+        try (CsvTable table = CsvTable.openOfGraph(file)) {
             int from = table.column("u");
             int to = table.column("v");
             int length = table.column("length");
@@ -63,7 +63,7 @@ final class OsmnxTables {
 
     /** Whether any line with bends runs from v to u. */
     static boolean hasTurnedLine(Path file, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
-        try (CsvTable table = CsvTable.open(file)) {
+        try (CsvTable table = CsvTable.openOfGraph(file)) {
             while (table.has("geometry") && table.next()) {
                 int u = GraphFolder.node(table, table.column("u"), nodeById);
                 int v = GraphFolder.node(table, table.column("v"), nodeById);
@@ -81,7 +81,7 @@ final class OsmnxTables {
      */
     private static int[] nodesAlong(
             CsvTable table, int u, int v, boolean turns, Long2IntOpenHashMap nodeById, GraphBuilder builder) {
-        List<Fix> line = table.has("geometry") ? line(table) : List.of();
+        List<Fix> line = table.has("geometry") && (turns || hasBends(table)) ? line(table) : List.of();
         if (line.size() < 2) {
             return new int[] {u, v};
         }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MisreadGraphTest {
     @TempDir
@@ -108,6 +109,31 @@ class MisreadGraphTest {
         Files.createFile(folder.resolve(EarlierRoads.MARKER));
         assertThat(GraphFolder.fingerprint(folder)).isEqualTo(earlier);
         assertThat(totalDm(GraphFolder.read(folder))).isEqualTo(2 * 4585 + 4448);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,from,to,length_m,oneway/1,1,2,111,/2,2,3,111,,/",
+                "id;from;to;length_m;name/1;1;2;111;x/2;2;3;111;\"Old Mill/3;1;3;222;Pier 9\"/"
+            })
+    void rowsInDoubtAreReadAsBeforeForTheDataOfAnEarlierRelease(String edges) throws Exception {
+        Files.writeString(folder.resolve("nodes.csv"), "id,lat,lon\n1,0,0\n2,0.001,0\n3,0.002,0\n");
+        Files.writeString(folder.resolve("edges.csv"), edges.replace('/', '\n'));
+        assertThatThrownBy(() -> GraphFolder.read(folder)).hasMessageContaining(EarlierRoads.MARKER);
+
+        Files.createFile(folder.resolve(EarlierRoads.MARKER));
+        assertThat(GraphFolder.fingerprint(folder)).isEqualTo(earlierFingerprint());
+        assertThat(totalDm(GraphFolder.read(folder))).isEqualTo(2220);
+    }
+
+    @Test
+    void straightLinesAreNotLookedAtForTheDataOfAnEarlierRelease() throws IOException {
+        Files.writeString(folder.resolve("nodes.csv"), "osmid,y,x\n1,0,0\n2,0.001,0\n");
+        Files.writeString(
+                folder.resolve("edges.csv"), "u,v,length,geometry\n1,2,111,\"LINESTRING (166021 0, 166021 111)\"\n");
+        Files.createFile(folder.resolve(EarlierRoads.MARKER));
+        assertThat(totalDm(GraphFolder.read(folder))).isEqualTo(1110);
     }
 
     private String earlierFingerprint() throws Exception {

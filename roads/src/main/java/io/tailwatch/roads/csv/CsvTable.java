@@ -9,11 +9,13 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
+import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.Ticks;
 import io.tailwatch.model.WholeNumbers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +48,9 @@ public final class CsvTable implements AutoCloseable {
     private long longerLine;
 
     private boolean lastMayBeBlank;
+
+    private boolean doubtsRows = true;
+    private String wayOut = "";
 
     private CsvTable(Path file, char separator) {
         this.file = file;
@@ -91,6 +96,15 @@ public final class CsvTable implements AutoCloseable {
             }
         }
         return new CsvTable(file, best);
+    }
+
+    /** Opens a graph's table. Saved data is tied to its bytes, so {@link EarlierRoads} may keep rows that are in doubt. */
+    public static CsvTable openOfGraph(Path file) {
+        CsvTable table = open(file);
+        table.doubtsRows = !Files.exists(file.resolveSibling(EarlierRoads.MARKER));
+        table.wayOut = ". If a release before 0.4.0 has saved data on this graph, leave it as it is, and put an empty"
+                + " file named " + EarlierRoads.MARKER + " beside it";
+        return table;
     }
 
     private static long countNames(Path file, char separator) {
@@ -142,8 +156,10 @@ public final class CsvTable implements AutoCloseable {
     /** Moves to the next row that holds anything, or returns false at the end. */
     public boolean advance() {
         if (nextRecord()) {
-            requireNoSwallowedRows();
-            requireNoShift();
+            if (doubtsRows) {
+                requireNoSwallowedRows();
+                requireNoShift();
+            }
             return true;
         }
         for (int column = 0; column < names.size(); column++) {
@@ -164,7 +180,9 @@ public final class CsvTable implements AutoCloseable {
             if (field.indexOf('\n') >= 0
                     && field.chars().filter(c -> c == separator).count() >= Math.max(1, names.size() - 1)
                     && (separator != ',' || ROW_START.matcher(field).find())) {
-                throw errorAt(line, "a quote that opens here is closed only in a later row; double it, or remove it");
+                throw errorAt(
+                        line,
+                        "a quote that opens here is closed only in a later row; double it, or remove it" + wayOut);
             }
         }
     }
@@ -178,7 +196,8 @@ public final class CsvTable implements AutoCloseable {
         lastMayBeBlank |= fields.getFieldCount() == names.size() && isBlankFrom(fields, names.size() - 1);
         if (separator == ',' && longerLine > 0 && lastMayBeBlank) {
             throw errorAt(
-                    longerLine, "more fields than the header and other rows have; a number may have a comma in it");
+                    longerLine,
+                    "more fields than the header and other rows have; a number may have a comma in it" + wayOut);
         }
     }
 
