@@ -12,6 +12,8 @@
 
 Servers that replaced all others send no beat to the former ones, so a question in the roll call raises the list too.
 
-**Cost.** If a restored cluster adds a server with a higher id than any in the lost history, and that history resumed later, the later resume wins again. A server that has missed changes to the restored members can raise its old list, if it meets a lost server before any restored one.
+**Mended later.** The test by ids [failed after an addition](bug-lost-members-win-after-an-addition.md), and [could pick the lost history](bug-added-server-raised-the-lost-list.md).
+
+**Cost.** A server that has missed changes to the restored members can raise its old list, if it meets a lost server before any restored one.
 
 **Tests.** `UndoneBreakTest`, `MembershipTest.aListThatTookOverABreakStillLeapsAtEachResume`.

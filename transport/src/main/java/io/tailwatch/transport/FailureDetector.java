@@ -228,21 +228,24 @@ public final class FailureDetector implements Liveness {
     /** A retired server runs on, and its list may be from a history that a restore has given up. */
     void offer(int sender, MemberList offered) {
         if (offered.has(sender)) {
-            outrankIfUndone(sender, offered.version());
+            outrankIfUndone(sender, offered.version(), offered.joining().contains(self));
             setMembers(offered.version(), offered.members());
         }
     }
 
     /**
      * Going back to volume snapshots notes no break, yet it undoes the breaks that came after them. It shows in a server
-     * that was added after all of ours, though its list resumed before ours. Our list then takes over that break.
+     * that our history never had, though its list resumed before ours. Our list then takes over that break.
+     *
+     * @param addsThisServer the sender's cluster is adding this server, so the operator has chosen that history
      */
-    void outrankIfUndone(int sender, long version) {
+    void outrankIfUndone(int sender, long version, boolean addsThisServer) {
         MemberList own = newestList();
         long raised = ListVersion.of(ListVersion.brokenAtMillis(version), ListVersion.resumedAtMillis(own.version()));
-        if (version > own.version()
-                && raised > version
-                && own.members().stream().allMatch(member -> member.id() < sender)) {
+        // A server with a lower id may have been retired before this one was added.
+        boolean isStranger = !setup.links().knewAtStart(sender)
+                && (sender > self || own.joining().contains(sender));
+        if (version > own.version() && raised > version && isStranger && !addsThisServer) {
             setMembers(raised, own.members());
         }
     }

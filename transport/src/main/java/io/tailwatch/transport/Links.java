@@ -24,6 +24,7 @@ final class Links implements NoteLinks {
     private final NetClient client;
     private final Hello hello;
     private final List<Member> founders;
+    private final List<Member> known;
     private final LongSupplier nanos;
     private final Map<Integer, Route> byServer = new HashMap<>();
     private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
@@ -44,6 +45,7 @@ final class Links implements NoteLinks {
         this.nanos = nanos;
         this.founding = founding;
         this.founders = founders;
+        this.known = known;
         detector = newDetector.apply(this);
         rollCall = new RollCall(this, hello, known);
     }
@@ -83,6 +85,11 @@ final class Links implements NoteLinks {
     @Override
     public boolean knowsTheMembers() {
         return rollCall.hasHeardEnough();
+    }
+
+    @Override
+    public boolean knewAtStart(int server) {
+        return known.stream().anyMatch(member -> member.id() == server);
     }
 
     /** On any thread. A founder is where the configuration says, which is how a cluster moves to other hosts. */

@@ -106,6 +106,7 @@ public final class Network implements Peers, AutoCloseable {
         self = member.id();
         var hello = Hello.of(config, graphFingerprint, self);
         var memberFile = new MemberFile(dataDir, config);
+        MemberList saved = memberFile.load();
         // Vert.x would only log a bug, and go on with the detector's state half changed.
         loop.exceptionHandler(bug ->
                 Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), bug));
@@ -125,7 +126,7 @@ public final class Network implements Peers, AutoCloseable {
                 nanos,
                 notes -> new FailureDetector(
                         new FailureDetector.Setup(
-                                member.id(), !config.schedule().manual(), memberFile.load(), save, notes),
+                                member.id(), !config.schedule().manual(), saved, save, notes),
                         nanos,
                         wall,
                         ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)));

@@ -18,6 +18,11 @@ public interface NoteLinks {
         return true;
     }
 
+    /** Whether that server had been in any of this one's lists of members when this one started. */
+    default boolean knewAtStart(int server) {
+        return true;
+    }
+
     /** The member at the address where this server finds it. */
     default Member locate(Member member) {
         return member;

@@ -53,11 +53,12 @@ final class RollCall {
         }
     }
 
-    /** A reply has the time for which this server has had a majority, and then its list if that is newer. */
+    /** A request has the caller's version, and whether this server is joining there. A reply has the time for which this server has had a majority, and then its list if that is newer. */
     void serve(Handlers handlers) {
         handlers.put(Topic.MEMBERS, (caller, request) -> {
-            long version = new ByteReader(request).signed();
-            links.detector.outrankIfUndone(caller, version);
+            var in = new ByteReader(request);
+            long version = in.signed();
+            links.detector.outrankIfUndone(caller, version, in.unsigned() != 0);
             MemberList own = links.detector.memberList();
             return CompletableFuture.completedFuture(new ByteWriter(16)
                     .unsigned(links.detector.hasMajority() ? links.nanos() - withoutMajorityNanos : 0)
@@ -77,8 +78,11 @@ final class RollCall {
     }
 
     void ask(int server, Link link) {
-        byte[] version =
-                new ByteWriter(10).signed(links.detector.memberList().version()).toArray();
+        MemberList own = links.detector.memberList();
+        byte[] request = new ByteWriter(16)
+                .signed(own.version())
+                .unsigned(own.joining().contains(server) ? 1 : 0)
+                .toArray();
         var reply = new CompletableFuture<byte[]>();
         var _ = reply.thenAccept(bytes -> {
             var in = new ByteReader(bytes);
@@ -91,7 +95,7 @@ final class RollCall {
             }
             answered.add(server);
         });
-        link.call(Topic.MEMBERS, version, ASK_EVERY, reply, () -> {});
+        link.call(Topic.MEMBERS, request, ASK_EVERY, reply, () -> {});
     }
 
     void step(List<Member> members) {

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One list of members has a restore or a move in its past. The other has none, and resumed later. */
 class UndoneBreakTest {
@@ -45,7 +44,6 @@ class UndoneBreakTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only an id above all of ours shows an undone break", withExceptions = AssertionError.class)
     void alsoIfTheyHaveAddedAServerSince() {
         List<Member> restored = Stream.concat(founders.stream(), Stream.of(LocalNetworks.member(5)))
                 .toList();
@@ -55,6 +53,43 @@ class UndoneBreakTest {
 
         await("one list", () -> lists().distinct().count() == 1);
         assertThat(lists()).allMatch(list -> list.members().equals(restored));
+    }
+
+    @Test
+    void alsoIfALostServerIsAddedAgainBeforeItStarts() {
+        List<Liveness> restored = start(founders, RESUMED_LATER, founders);
+        List<Member> members = withJoiner(founders, added.getFirst());
+        restored.forEach(server -> server.setMembers(RESUMED_LATER + 1, members));
+        networks.awaitAllUp();
+        Liveness lost = start(added.subList(0, 1), WITH_BREAK, grown).getFirst();
+
+        await("one list", () -> restored.getFirst().memberList().equals(lost.memberList()));
+        assertThat(lost.members()).isEqualTo(members);
+    }
+
+    @Test
+    void aServerThatARestoredClusterAddedDoesNotRaiseTheLostList() {
+        Member newest = LocalNetworks.member(5);
+        List<Member> members =
+                withJoiner(Stream.concat(founders.stream(), Stream.of(newest)).toList(), added.getFirst());
+        assertTakesTheRestoredList(added.getFirst(), grown, newest, members);
+    }
+
+    @Test
+    void norDoesOneThatTheLostHistoryHadRetired() {
+        List<Member> members = Stream.concat(founders.stream(), added.stream()).toList();
+        new MemberFile(networks.dataDir(0), config).save(new MemberList(4, members));
+        assertTakesTheRestoredList(founders.getFirst(), founders, added.getLast(), members);
+    }
+
+    @Test
+    void norDoesOneThatWasRetiredBeforeTheLostServerWasAdded() {
+        List<Member> members =
+                Stream.concat(founders.stream(), Stream.of(added.getFirst())).toList();
+        Liveness lost = start(added.subList(1, 2), RESUMED_LATER, List.of(founders.getLast(), added.getLast()))
+                .getFirst();
+        ((FailureDetector) lost).offer(added.getFirst().id(), new MemberList(WITH_BREAK, members));
+        assertThat(lost.members()).isEqualTo(members);
     }
 
     @Test
@@ -75,6 +110,22 @@ class UndoneBreakTest {
                         .allMatch(server ->
                                 server.hasMajority() || server.members().equals(founders)));
         assertThat(lost).noneMatch(Liveness::hasMajority);
+    }
+
+    private void assertTakesTheRestoredList(
+            Member lostServer, List<Member> lostMembers, Member caller, List<Member> members) {
+        Liveness lost = start(List.of(lostServer), RESUMED_LATER, lostMembers).getFirst();
+        start(List.of(caller), WITH_BREAK, members);
+        await("a newer list", () -> lost.memberList().version() > RESUMED_LATER);
+        assertThat(lost.memberList()).isEqualTo(new MemberList(WITH_BREAK, members));
+    }
+
+    private static List<Member> withJoiner(List<Member> members, Member joiner) {
+        return new MemberList(
+                        0,
+                        Stream.concat(members.stream(), Stream.of(joiner.withJoining(true)))
+                                .toList())
+                .members();
     }
 
     private List<Liveness> start(List<Member> servers, long version, List<Member> members) {
