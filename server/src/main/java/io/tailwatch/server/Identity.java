@@ -10,6 +10,8 @@ import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,7 @@ record Identity(
                 .filter(member -> member.id() == id)
                 .findFirst()
                 .orElseGet(() -> {
-                    Path added = configFile.resolveSibling(name + ".json");
+                    Path added = memberFile(configFile, id);
                     if (!Files.exists(added)) {
                         throw new BadInputException(configFile + " has no server " + id + ", and there is no " + added);
                     }
@@ -50,6 +52,23 @@ record Identity(
                         self, config.members(), options.listen(), Files.exists(caCert) && Files.exists(tokens)),
                 secured ? new Keys(existing(caCert), existing(cert), existing(key)) : null,
                 secured || Files.exists(tokens) ? Tokens.read(tokens) : null);
+    }
+
+    /** The added servers whose files lie beside the configuration. Only this server's own is needed. */
+    static List<Member> addedServers(Path configFile, ClusterConfig config, int self) {
+        List<Member> added = new ArrayList<>();
+        for (int id = config.members().size(); id <= self || Files.exists(memberFile(configFile, id)); id++) {
+            try {
+                added.add(read(memberFile(configFile, id), Member.class));
+            } catch (BadInputException _) {
+                // That server says itself where it is.
+            }
+        }
+        return added;
+    }
+
+    private static Path memberFile(Path configFile, int id) {
+        return configFile.resolveSibling("server-" + id + ".json");
     }
 
     static Path tokensFile(Path configFile) {

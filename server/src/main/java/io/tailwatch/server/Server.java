@@ -108,7 +108,8 @@ public final class Server implements AutoCloseable {
                 graph,
                 identity.keys(),
                 InstantSource.system(),
-                RatisGroups.foundingIn(data)));
+                RatisGroups.foundingIn(data),
+                Identity.addedServers(options.configFile(), config, self.id())));
 
         Liveness liveness = network.liveness();
         Warmth.COLD.announce(liveness);

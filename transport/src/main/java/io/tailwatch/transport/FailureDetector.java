@@ -102,9 +102,14 @@ public final class FailureDetector implements Liveness {
     @Override
     public void setMembers(long version, List<Member> members) {
         if (version > newestList().version()) {
-            var offered = located(new MemberList(version, members));
-            setup.save().accept(newestList.updateAndGet(own -> version > own.version() ? offered : own));
+            var offered = new MemberList(version, members);
+            setup.save().accept(newestList.updateAndGet(own -> version > own.version() ? located(offered) : own));
         }
+    }
+
+    /** A member is sought at another address. */
+    void relocate() {
+        newestList.updateAndGet(this::located);
     }
 
     @Override

@@ -38,6 +38,7 @@ final class Link implements Connection.Listener {
     private @Nullable Connection connection;
 
     private boolean dialling;
+    private boolean hasOpened;
     private boolean refused;
     private boolean retired;
     private long nextDialNanos;
@@ -58,6 +59,10 @@ final class Link implements Connection.Listener {
 
     boolean isOpen() {
         return connection != null;
+    }
+
+    boolean hasOpened() {
+        return hasOpened;
     }
 
     boolean isQuietFor(long nanos) {
@@ -164,6 +169,7 @@ final class Link implements Connection.Listener {
         }
         links.detector.connected(peer.id());
         connection = fresh;
+        hasOpened = true;
         dialling = false;
         lastObjection = "";
         openedNanos = links.nanos();

@@ -19,11 +19,11 @@ final class Links implements NoteLinks {
     final FailureDetector detector;
     final Founding founding;
     final RollCall rollCall;
+    final Whereabouts whereabouts;
 
     private final Vertx vertx;
     private final NetClient client;
     private final Hello hello;
-    private final List<Member> founders;
     private final List<Member> known;
     private final LongSupplier nanos;
     private final Map<Integer, Route> byServer = new HashMap<>();
@@ -35,7 +35,7 @@ final class Links implements NoteLinks {
             NetClient client,
             Hello hello,
             Founding founding,
-            List<Member> founders,
+            Whereabouts whereabouts,
             List<Member> known,
             LongSupplier nanos,
             Function<NoteLinks, FailureDetector> newDetector) {
@@ -44,7 +44,7 @@ final class Links implements NoteLinks {
         this.hello = hello;
         this.nanos = nanos;
         this.founding = founding;
-        this.founders = founders;
+        this.whereabouts = whereabouts;
         this.known = known;
         detector = newDetector.apply(this);
         rollCall = new RollCall(this, hello, known);
@@ -92,14 +92,10 @@ final class Links implements NoteLinks {
         return known.stream().anyMatch(member -> member.id() == server);
     }
 
-    /** On any thread. A founder is where the configuration says, which is how a cluster moves to other hosts. */
+    /** On any thread. */
     @Override
     public Member locate(Member member) {
-        return founders.stream()
-                .filter(founder -> founder.id() == member.id())
-                .findFirst()
-                .map(founder -> founder.inZone(member.zone()).withJoining(member.joining()))
-                .orElse(member);
+        return whereabouts.locate(member);
     }
 
     /** Whether this server has a majority of members among which that one is counted. */

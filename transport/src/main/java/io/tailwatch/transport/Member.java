@@ -42,6 +42,10 @@ public record Member(
         return new Member(id, host, httpPort, peerPort, zone, isJoining);
     }
 
+    Member at(Member address) {
+        return new Member(id, address.host, address.httpPort, address.peerPort, zone, joining);
+    }
+
     /** Whether the two would need the same port of one host. */
     public boolean clashesWith(Member other) {
         return host.equalsIgnoreCase(other.host)

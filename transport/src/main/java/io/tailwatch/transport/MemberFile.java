@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -27,6 +28,9 @@ final class MemberFile {
     /** Every server that has been in a list, for {@link RollCall}. */
     private final Path knownFile;
 
+    /** The added servers that were found at other addresses than the list's, for {@link Whereabouts}. */
+    private final Path movedFile;
+
     /** Where releases up to 0.3.0 kept it. */
     private final Path formerFile;
 
@@ -37,6 +41,7 @@ final class MemberFile {
         folder = dataDir.resolve("raft");
         file = folder.resolve("members.json");
         knownFile = folder.resolve("known-servers.json");
+        movedFile = folder.resolve("moved-servers.json");
         formerFile = dataDir.resolve("members.json");
         this.config = config;
     }
@@ -55,6 +60,19 @@ final class MemberFile {
         return knownWith(List.of());
     }
 
+    List<Member> moved() {
+        return readIfSound(movedFile).map(MemberList::members).orElse(List.of());
+    }
+
+    synchronized void saveMoved(List<Member> servers) {
+        try {
+            DurableFiles.createFolder(folder);
+            DurableFiles.replace(movedFile, Json.write(stored(new MemberList(0, servers))));
+        } catch (IOException e) {
+            LOG.warn("Could not write {}: {}", movedFile, e.toString());
+        }
+    }
+
     private List<Member> knownWith(List<Member> later) {
         Map<Integer, Member> byId = new TreeMap<>();
         List.of(read(knownFile).members(), read(file).members(), later, config.members())
@@ -63,10 +81,14 @@ final class MemberFile {
     }
 
     private MemberList read(Path from) {
+        return readIfSound(from).orElseGet(() -> new MemberList(0, config.members()));
+    }
+
+    private Optional<MemberList> readIfSound(Path from) {
         try {
             Stored stored = Json.read(Files.readAllBytes(from), Stored.class);
             if (stored.list() != null && stored.equals(stored(stored.list()))) {
-                return stored.list();
+                return Optional.of(stored.list());
             }
             LOG.warn("Ignoring {}: it is damaged or belongs to another cluster", from);
         } catch (NoSuchFileException _) {
@@ -74,7 +96,7 @@ final class MemberFile {
         } catch (IOException | UncheckedIOException e) {
             LOG.warn("Ignoring {}: {}", from, e.getMessage());
         }
-        return new MemberList(0, config.members());
+        return Optional.empty();
     }
 
     synchronized void save(MemberList list) {

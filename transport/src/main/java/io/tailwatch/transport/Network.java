@@ -75,10 +75,14 @@ public final class Network implements Peers, AutoCloseable {
             String graphFingerprint,
             @Nullable Keys keys,
             InstantSource wall) {
-        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, new Founding(null));
+        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, new Founding(null), List.of(member));
     }
 
-    /** The same for a server whose disk may hold a history. */
+    /**
+     * The same for a server whose disk may hold a history.
+     *
+     * @param described the added servers that the configuration describes, with the hosts at which they are called
+     */
     public Network(
             Vertx vertx,
             ClusterConfig config,
@@ -87,8 +91,9 @@ public final class Network implements Peers, AutoCloseable {
             String graphFingerprint,
             @Nullable Keys keys,
             InstantSource wall,
-            Founding founding) {
-        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, founding, System::nanoTime);
+            Founding founding,
+            List<Member> described) {
+        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, founding, described, System::nanoTime);
     }
 
     Network(
@@ -100,6 +105,7 @@ public final class Network implements Peers, AutoCloseable {
             @Nullable Keys keys,
             InstantSource wall,
             Founding founding,
+            List<Member> described,
             LongSupplier nanos) {
         Context loop = ((VertxInternal) vertx).createEventLoopContext();
         thread = loop;
@@ -121,7 +127,12 @@ public final class Network implements Peers, AutoCloseable {
                 client,
                 hello,
                 founding,
-                config.members(),
+                new Whereabouts(
+                        hello,
+                        config.members(),
+                        described,
+                        memberFile.moved(),
+                        moved -> memberWriter.execute(() -> memberFile.saveMoved(moved))),
                 memberFile.everyKnown(),
                 nanos,
                 notes -> new FailureDetector(
@@ -225,6 +236,7 @@ public final class Network implements Peers, AutoCloseable {
             detector.stop();
             links.follow(List.of());
             links.rollCall.close();
+            links.whereabouts.close();
             return server.close().eventually(client::close).onComplete(_ -> callers.closeAll());
         });
         CompletableFuture.runAsync(() -> {}, memberWriter)

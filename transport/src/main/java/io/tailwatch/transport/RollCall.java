@@ -2,17 +2,17 @@ package io.tailwatch.transport;
 
 import static io.tailwatch.transport.DetectorTimes.STEP;
 
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.Json;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks other servers for a newer list of members. Nobody sends beats to a server that a restore has left out, and it
@@ -20,6 +20,21 @@ import java.util.function.BiConsumer;
  * it also asks the former members, since the backup may be theirs. Network thread only.
  */
 final class RollCall {
+    /**
+     * @param addsYou the server that is asked is joining in the caller's list
+     * @param caller with its address, if it is no founder
+     */
+    private record Question(
+            long version, boolean addsYou, @Nullable Member caller) {}
+
+    /**
+     * @param majorityNanos for how long the server has had a majority
+     * @param servedNanos how long ago it first had one, or 0
+     * @param moved see {@link Whereabouts#inReach}
+     */
+    private record Answer(
+            long majorityNanos, long servedNanos, @Nullable MemberList newer, List<Member> moved) {}
+
     private static final Duration ASK_EVERY = Duration.ofSeconds(1);
     private static final long STEPS_BETWEEN_ASKS = ASK_EVERY.toNanos() / STEP;
 
@@ -32,10 +47,15 @@ final class RollCall {
     private final Map<Integer, MemberList> formerLists = new HashMap<>();
     private final long startedNanos;
     private long withoutMajorityNanos;
+    private long unservedNanos;
+    private boolean hasServed;
     private long steps;
 
     /** Whether a member has had a majority since before this server started. */
     private boolean clusterRan;
+
+    /** Whether a member that still runs had a majority at any time before this server started. */
+    private boolean joinedLate;
 
     private boolean heardEnough;
 
@@ -53,17 +73,17 @@ final class RollCall {
         }
     }
 
-    /** A request has the caller's version, and whether this server is joining there. A reply has the time for which this server has had a majority, and then its list if that is newer. */
     void serve(Handlers handlers) {
         handlers.put(Topic.MEMBERS, (caller, request) -> {
-            var in = new ByteReader(request);
-            long version = in.signed();
-            links.detector.outrankIfUndone(caller, version, in.unsigned() != 0);
+            Question question = Json.read(request, Question.class);
+            links.detector.outrankIfUndone(caller, question.version(), question.addsYou());
+            Optional.ofNullable(question.caller()).ifPresent(links.whereabouts::hearClaim);
             MemberList own = links.detector.memberList();
-            return CompletableFuture.completedFuture(new ByteWriter(16)
-                    .unsigned(links.detector.hasMajority() ? links.nanos() - withoutMajorityNanos : 0)
-                    .block(own.version() > version ? Json.write(own) : new byte[0])
-                    .toArray());
+            return CompletableFuture.completedFuture(Json.write(new Answer(
+                    links.detector.hasMajority() ? links.nanos() - withoutMajorityNanos : 0,
+                    hasServed ? links.nanos() - unservedNanos : 0,
+                    own.version() > question.version() ? own : null,
+                    links.whereabouts.inReach(links))));
         });
     }
 
@@ -79,19 +99,23 @@ final class RollCall {
 
     void ask(int server, Link link) {
         MemberList own = links.detector.memberList();
-        byte[] request = new ByteWriter(16)
-                .signed(own.version())
-                .unsigned(own.joining().contains(server) ? 1 : 0)
-                .toArray();
+        byte[] request = Json.write(new Question(
+                own.version(),
+                own.joining().contains(server),
+                links.whereabouts.ownClaim().orElse(null)));
         var reply = new CompletableFuture<byte[]>();
         var _ = reply.thenAccept(bytes -> {
-            var in = new ByteReader(bytes);
+            Answer answer = Json.read(bytes, Answer.class);
             boolean former = formerMembers.containsKey(server);
-            clusterRan |= in.unsigned() > links.nanos() - startedNanos && !former;
-            byte[] newer = in.block();
-            if (newer.length > 0) {
+            clusterRan |= answer.majorityNanos() > links.nanos() - startedNanos && !former;
+            joinedLate |= answer.servedNanos() > links.nanos() - startedNanos && !former;
+            MemberList newer = answer.newer();
+            if (newer != null) {
                 BiConsumer<Integer, MemberList> take = former ? formerLists::put : links.detector::offer;
-                take.accept(server, Json.read(newer, MemberList.class));
+                take.accept(server, newer);
+            }
+            if (!former) {
+                answer.moved().forEach(moved -> links.whereabouts.hearWitness(links, moved));
             }
             answered.add(server);
         });
@@ -107,10 +131,15 @@ final class RollCall {
         if (!links.detector.hasMajority()) {
             withoutMajorityNanos = links.nanos();
         }
+        if (!hasServed) {
+            unservedNanos = links.nanos();
+            hasServed = links.detector.hasMajority();
+        }
         weighFormerLists(members);
         if (steps >= FIRST_STEPS) {
             heardEnough = true;
             close();
+            links.whereabouts.seekTheSilent(links, joinedLate);
         }
         formerMembers.values().forEach(Link::keepOpen);
         // A member that is up has been through this itself.

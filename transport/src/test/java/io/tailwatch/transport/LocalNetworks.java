@@ -74,8 +74,24 @@ public final class LocalNetworks implements AutoCloseable {
     }
 
     public Network start(ClusterConfig config, Member self, Founding founding) {
+        return start(config, self, founding, List.of(self));
+    }
+
+    Network start(ClusterConfig config, Member self, List<Member> described) {
+        return start(config, self, new Founding(null), described);
+    }
+
+    private Network start(ClusterConfig config, Member self, Founding founding, List<Member> described) {
         return run(new Network(
-                vertx(self.id()), config, self, dataDir(self.id()), "graph", null, InstantSource.system(), founding));
+                vertx(self.id()),
+                config,
+                self,
+                dataDir(self.id()),
+                "graph",
+                null,
+                InstantSource.system(),
+                founding,
+                described));
     }
 
     Network start(ClusterConfig config, Member self, SlowClock clock) {
@@ -92,6 +108,7 @@ public final class LocalNetworks implements AutoCloseable {
                 null,
                 wall,
                 new Founding(null),
+                List.of(self),
                 clock::nanos));
     }
 
