@@ -2,7 +2,7 @@
 
 **Found by** reading, after an independent check by a model that wrote none of the product had suspected it.
 
-**How it showed.** A cluster was restored from copies, and added a server. The lost history resumed out of its reach. `add-server` was run for a lost server, and the newest server was the first to call it. The lost list of members then outranked the restored one.
+**How it showed.** A cluster was restored from copies, and added a server. The lost history resumed out of its reach. `add-server` was run for a lost server, and the newest server was the first to call it. On real servers all eight then took the lost list of members, and the query that was acknowledged after the restore was gone.
 
 **Cause.** To the lost server, the caller had a break, an earlier resume and a higher id than all that it knew. That is just how [a history looks that volume snapshots have undone](bug-snapshots-from-before-a-move.md), so it raised its own list.
 The same happened if the caller was a member of the backup that the lost history had retired, and had the highest id.

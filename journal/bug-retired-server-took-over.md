@@ -14,6 +14,7 @@ Status: open. It is fixed while the true cluster keeps its majority; see "Not co
 
 **Cost.** One more field in a reply. A lost history that has a majority no longer loses the servers that restart one at a time.
 
-**Not covered.** If retired servers resume from old volume snapshots with a majority of their own, and the true cluster then loses its majority and restarts, that is just what a wanted restore looks like, and the old servers win. Telling the two apart takes the operator's word that a restore is wanted, which was not tried.
+**Not covered.** If retired servers resume from old volume snapshots with a majority of their own, and the true cluster then loses its majority and restarts, that is just what a wanted restore looks like, and the old servers win. No server can tell the two apart. In both, the old servers hold the same snapshots and resume first, and the later ones then start from the same disks. Only the operator's wish differs, so any rule that keeps the later history here undoes a wanted restore.
+Asking for the operator's word was not tried: it adds a step to every restore from snapshots.
 
 **Test.** `RollCallTest.aRetiredServerFromItsBackupDoesNotTakeOverAClusterThatRuns`. `retiredServersFromSnapshotsDoNotTakeOverAClusterThatRestarts` shows what is open, and is expected to fail.
