@@ -75,10 +75,14 @@ public final class Network implements Peers, AutoCloseable {
             String graphFingerprint,
             @Nullable Keys keys,
             InstantSource wall) {
-        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, new Founding(null));
+        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, new Founding(null), List.of(member));
     }
 
-    /** The same for a server whose disk may hold a history. */
+    /**
+     * The same for a server whose disk may hold a history.
+     *
+     * @param described the added servers that the configuration describes, with the hosts at which they are called
+     */
     public Network(
             Vertx vertx,
             ClusterConfig config,
@@ -87,8 +91,9 @@ public final class Network implements Peers, AutoCloseable {
             String graphFingerprint,
             @Nullable Keys keys,
             InstantSource wall,
-            Founding founding) {
-        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, founding, System::nanoTime);
+            Founding founding,
+            List<Member> described) {
+        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, founding, described, System::nanoTime);
     }
 
     Network(
@@ -100,12 +105,14 @@ public final class Network implements Peers, AutoCloseable {
             @Nullable Keys keys,
             InstantSource wall,
             Founding founding,
+            List<Member> described,
             LongSupplier nanos) {
         Context loop = ((VertxInternal) vertx).createEventLoopContext();
         thread = loop;
         self = member.id();
         var hello = Hello.of(config, graphFingerprint, self);
         var memberFile = new MemberFile(dataDir, config);
+        MemberList saved = memberFile.load();
         // Vert.x would only log a bug, and go on with the detector's state half changed.
         loop.exceptionHandler(bug ->
                 Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), bug));
@@ -120,12 +127,17 @@ public final class Network implements Peers, AutoCloseable {
                 client,
                 hello,
                 founding,
-                config.members(),
+                new Whereabouts(
+                        hello,
+                        config.members(),
+                        described,
+                        memberFile.moved(),
+                        moved -> memberWriter.execute(() -> memberFile.saveMoved(moved))),
                 memberFile.everyKnown(),
                 nanos,
                 notes -> new FailureDetector(
                         new FailureDetector.Setup(
-                                member.id(), !config.schedule().manual(), memberFile.load(), save, notes),
+                                member.id(), !config.schedule().manual(), saved, save, notes),
                         nanos,
                         wall,
                         ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)));
@@ -224,6 +236,7 @@ public final class Network implements Peers, AutoCloseable {
             detector.stop();
             links.follow(List.of());
             links.rollCall.close();
+            links.whereabouts.close();
             return server.close().eventually(client::close).onComplete(_ -> callers.closeAll());
         });
         CompletableFuture.runAsync(() -> {}, memberWriter)
