@@ -2,6 +2,7 @@ package io.tailwatch.transport;
 
 import static io.tailwatch.transport.DetectorTimes.ASKING;
 import static io.tailwatch.transport.DetectorTimes.LEASE;
+import static io.tailwatch.transport.DetectorTimes.PATIENCE;
 import static io.tailwatch.transport.DetectorTimes.SILENCE;
 
 import io.tailwatch.transport.Liveness.Verdict;
@@ -50,6 +51,7 @@ final class PeerWatch {
     private long askedAwake;
     private long heardAwake;
     private long echoedAwake;
+    private long roundTripAwake;
 
     PeerWatch(int id, long now) {
         this.id = id;
@@ -87,6 +89,8 @@ final class PeerWatch {
         if (beat.echo().run() == ownRun && (!echoed || beat.echo().sent() - roundTripStart > 0)) {
             echoed = true;
             roundTripStart = beat.echo().sent();
+            roundTripAwake = awake;
+            doubted = false;
             answered(awake);
             clock.roundTrip(beat.sent(), beat.echo(), now);
         }
@@ -118,14 +122,15 @@ final class PeerWatch {
         return echoed && roundTripStart - time >= 0;
     }
 
-    /** Any reply shows that both directions work, however long the beats are queued. */
+    /** A reply excuses beats that are queued, but not for ever: it comes on this server's connection, and they on the peer's. */
     void answered(long awake) {
-        heardAwake = awake;
-        echoedAwake = awake;
-        doubted = false;
+        if (!asking || awake - Math.max(askedAwake, roundTripAwake) < PATIENCE) {
+            heardAwake = awake;
+            echoedAwake = awake;
+        }
     }
 
-    /** Has it asked until it answers. */
+    /** Has it asked until it echoes a beat. */
     void doubt() {
         doubted = true;
     }
