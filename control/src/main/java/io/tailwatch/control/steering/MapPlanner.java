@@ -79,8 +79,7 @@ final class MapPlanner {
             return Optional.empty();
         }
         boolean someAreWell = Arrays.stream(up).anyMatch(server -> !isTooSlow(server));
-        IntPredicate unusable =
-                leavesNow.or(server -> isLost(server) || (someAreWell && isTooSlow(server) && isFailing(server, tick)));
+        IntPredicate unusable = leavesNow.or(server -> isLost(server) || (someAreWell && isTooSlow(server)));
         if (Arrays.stream(inUse).anyMatch(unusable)) {
             // One that is silent and not yet lost keeps its region.
             int[] staying = IntStream.concat(Arrays.stream(up), Arrays.stream(inUse))
@@ -210,16 +209,9 @@ final class MapPlanner {
         return liveness.verdict(server) == Liveness.Verdict.LOST;
     }
 
+    /** Its progress may look well, and yet say nothing of what gets through its link. */
     private boolean isTooSlow(int server) {
         return Drain.of(liveness, server).isUrgent();
-    }
-
-    /** A recovery costs every region a search, so a server with a slow link waits for a planned move while it keeps up. News of that is up to a tick old. */
-    private boolean isFailing(int server, long tick) {
-        Progress progress = Progress.of(liveness, server);
-        return Drain.of(liveness, server).cause() == Drain.Cause.SLOW_CORES
-                || progress.overloaded()
-                || progress.tick() < tick - 1;
     }
 
     /** The servers of every map that some region may be using, or is about to. */

@@ -170,9 +170,18 @@ class SteeringTest {
     }
 
     @Test
-    void aSlowServerThatKeepsUpLosesItsRegionByAPlannedMove() {
+    void aServerWithASlowLinkLosesItsRegionAtOnceThoughItsProgressLooksWell() {
         cluster.advance(3000);
         new Drain(Drain.Cause.SLOW_LINK, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(2));
+        cluster.advance(50);
+        assertThat(latest().map().servers()).containsExactly(0, 1, 3);
+        assertThat(latest().fromTick()).isEqualTo(cluster.closedTick());
+    }
+
+    @Test
+    void aServerWithASlowDiskLosesItsRegionByAPlannedMove() {
+        cluster.advance(3000);
+        new Drain(Drain.Cause.SLOW_DISK, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(2));
         cluster.advance(50);
         assertThat(latest().map().servers()).containsExactly(0, 1, 3);
         assertThat(latest().fromTick()).isGreaterThan(cluster.closedTick());
