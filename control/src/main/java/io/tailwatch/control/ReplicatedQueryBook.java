@@ -146,14 +146,23 @@ public final class ReplicatedQueryBook implements QueryBook {
                 });
     }
 
-    /** A server that has just woken from a suspend would date the change in the past, and one whose clock has leapt in the future. A doubt that lasts costs the majority. */
+    /** A server that has just woken from a suspend would date the change in the past, and one whose clock has leapt in the future. */
     private CompletableFuture<Void> whenSureOfTime() {
+        return whenSureOfTime(Timing.CONFIRM_TIME.dividedBy(Timing.RECHECK));
+    }
+
+    /** It counts its looks, since the clock is what it doubts. */
+    private CompletableFuture<Void> whenSureOfTime(long looksLeft) {
         if (!(liveness.mayBeBehind() || liveness.mayBeAhead()) || !liveness.hasMajority()) {
             return CompletableFuture.completedFuture(null);
         }
+        if (looksLeft == 0) {
+            return CompletableFuture.failedFuture(new ChangeException(
+                    ChangeException.Kind.UNAVAILABLE, "this server cannot confirm the time with the others"));
+        }
         var later = new CompletableFuture<Void>();
         control.loop().after(Timing.RECHECK, () -> later.complete(null));
-        return later.thenCompose(_ -> whenSureOfTime());
+        return later.thenCompose(_ -> whenSureOfTime(looksLeft - 1));
     }
 
     private long nowTick() {

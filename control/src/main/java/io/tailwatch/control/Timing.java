@@ -10,6 +10,9 @@ final class Timing {
     /** Long enough for an election, short enough that a server without a majority refuses in time. */
     static final Duration FIND_LEADER = Duration.ofMillis(1500);
 
+    /** Longer than a doubt of the time can last without costing the majority, unless heartbeats keep coming in bursts. */
+    static final Duration CONFIRM_TIME = Duration.ofMillis(1500);
+
     /** For a server that seems to be up. A voter with no news says so after half of this. */
     static final Duration CALL = Duration.ofSeconds(5);
 

@@ -124,6 +124,25 @@ class ControlTest {
     }
 
     @Test
+    void aChangeWaitsOutABriefDoubtOfTheTimeAndIsRefusedInALongOne() {
+        follower.doubtsTime = true;
+        CompletableFuture<?> waiting = add(follower, Query.of(1, 5, 10));
+        cluster.advanceMillis(1_000);
+        assertThat(waiting).isNotDone();
+        follower.doubtsTime = false;
+        cluster.await(waiting);
+
+        follower.doubtsTime = true;
+        List<CompletableFuture<?>> changes = List.of(add(follower, Query.of(2, 5, 10)), end(follower, 1));
+        cluster.advanceMillis(2_000);
+        assertThat(changes).allMatch(CompletableFuture::isDone).allSatisfy(each -> assertFails(each, Kind.UNAVAILABLE));
+        long entries = cluster.entries();
+        follower.doubtsTime = false;
+        cluster.advanceMillis(1_000);
+        assertThat(cluster.entries()).isEqualTo(entries);
+    }
+
+    @Test
     void anEntryThatIsHeldUpBetweenServersUndoesNothing() {
         cluster.await(add(voter, Query.of(7, 5, 10)));
         long since = cluster.await(follower.book.version());

@@ -99,6 +99,7 @@ final class SimulatedControl {
         final QueryBook book;
         final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
         boolean up = true;
+        boolean doubtsTime;
         QueryLimit limit = QueryLimit.NONE;
 
         /** While this is set, its proposals wait here. */
@@ -113,6 +114,11 @@ final class SimulatedControl {
             this.id = id;
             control = new Control(time, AppliedLog.config(Schedule.WALL), this, this, this);
             book = new ReplicatedQueryBook(time, Schedule.WALL, this, control, () -> limit);
+        }
+
+        @Override
+        public boolean mayBeAhead() {
+            return doubtsTime;
         }
 
         @Override
