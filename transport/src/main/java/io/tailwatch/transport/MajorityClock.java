@@ -77,7 +77,8 @@ final class MajorityClock {
         long[] lows = clocks.stream().mapToLong(Span::low).sorted().toArray();
         long[] highs = clocks.stream().mapToLong(Span::high).sorted().toArray();
         var median = new Span(lows[(lows.length - 1) / 2], highs[highs.length / 2]);
-        long before = known ? offset : own;
+        long provenSpread = lows[lows.length - 1] - highs[0];
+        long before = known ? offset : firstGuess(own, median, provenSpread, learned);
         shownByClocks |= median.isWithin(TOLERANCE_NANOS);
         if (shownByClocks) {
             offset = median.nearestTo(before);
@@ -90,8 +91,16 @@ final class MajorityClock {
                 && !median.isWithin(DISPUTED_NANOS)
                 && learned.filter(theirs -> theirs.distanceTo(offset) > DISPUTED_NANOS)
                         .isPresent();
-        warnOfDisagreement(own, lows[lows.length - 1] - highs[0]);
+        warnOfDisagreement(own, provenSpread);
         return !disputed && (median.isWithin(TOLERANCE_NANOS) || learned.isPresent());
+    }
+
+    /** Two servers that each began from its own clock would dispute a skew that is allowed. A slow round trip is no skew. */
+    private static long firstGuess(long own, Span median, long provenSpread, Optional<Span> learned) {
+        if (median.isWithin(DISPUTED_NANOS) || provenSpread < DISPUTED_NANOS / 2) {
+            return own;
+        }
+        return learned.map(theirs -> theirs.nearestTo(own)).orElse(median.low() + (median.high() - median.low()) / 2);
     }
 
     private void warnOfDisagreement(long own, long provenSpread) {
