@@ -163,12 +163,24 @@ final class ReplicaMover {
         if (voters.size() <= Math.max(attainable, Math.min(wanted.size(), Placement.SHARD_REPLICAS))) {
             return Optional.empty();
         }
-        long enough = Math.max(wanted.stream().filter(local.liveness()::isUp).count(), (voters.size() - 1) / 2 + 1);
         return voters.stream()
                 .filter(voter -> !wanted.contains(voter))
-                .filter(voter -> ready.contains(voter) ? ready.size() > enough : ready.size() > voters.size() / 2)
+                .filter(voter -> ready.contains(voter)
+                        ? canSpare(voter, wanted, voters, ready)
+                        : ready.size() > voters.size() / 2)
                 .min(Comparator.<Integer, Boolean>comparing(ready::contains)
                         .thenComparing(voter -> voter == local.self()));
+    }
+
+    /** It stays until a server that has just gone down is back or given up, unless it is sick and would slow each commit. */
+    private boolean canSpare(int working, List<Integer> wanted, List<Integer> voters, List<Integer> ready) {
+        Liveness liveness = local.liveness();
+        boolean isWell = !Drain.of(liveness, working).cause().isSickness();
+        long expected = wanted.stream()
+                .filter(server -> liveness.isUp(server) || (isWell && placement.countsOn(server)))
+                .count();
+        // One that has just died still seems to keep up.
+        return ready.stream().filter(liveness::isUp).count() > Math.max(expected, (voters.size() - 1) / 2 + 1);
     }
 
     private void add(Replica replica, List<Integer> voters, int server) throws IOException {

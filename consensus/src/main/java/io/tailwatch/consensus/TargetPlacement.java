@@ -24,6 +24,7 @@ final class TargetPlacement {
     private volatile List<Object> placedFor = List.of();
     private volatile Set<Integer> retiring = Set.of();
     private volatile Set<Integer> withoutRegion = Set.of();
+    private volatile Set<Integer> countedOn = Set.of();
     private volatile List<List<Integer>> groups;
 
     /** @param replaceAfter how long a server may be down before its replicas move */
@@ -60,6 +61,11 @@ final class TargetPlacement {
         return groups.get(group);
     }
 
+    /** Whether the placement takes the server for available, as it does for a while after it has gone down. */
+    boolean countsOn(int server) {
+        return countedOn.contains(server);
+    }
+
     /** Whether a group with these voters is to gain or lose one. It may, until new zones have been taken in. */
     boolean moves(int group, List<Integer> voters) {
         return !placedFor.contains(Zones.of(liveness.members()))
@@ -87,6 +93,7 @@ final class TargetPlacement {
         Zones zones = Zones.of(liveness.members());
         if (!up.isEmpty() && !placedFor.equals(List.of(up, down, zones))) {
             groups = Placement.of(shards, up, down, zones);
+            countedOn = Set.copyOf(up);
             placedFor = List.of(up, down, zones);
         }
     }

@@ -279,6 +279,33 @@ class ReplicationTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aWorkingVoterStaysWhileAnotherHasJustGoneDown() throws InterruptedException {
+        try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            awaitPlacement(cluster, List.of(0, 1, 2, 3), List.of());
+            int leader = cluster.leader(SHARD);
+            List<Integer> followers = TargetPlacement.founding(cluster.config).get(SHARD).stream()
+                    .filter(server -> server != leader)
+                    .toList();
+            int down = followers.getFirst();
+            int retiring = followers.getLast();
+            cluster.stop(down);
+            await("it is missed", () -> !cluster.get(leader).replicas(SHARD).contains(down));
+            cluster.all().forEach(server -> server.place(Set.of(retiring), Set.of()));
+            int spare = 6 - leader - down - retiring;
+            await("the new replica", () -> cluster.get(leader).replicas(SHARD).contains(spare));
+
+            Thread.sleep(2_000);
+            assertThat(cluster.get(leader).voters(SHARD)).contains(leader, retiring, spare);
+
+            cluster.start(down);
+            cluster.get(down).place(Set.of(retiring), Set.of());
+            await("the drop", () -> !cluster.get(leader).voters(SHARD).contains(retiring));
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aReturningServerTakesNoLeadFromOneThatHasNoOther() {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
