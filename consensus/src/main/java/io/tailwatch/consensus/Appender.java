@@ -37,7 +37,7 @@ final class Appender extends LogAppenderBase {
     private static final int HEARTBEAT_MILLIS = 150;
 
     private static final int RETRY_MILLIS = 50;
-    private static final int KEPT_UP_MILLIS = 1_500;
+    static final int KEPT_UP_MILLIS = 1_500;
     private static final int BATCH_BYTES = 512 << 10;
 
     /** A server that is up may take this long to install a snapshot or take an entry, before its joining is given up. */
@@ -87,10 +87,13 @@ final class Appender extends LogAppenderBase {
         return isRunning() && now - keptUpAt < KEPT_UP_MILLIS ? now - keptUpSince : -1;
     }
 
+    boolean isAnswered() {
+        return getFollower().getLastRpcResponseTime().elapsedTimeMs() < KEPT_UP_MILLIS;
+    }
+
     /** The oldest entry that the follower still needs, unless it has gone silent. */
     long oldestNeeded() {
-        boolean alive =
-                sendingSnapshot || getFollower().getLastRpcResponseTime().elapsedTimeMs() < KEPT_UP_MILLIS;
+        boolean alive = sendingSnapshot || isAnswered();
         return alive && isRunning() ? getFollower().getNextIndex() - 1 : Long.MAX_VALUE;
     }
 

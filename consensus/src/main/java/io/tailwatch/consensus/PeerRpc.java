@@ -57,6 +57,11 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
         return appender == null ? -1 : appender.keptUpMillis();
     }
 
+    boolean isAnsweredBy(int follower) {
+        Appender appender = appenders.get(follower);
+        return appender != null && appender.isAnswered();
+    }
+
     /** Rises while an election is running. */
     long votesAsked() {
         return votesAsked.get();

@@ -241,6 +241,12 @@ final class Replica implements AutoCloseable {
         return watchdog.isStalled();
     }
 
+    /** Whether so many voters have lately answered this leader that they are a majority with it. */
+    boolean isFollowed() {
+        List<Integer> voters = voters();
+        return voters.stream().filter(rpc::isAnsweredBy).count() >= voters.size() / 2;
+    }
+
     long keptUpMillis(int follower) {
         return rpc.keptUpMillis(follower);
     }

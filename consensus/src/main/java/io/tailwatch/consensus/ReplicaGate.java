@@ -31,6 +31,7 @@ final class ReplicaGate {
     private final Predicate<List<UnprovenRestart>> undone;
     private volatile @Nullable Fence fence;
     private volatile long heardAt = LocalServer.millis();
+    private volatile long followedAt = LocalServer.millis() - Appender.KEPT_UP_MILLIS;
     private volatile CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
 
     /** {@code undone} is asked before a leader's entries replace any here, and true refuses them. */
@@ -94,6 +95,11 @@ final class ReplicaGate {
 
     long silentMillis() {
         return LocalServer.millis() - heardAt;
+    }
+
+    /** Whether a leader has lately been heard in the term that the replica was in. */
+    boolean follows() {
+        return LocalServer.millis() - followedAt < Appender.KEPT_UP_MILLIS;
     }
 
     void noteHeard() {
@@ -170,6 +176,9 @@ final class ReplicaGate {
         boolean current = request.getLeaderTerm() >= replica.info().getCurrentTerm();
         if (now == null || (current && !now.admitsLeader(request.getLeaderTerm()))) {
             return REFUSED;
+        }
+        if (request.getLeaderTerm() == replica.info().getCurrentTerm()) {
+            followedAt = LocalServer.millis();
         }
         if (current) {
             noteHeard();

@@ -142,10 +142,14 @@ final class ReplicaKeeper {
         return mark.doubt() == Doubt.OLD_COPY && restored ? Doubt.UNPROVEN : mark.doubt();
     }
 
-    /** A term leaps only where its group has no leader, so that term is of another history. Never waits. */
+    /**
+     * A term leaps only where its group has no leader, so that term is of another history. A replica that hangs still names
+     * its last leader, which therefore counts only while they are in touch. Never waits.
+     */
     boolean worksWithoutLeapTo(long term) {
         Replica open = replica;
         return open != null
+                && (open.info().isLeader() ? open.isFollowed() : gate.follows())
                 && term - open.info().getCurrentTerm() >= UnprovenRestart.LEAST_LEAP
                 && gate.hasFence()
                 && open.leader().stream().anyMatch(local.liveness()::isUp);
