@@ -1,6 +1,5 @@
 package io.tailwatch.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.consensus.FoundingRecord;
 import io.tailwatch.model.BadInputException;
@@ -42,7 +41,8 @@ final class SetZonesCommand implements Callable<Integer> {
             new FoundingRecord(folder.path(), folder.config().clusterId()).write();
             if (zones.leaveAMajority(zones.names().keySet())) {
                 Progress.note("Waiting for replicas to move. It is safe to interrupt this and run it again.");
-                ClusterWatch.await(client, client.servers(), status -> isSpread(status, zones));
+                ClusterWatch.await(
+                        client, client.servers(), new ZoneWait(zones, System::nanoTime, Progress::note)::isOver);
                 System.out.println("Every shard and the control group now survive the loss of a zone.");
             }
         }
@@ -62,14 +62,5 @@ final class SetZonesCommand implements Callable<Integer> {
         Zones zones = Zones.of(zoned);
         zones.weakness(zones.names().keySet()).ifPresent(cause -> Progress.note("Warning: " + cause + "."));
         return zoned;
-    }
-
-    private static boolean isSpread(JsonNode status, Zones zones) {
-        return status.path("survives_zone_loss").asBoolean()
-                && status.path("servers")
-                        .valueStream()
-                        .allMatch(server -> server.path("zone")
-                                .asText()
-                                .equals(zones.nameOf(server.path("id").asInt())));
     }
 }
