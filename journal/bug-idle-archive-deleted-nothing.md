@@ -14,4 +14,4 @@ Found by an independent check, by a model that wrote none of the product. Files 
 
 **Test.** `ArchiverTest.filesExpireWhileTheManualClockStandsStill`.
 
-**A flaw in the fix.** It closed the open file after any silence of 5 s, so a second check got one file for each tick of over 5 s. The file is now closed only once it is due to expire. That has no test of its own.
+**A flaw in the fix.** It closed the open file after any silence of 5 s, so a second check got one file for each tick of over 5 s. The file is now closed only once it is due to expire. `ArchiverTest.aTickThatIsLongInClosingBeginsNoNewFile` shows it.

@@ -10,6 +10,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
@@ -184,12 +186,36 @@ public record ArchiveFolder(Path path) {
         return OptionalLong.empty();
     }
 
+    /** The newest tick that it has had, though that may have expired. */
+    OptionalLong lastTickEver() throws IOException {
+        OptionalLong held = lastTick();
+        return held.isPresent()
+                ? held
+                : ExpiredEnd.read(this).stream().mapToLong(ExpiredEnd::lastTick).findFirst();
+    }
+
     void deleteWrittenBefore(Instant limit, Optional<Path> inUse) throws IOException {
-        for (Path file : files().values()) {
+        Collection<Path> all = files().values();
+        List<Path> expired = new ArrayList<>();
+        for (Path file : all) {
             if (!inUse.equals(Optional.of(file))
                     && Files.getLastModifiedTime(file).toInstant().isBefore(limit)) {
+                expired.add(file);
+            }
+        }
+        Optional<ExpiredEnd> end = Optional.empty();
+        try {
+            if (!expired.isEmpty() && expired.size() == all.size()) {
+                end = Optional.of(new ExpiredEnd(lastTickEver().orElse(-1), new LastWitness(this).digest()));
+            }
+        } finally {
+            for (Path file : expired) {
                 Files.delete(file);
             }
+        }
+        // Only now, since the disk may have been full.
+        if (end.isPresent() && end.get().lastTick() >= 0) {
+            end.get().write(this);
         }
     }
 }

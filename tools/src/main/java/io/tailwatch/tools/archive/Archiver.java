@@ -182,7 +182,7 @@ public final class Archiver {
         folder = history;
         writer = new ArchiveWriter(history);
         witness = new LastWitness(history);
-        lastTick = history.lastTick();
+        lastTick = history.lastTickEver();
         nextTick = lastTick.orElse(-1) + 1;
         queriesThrough = -1;
     }

@@ -7,14 +7,17 @@ import io.tailwatch.model.PositionBatch;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The newest archived tick that has positions. A cluster cannot tell that all its volumes went back to one moment, but it
  * then lacks those positions.
  */
 final class LastWitness {
-    private @Nullable PositionBatch witness;
+    record Digest(long tick, long sum) {}
+
+    private static final Digest NONE = new Digest(-1, 0);
+
+    private Digest witness = NONE;
 
     LastWitness() {}
 
@@ -22,27 +25,31 @@ final class LastWitness {
         long until = Long.MAX_VALUE;
         for (long first : folder.files().descendingKeySet()) {
             folder.readTicks(first, until, this::note);
-            if (witness != null) {
+            if (!witness.equals(NONE)) {
                 return;
             }
             until = first - 1;
         }
+        witness = ExpiredEnd.read(folder).map(ExpiredEnd::witness).orElse(NONE);
+    }
+
+    Digest digest() {
+        return witness;
     }
 
     void note(PositionBatch archived) {
         if (archived.size() > 0) {
-            witness = archived;
+            witness = new Digest(archived.tick(), sum(archived));
         }
     }
 
     /** False also once the tick has left the cluster's log. */
     boolean contradicts(TailwatchClient client) throws InterruptedException {
-        PositionBatch archived = witness;
-        if (archived == null) {
+        if (witness.equals(NONE)) {
             return false;
         }
-        try (PositionExport export = client.export(archived.tick(), archived.tick())) {
-            return digest(export.next()) != digest(archived);
+        try (PositionExport export = client.export(witness.tick(), witness.tick())) {
+            return sum(export.next()) != witness.sum();
         } catch (ClientException e) {
             if (e.status() != 404) {
                 throw e;
@@ -52,7 +59,7 @@ final class LastWitness {
     }
 
     /** In any order of vehicles. */
-    private static long digest(PositionBatch tick) {
+    private static long sum(PositionBatch tick) {
         return IntStream.range(0, tick.size())
                 .mapToLong(i -> HashCommon.murmurHash3(HashCommon.murmurHash3(~tick.vehicles()[i])
                         ^ ((long) tick.edgeIds()[i] << Integer.SIZE | tick.offsetsDm()[i])))

@@ -11,13 +11,16 @@ import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.PositionBatchCodec;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,10 +33,11 @@ class ArchiverTest {
     private record Answering(String cluster, String history, long lastTick) {}
 
     /** One address leads to these in turn, each until it is asked for a tick after its last. */
-    private static final List<Answering> TURNS =
+    private List<Answering> turns =
             List.of(new Answering("a", "first", 4), new Answering("a", "restored", 9), new Answering("b", "first", 20));
 
     private int turn;
+    private long vehicle;
     private long fixedThrough = 20;
     private Duration kept = Duration.ofHours(1);
     private String clock = "\"clock\":\"manual\"";
@@ -41,18 +45,24 @@ class ArchiverTest {
     private void answer(HttpExchange exchange) throws IOException {
         byte[] body;
         if (exchange.getRequestURI().getPath().equals("/v1/positions")) {
-            long tick = Long.parseLong(exchange.getRequestURI().getQuery().replace("from=", ""));
-            turn += tick > TURNS.get(turn).lastTick() ? 1 : 0;
+            long tick = Long.parseLong(exchange.getRequestURI().getQuery().replaceAll("from=(\\d+).*", "$1"));
+            turn += tick > turns.get(turn).lastTick() ? 1 : 0;
             exchange.getResponseHeaders().add("Content-Type", PositionBatchCodec.MEDIA_TYPE);
             exchange.getResponseHeaders()
-                    .add("Tailwatch-Cluster", TURNS.get(turn).cluster());
+                    .add("Tailwatch-Cluster", turns.get(turn).cluster());
             exchange.getResponseHeaders()
-                    .add("Tailwatch-History", TURNS.get(turn).history());
-            body = PositionBatchCodec.encode(new PositionBatch.Builder(tick).build());
+                    .add("Tailwatch-History", turns.get(turn).history());
+            var batches = new ByteArrayOutputStream();
+            if (vehicle != 0) {
+                batches.write(PositionBatchCodec.encode(
+                        new PositionBatch(tick, new long[] {vehicle}, new int[1], new int[1])));
+            }
+            batches.write(PositionBatchCodec.encode(new PositionBatch.Builder(tick).build()));
+            body = batches.toByteArray();
         } else {
             body = """
                     {"cluster_id":"%s","history":"%s","graph":"g","window":2,%s,
-                     "fixed_through":%d,"forgotten_through":-1,"queries":[]}""".formatted(TURNS.get(turn).cluster(), TURNS.get(turn).history(), clock, fixedThrough)
+                     "fixed_through":%d,"forgotten_through":-1,"queries":[]}""".formatted(turns.get(turn).cluster(), turns.get(turn).history(), clock, fixedThrough)
                     .getBytes(UTF_8);
         }
         reply(exchange, body);
@@ -144,6 +154,57 @@ class ArchiverTest {
 
         assertThat(waits).hasValueGreaterThan(1);
         assertThat(left).isEmpty();
+    }
+
+    @Test
+    void aTickThatIsLongInClosingBeginsNoNewFile(@TempDir Path folder) throws IOException {
+        clock += ",\"tick_ms\":60000";
+        fixedThrough = 2;
+        AtomicInteger waits = new AtomicInteger();
+        ArchiveFolder archive = archive(folder, exchange -> {
+            if (!"from=3".equals(exchange.getRequestURI().getQuery())) {
+                answer(exchange);
+            } else if (waits.getAndIncrement() > 0) {
+                fixedThrough = 20;
+                answer(exchange);
+            }
+        });
+
+        assertThat(waits).hasValueGreaterThan(1);
+        assertThat(archive.lastTick()).hasValue(4);
+        assertThat(archive.files()).containsOnlyKeys(0L);
+    }
+
+    @Test
+    void ticksThatHaveExpiredAreNotArchivedAgain(@TempDir Path folder) throws IOException {
+        ArchiveFolder archive = archiveAllTurns(folder);
+        expireAll(archive);
+
+        turn = 0;
+        archiveAllTurns(folder);
+
+        assertThat(archive.files()).isEmpty();
+        assertThat(new Histories(archive).numbered(2).files()).isEmpty();
+    }
+
+    @Test
+    void unlessTheClusterHasGoneBackAndHasOthersInTheirPlace(@TempDir Path folder) throws IOException {
+        vehicle = 1;
+        ArchiveFolder archive = archiveAllTurns(folder);
+        expireAll(archive);
+
+        turn = 0;
+        vehicle = 2;
+        turns = List.of(new Answering("a", "first", 6), new Answering("b", "first", 20));
+        archiveAllTurns(folder);
+
+        assertThat(new Histories(archive).numbered(3).firstGap(0, 6)).isEmpty();
+    }
+
+    private static void expireAll(ArchiveFolder archive) throws IOException {
+        for (ArchiveFolder history : new Histories(archive).all().values()) {
+            history.deleteWrittenBefore(Instant.MAX, Optional.empty());
+        }
     }
 
     private ArchiveFolder archiveAllTurns(Path folder) throws IOException {

@@ -1,0 +1,32 @@
+package io.tailwatch.tools.archive;
+
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** How far a history had got when its newest file expired. A cluster whose clock stands still has those ticks yet. */
+record ExpiredEnd(long lastTick, LastWitness.Digest witness) {
+    private static Path fileIn(ArchiveFolder folder) {
+        return folder.path().resolve("expired");
+    }
+
+    static Optional<ExpiredEnd> read(ArchiveFolder folder) throws IOException {
+        try {
+            ByteBuffer in = ByteBuffer.wrap(DurableFiles.read(fileIn(folder)));
+            return Optional.of(new ExpiredEnd(in.getLong(), new LastWitness.Digest(in.getLong(), in.getLong())));
+        } catch (NoSuchFileException | DurableFiles.DamagedException unknown) {
+            return Optional.empty();
+        }
+    }
+
+    void write(ArchiveFolder folder) throws IOException {
+        ByteBuffer out = ByteBuffer.allocate(3 * Long.BYTES)
+                .putLong(lastTick)
+                .putLong(witness.tick())
+                .putLong(witness.sum());
+        DurableFiles.replace(fileIn(folder), DurableFiles.seal(out.array()));
+    }
+}
