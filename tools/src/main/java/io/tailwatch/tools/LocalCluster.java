@@ -1,5 +1,7 @@
 package io.tailwatch.tools;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.consensus.DataStamp;
@@ -20,9 +22,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Server processes on this machine's loopback. They stop when it is closed or this JVM exits. */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration HINT_EVERY = Duration.ofSeconds(5);
     private static final Duration FIRST_TICK_PATIENCE = Duration.ofSeconds(10);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -179,6 +184,8 @@ public final class LocalCluster implements AutoCloseable {
     /** Waits until every server says that it is ready. */
     public void awaitReady() throws IOException, InterruptedException {
         long giveUpNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        long hintNanos = System.nanoTime() + HINT_EVERY.toNanos();
+        Set<String> hinted = new HashSet<>();
         try (TailwatchClient client = new TailwatchClient(clientOptions());
                 Progress progress = new Progress("Starting servers", servers.size())) {
             for (int ready = 0; ready < servers.size(); ) {
@@ -193,9 +200,28 @@ public final class LocalCluster implements AutoCloseable {
                     throw new IOException("server %d is not ready after %d minutes (log: %s)"
                             .formatted(server.member().id(), READY_TIMEOUT.toMinutes(), server.log()));
                 }
+                if (System.nanoTime() - hintNanos > 0) {
+                    hintAtAcceptingLoss(client, server, hinted);
+                    hintNanos = System.nanoTime() + HINT_EVERY.toNanos();
+                }
                 progress.at(ready);
                 Thread.sleep(25);
             }
+        }
+    }
+
+    /** Such a wait may never end without the operator. Lines that differ only in their numbers are shown once. */
+    private static void hintAtAcceptingLoss(TailwatchClient client, ServerProcess server, Set<String> hinted)
+            throws InterruptedException {
+        try {
+            for (JsonNode line : client.status(server.url()).path("problems")) {
+                String problem = line.asText();
+                if (problem.contains("accept-loss") && hinted.add(problem.replaceAll("\\d", ""))) {
+                    Progress.note("server " + server.member().id() + ": " + problem);
+                }
+            }
+        } catch (ClientException notListeningYet) {
+            // It is asked again.
         }
     }
 
