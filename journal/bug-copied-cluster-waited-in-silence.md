@@ -1,6 +1,6 @@
 # `cluster` did not say that a copied folder needs `accept-loss`
 
-**Found by** reading.
+**Found by** an earlier review, and then shown on a real server.
 
 **How it showed.** On a copy of a one-server cluster's folder, it showed only its progress, and gave up after five minutes.
 
