@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import io.tailwatch.client.MissedChanges.Change;
 import io.tailwatch.model.Query;
 import java.time.Duration;
 import java.util.Collection;
@@ -7,13 +8,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Finds the queries that the new cluster of a move does not have as the old one does. It changes neither. */
-record Comparison(Router old, Router next, Backoff backoff) {
+/**
+ * Finds the queries that the new cluster of a move does not have as the old one does. It changes neither.
+ *
+ * @param missed this client's own failed changes
+ */
+record Comparison(Router old, Router next, Set<Change> missed, Backoff backoff) {
     /** A change reaches the old cluster first, and may then wait for an election in the new one. */
     private static final Duration TIME_TO_ARRIVE = Duration.ofSeconds(3);
 
@@ -69,8 +75,21 @@ record Comparison(Router old, Router next, Backoff backoff) {
         if (copy.stated().equals(original.stated()) && copy.wasCutShort() == original.wasCutShort()) {
             return true;
         }
+        // An end may be repeated long after the id's next query was added to the old cluster.
+        if (copy.wasCutShort() && isEarlier(copy, original)) {
+            return false;
+        }
         // A booked query's first tick does not tell when it was added.
         return (copy.wasCutShort() || copy.fromTick() == null) && changedAt(copy) > changedAt(original) + RACING_TICKS;
+    }
+
+    /** Whether the new cluster's query had the id before the old one's. If ticks cannot tell, only this client's failure does. */
+    private boolean isEarlier(ShownQuery inNext, ShownQuery original) {
+        boolean ticksTell = inNext.fromTick() == null && original.fromTick() == null;
+        if (inNext.stated().equals(original.stated())) {
+            return ticksTell && inNext.first() + RACING_TICKS < original.first();
+        }
+        return missed.contains(Change.adding(original.stated())) || (ticksTell && inNext.first() <= original.first());
     }
 
     private static long changedAt(ShownQuery query) {

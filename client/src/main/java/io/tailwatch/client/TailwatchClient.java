@@ -154,7 +154,7 @@ public final class TailwatchClient implements AutoCloseable {
         if (!feeds.isEmpty() || !missed.isEmpty()) {
             Predicate<Query> subject =
                     MissedChanges.subjectOf(missed.keySet()).or(query -> feeds.contains(Call.feedPath(query.feed())));
-            if (new Comparison(old.router, next.router, backoff).requireAlike(subject)) {
+            if (new Comparison(old.router, next.router, missed.keySet(), backoff).requireAlike(subject)) {
                 next.missed.forget(missed.keySet(), missed);
             }
         }

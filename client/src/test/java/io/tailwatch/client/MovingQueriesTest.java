@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -572,20 +573,74 @@ class MovingQueriesTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "a repeated end passes for a finished backend's", withExceptions = AssertionError.class)
-    void aRepeatedEndDoesNotSettleTheFailedAdditionAfterIt() throws InterruptedException {
-        try (var brief = new TailwatchClient(old.options().withGiveUpAfter(Duration.ofSeconds(2)), next.options())) {
-            addToBoth();
+    private TailwatchClient briefClient() {
+        return new TailwatchClient(old.options().withGiveUpAfter(Duration.ofSeconds(2)), next.options());
+    }
+
+    private void failInNew(ThrowingCallable change) {
+        next.down = true;
+        assertThatThrownBy(change).isInstanceOf(ClientException.class);
+        next.down = false;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatedEndDoesNotSettleTheFailedAdditionAfterIt(boolean wasBooked) throws InterruptedException {
+        try (var brief = briefClient()) {
+            client.addQuery(wasBooked ? firstOver(600, Query.FOREVER) : FIRST);
             publish(1);
             old.end(7);
-            next.down = true;
-            assertThatThrownBy(() -> brief.addQuery(SECOND)).isInstanceOf(ClientException.class);
-            next.down = false;
+            failInNew(() -> brief.addQuery(SECOND));
             publish(10);
             next.end(7);
 
             assertThatThrownBy(brief::finishMove).hasMessageContaining("missed changes");
+            brief.addQuery(SECOND);
+            brief.finishMove();
+            assertThat(next.standing()).containsExactly(SECOND);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFeedStaysIfAnotherBackendsLateEndIsAllThatTheNewClusterHas(boolean isSameBody) {
+        try (var brief = briefClient()) {
+            addToBoth();
+            brief.subscribeToFeed("default", 1, Query.FOREVER, heard);
+            publish(5);
+            old.end(7);
+            old.add(isSameBody ? FIRST : SECOND);
+            publish(10);
+            next.end(7);
+
+            assertThatThrownBy(brief::moveSubscriptions).hasMessageContaining("[7]");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Query.AT_ONCE, 600})
+    void aFeedMovesIfAFinishedBackendHasEndedTheIdsNextQueryToo(long fromTick) throws InterruptedException {
+        client.addQuery(SECOND);
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        publish(1);
+        next.end(7);
+        next.add(firstOver(fromTick, Query.FOREVER));
+        publish(10);
+        next.end(7);
+
+        assertThatCode(client::finishMove).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aFailedAdditionIsSettledOnceAFinishedBackendHasEndedItsCopy() {
+        try (var brief = briefClient()) {
+            failInNew(() -> brief.addQuery(FIRST));
+            publish(3);
+            next.add(FIRST);
+            publish(10);
+            next.end(7);
+
+            assertThatCode(brief::finishMove).doesNotThrowAnyException();
         }
     }
 
