@@ -7,7 +7,7 @@ From then on `finishMove` told the first backend to repeat its change, and the r
 
 **Cause.** [An earlier fix](bug-finish-passed-over-a-failed-change.md) noted failed changes and never forgot one. Their ids were still compared when finished backends had left the old cluster stale.
 
-**Fix.** `MissedChanges` forgets a change when its repeat succeeds, when its repeat finds the id taken in the new cluster, or when a step has compared it without refusing. So repeating, which the refusal advises, is a way out.
+**Fix.** `MissedChanges` forgets a change when its repeat succeeds, or when a step has compared it without refusing. It passes over one whose repeat found the id taken in the new cluster, [while it still is](bug-taken-id-settled-a-failed-addition.md). So repeating, which the refusal advises, is a way out.
 
 **Not chosen.** Forgetting at any later success with the same id. An end of an earlier `StandingQuery` succeeds and mends nothing.
 

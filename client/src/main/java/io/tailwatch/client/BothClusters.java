@@ -55,10 +55,7 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
             return new BothClusters<>(first, Optional.of(second));
         } catch (ClientException failure) {
             if (!next.isLeft()) {
-                // A 409 is for an id that a finished backend may be using, which is no reason not to finish.
-                if (failure.status() == 409) {
-                    next.missed.forget(parts, missedBefore);
-                } else if (first.isPresent()) {
+                if (first.isPresent()) {
                     next.missed.add(parts, failure);
                 }
                 throw first.isPresent() ? failure.afterAnEffect() : failure;

@@ -3,6 +3,7 @@ package io.tailwatch.client;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,10 @@ final class MissedChanges {
         static Change endingFeed(String feed) {
             return new Change(null, feed, null, null);
         }
+
+        private boolean clashesWith(Map<Long, Query> standing) {
+            return added != null && !added.equals(standing.getOrDefault(added.id(), added));
+        }
     }
 
     private final Map<Change, ClientException> failures = new ConcurrentHashMap<>();
@@ -39,6 +44,25 @@ final class MissedChanges {
 
     Map<Change, ClientException> soFar() {
         return Map.copyOf(failures);
+    }
+
+    /**
+     * Leaves out an addition that has found its id taken, while it still is. A finished backend may be using the id, so no
+     * repeat would help.
+     */
+    Map<Change, ClientException> worthRepeating(Router next, Backoff backoff) throws InterruptedException {
+        Map<Change, ClientException> due = new HashMap<>(failures);
+        if (due.values().stream().anyMatch(MissedChanges::isConflict)) {
+            Map<Long, Query> standing = ShownQuery.standing(next, backoff);
+            due.entrySet()
+                    .removeIf(entry ->
+                            isConflict(entry.getValue()) && entry.getKey().clashesWith(standing));
+        }
+        return due;
+    }
+
+    private static boolean isConflict(ClientException failure) {
+        return failure.status() == 409;
     }
 
     /** Keeps any that has failed again since {@link #soFar} gave these failures. */

@@ -150,7 +150,7 @@ public final class TailwatchClient implements AutoCloseable {
             next.router.hasPositionsFrom = closed - 2 * status.path("window").asLong() + 2;
         }
         Set<String> feeds = subscriptions.feedPathsIn(old.router);
-        Map<MissedChanges.Change, ClientException> missed = next.missed.soFar();
+        Map<MissedChanges.Change, ClientException> missed = next.missed.worthRepeating(next.router, backoff);
         if (!feeds.isEmpty() || !missed.isEmpty()) {
             Predicate<Query> subject =
                     MissedChanges.subjectOf(missed.keySet()).or(query -> feeds.contains(Call.feedPath(query.feed())));

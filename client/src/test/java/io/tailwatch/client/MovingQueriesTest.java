@@ -631,6 +631,44 @@ class MovingQueriesTest {
         assertThatCode(client::finishMove).doesNotThrowAnyException();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAdditionThatFoundItsIdTakenIsMissedOnceTheIdIsFree(boolean movesMeanwhile) throws InterruptedException {
+        try (var brief = briefClient()) {
+            addToBoth();
+            publish(1);
+            old.end(7);
+            assertThatThrownBy(() -> brief.addQuery(SECOND)).hasMessageContaining("in the new cluster");
+            if (movesMeanwhile) {
+                brief.moveSubscriptions();
+            }
+            publish(10);
+            next.end(7);
+
+            assertThatThrownBy(brief::finishMove).hasMessageContaining("[7]");
+            brief.addQuery(SECOND);
+            brief.finishMove();
+            assertThat(next.standing()).containsExactly(SECOND);
+        }
+    }
+
+    @Test
+    void aTakenIdDoesNotSettleTheRestOfItsBatch() throws InterruptedException {
+        try (var brief = briefClient()) {
+            Query other = Query.of(8, 3, 1);
+            next.add(FIRST);
+            // The fake reads only the first of a batch.
+            old.add(other);
+            assertThatThrownBy(() -> brief.addQueries(List.of(SECOND, other)))
+                    .hasMessageContaining("in the new cluster");
+
+            assertThatThrownBy(brief::finishMove).hasMessageContaining("[8]");
+            brief.addQuery(other);
+            brief.finishMove();
+            assertThat(next.standing()).containsExactly(FIRST, other);
+        }
+    }
+
     @Test
     void aFailedAdditionIsSettledOnceAFinishedBackendHasEndedItsCopy() {
         try (var brief = briefClient()) {
