@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MoveTest {
@@ -156,8 +156,8 @@ class MoveTest {
 
     /** Once subscribers have moved, another backend may finish, and send only to the new cluster. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anExportFailsOnceItsClusterIsLeft(boolean finishes) throws IOException, InterruptedException {
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void anExportFailsOnceItsClusterIsLeft(boolean moves, boolean finishes) throws IOException, InterruptedException {
         try (FakeServer old = new FakeServer((number, exchange) -> {
                     exchange.sendResponseHeaders(200, 0);
                     for (long tick = 5; tick <= 6; tick++) {
@@ -169,7 +169,9 @@ class MoveTest {
                 TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next));
                 PositionExport export = client.export(5, Query.FOREVER)) {
             assertThat(export.next().tick()).isEqualTo(5);
-            client.moveSubscriptions();
+            if (moves) {
+                client.moveSubscriptions();
+            }
             if (finishes) {
                 client.finishMove();
             }
@@ -206,6 +208,18 @@ class MoveTest {
                 assertThat(export.next().tick()).isEqualTo(tick);
             }
             assertThatThrownBy(export::next).hasMessageContaining("open another from tick 19");
+        }
+    }
+
+    @Test
+    void anExportFailsEvenAtAClosedTickOnceTheMoveIsFinished() throws IOException, InterruptedException {
+        try (FakeServer old = exporting();
+                FakeServer next = exporting();
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next));
+                PositionExport export = client.export(5, Query.FOREVER)) {
+            assertThat(export.next().tick()).isEqualTo(5);
+            client.finishMove();
+            assertThatThrownBy(export::next).hasMessageContaining("open another from tick 6");
         }
     }
 
