@@ -139,15 +139,11 @@ public final class TailwatchClient implements AutoCloseable {
         Cluster next = moving().get(1);
         if (clusters.serving().equals(old)) {
             // A client with no subscription would otherwise leave a live cluster for a dead one.
-            JsonNode status = Json.read(
-                    next.router.lastReply(Call.of("GET", "/v1/status"), backoff).bodyOfRead(), JsonNode.class);
+            Progress now = Progress.of(next.router, backoff);
             // It is ready, so its queries were copied at least 2W - 1 ticks ago.
-            next.router.hasQueriesFrom = status.path("fixed_through").asLong()
-                    - 2 * status.path("window").asLong()
-                    + 1;
-            long closed = closedThrough(status);
-            old.router.hasPositionsThrough = closed;
-            next.router.hasPositionsFrom = closed - 2 * status.path("window").asLong() + 2;
+            next.router.hasQueriesFrom = now.fixedThrough() - 2 * now.window() + 1;
+            old.router.hasPositionsThrough = now.closedThrough();
+            next.router.hasPositionsFrom = now.closedThrough() - 2 * now.window() + 2;
         }
         Set<String> feeds = subscriptions.feedPathsIn(old.router);
         Map<MissedChanges.Change, ClientException> missed = next.missed.worthRepeating(next.router, backoff);
@@ -159,18 +155,6 @@ public final class TailwatchClient implements AutoCloseable {
             }
         }
         serveFrom(next, false, backoff);
-    }
-
-    /** On the wall clock a tick is fixed as it starts, and closes some time after it ends. */
-    private static long closedThrough(JsonNode status) {
-        long fixed = status.path("fixed_through").asLong();
-        return status.path("clock").asText().equals("manual")
-                ? fixed
-                : fixed
-                        - 1
-                        + Math.floorDiv(
-                                -status.path("close_delay_ms").asLong(),
-                                status.path("tick_ms").asLong(1));
     }
 
     /** The cluster serves only once every stream that was open has got there, so a failure leaves the other in charge. */
@@ -376,6 +360,12 @@ public final class TailwatchClient implements AutoCloseable {
     /** The cluster as any server sees it. */
     public JsonNode status() throws InterruptedException {
         return read(Call.of("GET", "/v1/status"));
+    }
+
+    /** The newest tick whose queries are fixed. Unlike a {@link #status()}, it is not that of a server that is behind. */
+    public long fixedThrough() throws InterruptedException {
+        Router router = router();
+        return Progress.of(router, router.newBackoff()).fixedThrough();
     }
 
     /** The cluster as this server sees it, with its own costs. Asks once. */

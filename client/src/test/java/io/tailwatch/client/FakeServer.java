@@ -38,9 +38,17 @@ final class FakeServer implements AutoCloseable {
 
     /** Makes it say at once that it is alive, as a server does that is only waiting for an election. */
     FakeServer alive() {
-        server.createContext("/healthz", exchange -> {
+        return answering("/healthz", 200);
+    }
+
+    FakeServer ready(boolean isReady) {
+        return answering("/readyz", isReady ? 200 : 503);
+    }
+
+    private FakeServer answering(String path, int status) {
+        server.createContext(path, exchange -> {
             try (exchange) {
-                reply(exchange, 200, "{}");
+                reply(exchange, status, "{}");
             }
         });
         return this;

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MoveTest {
@@ -181,12 +182,13 @@ class MoveTest {
 
     /** Ticks up to 18 have closed, and every tick is empty. */
     private static FakeServer exporting() throws IOException {
+        return exporting("'clock':'wall','fixed_through':20");
+    }
+
+    private static FakeServer exporting(String state) throws IOException {
         return new FakeServer((number, exchange) -> {
             if (!exchange.getRequestURI().getPath().equals("/v1/positions")) {
-                FakeServer.reply(
-                        exchange,
-                        200,
-                        "{'clock':'wall','tick_ms':1000,'close_delay_ms':200,'window':3,'fixed_through':20}");
+                FakeServer.reply(exchange, 200, "{'tick_ms':1000,'close_delay_ms':200,'window':3," + state + "}");
                 return;
             }
             long from = Long.parseLong(exchange.getRequestURI().getQuery().replace("from=", ""));
@@ -233,6 +235,28 @@ class MoveTest {
                     PositionExport whole = client.export(14, Query.FOREVER)) {
                 assertThatThrownBy(early::next).hasMessageContaining("before tick 14");
                 assertThat(whole.next().tick()).isEqualTo(14);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'clock':'wall','majority':false,'now_ms':9500,'fixed_through':9",
+                "'clock':'wall','majority':true,'now_ms':21500,'fixed_through':-1",
+                "'clock':'manual','majority':true,'fixed_through':9"
+            })
+    void aServerThatIsBehindDoesNotSetTheTickOfTheMove(String state) throws IOException, InterruptedException {
+        boolean isManual = state.contains("manual");
+        try (FakeServer old = exporting();
+                FakeServer behind = exporting(state).ready(false);
+                FakeServer next =
+                        (isManual ? exporting("'clock':'manual','fixed_through':18") : exporting()).ready(true);
+                TailwatchClient client =
+                        new TailwatchClient(FakeServer.options(old), FakeServer.options(behind, next))) {
+            client.moveSubscriptions();
+            try (PositionExport early = client.export(13, Query.FOREVER)) {
+                assertThatThrownBy(early::next).hasMessageContaining("before tick 14");
             }
         }
     }

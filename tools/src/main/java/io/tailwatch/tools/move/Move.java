@@ -84,7 +84,7 @@ public final class Move {
             return Optional.of("the new cluster's windows are not whole");
         }
 
-        long from = currentTick() + LEAD_TICKS;
+        long from = old.fixedThrough() + LEAD_TICKS;
         List<String> feeds = new ArrayList<>(latest.orElse(first).feeds());
         Collections.shuffle(feeds);
         Agreement.Figures figures = Agreement.measure(
@@ -115,7 +115,7 @@ public final class Move {
     /** Returns its last pass over the queries, and stops at one that had to copy any. */
     private Optional<QueryCopy.Pass> awaitWholeWindows(WholeWindows windows) throws IOException, InterruptedException {
         Optional<QueryCopy.Pass> latest = Optional.empty();
-        long from = Math.max(0, currentTick());
+        long from = Math.max(0, old.fixedThrough());
         try (PositionExport onOld = old.export(from, Query.FOREVER);
                 PositionExport onNew = next.export(from, Query.FOREVER)) {
             for (int ticks = 1; !windows.areWhole() && hasTimeLeft(); ticks++) {
@@ -149,10 +149,6 @@ public final class Move {
             pass = copyAgain();
         }
         return pass.changed() > 0 ? Optional.of(OLD_ONLY) : pass.problem();
-    }
-
-    private long currentTick() throws InterruptedException {
-        return old.status().path("fixed_through").asLong();
     }
 
     private boolean hasTimeLeft() {

@@ -54,7 +54,7 @@ public record OldQueries(TailwatchClient client, List<String> feeds, List<Long> 
                     .map(ListedQuery::of)
                     .forEach(query -> found.put(query.query(), query));
         }
-        long fixedThrough = client.status().path("fixed_through").asLong();
+        long fixedThrough = client.fixedThrough();
         for (long id : Stream.concat(ids.stream(), likely.stream()).toList()) {
             if (!found.containsKey(id)) {
                 show(client, id)

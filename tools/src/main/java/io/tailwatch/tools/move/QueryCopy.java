@@ -245,10 +245,7 @@ final class QueryCopy {
         Map<Long, ListedQuery> onNew = ListedQuery.readAll(next, OldQueries.ALL, _ -> {}).stream()
                 .collect(Collectors.toMap(ListedQuery::query, query -> query));
         return new Difference(
-                version,
-                old.list(onNew.keySet()),
-                onNew,
-                old.client().status().path("fixed_through").asLong());
+                version, old.list(onNew.keySet()), onNew, old.client().fixedThrough());
     }
 
     /** False if a client's change came first. */
