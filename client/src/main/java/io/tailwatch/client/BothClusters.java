@@ -1,10 +1,12 @@
 package io.tailwatch.client;
 
 import io.tailwatch.client.MissedChanges.Change;
+import io.tailwatch.client.MissedChanges.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 
 /**
  * Takes one change of queries to a client's cluster, or during a move to both.
@@ -25,8 +27,13 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
         T make(CopiedChange copy, Optional<T> first) throws InterruptedException;
     }
 
+    /** @param lastTick of what an answer says has been ended */
     static <T> BothClusters<T> change(
-            Destinations clusters, List<Change> parts, Step<T> onFirst, SecondStep<T> onSecond)
+            Destinations clusters,
+            List<Change> parts,
+            Step<T> onFirst,
+            SecondStep<T> onSecond,
+            ToLongFunction<T> lastTick)
             throws InterruptedException {
         Cluster old = clusters.all().get(0);
         Backoff backoff = new Backoff(old.router.options.giveUpAfter());
@@ -35,7 +42,7 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
                     Optional.of(onFirst.make(new QueryChange(old.router, backoff))), Optional.empty());
         }
         Cluster next = clusters.all().get(1);
-        Map<Change, ClientException> missedBefore = next.missed.soFar();
+        Map<Change, Failure> missedBefore = next.missed.soFar();
         OptionalLong afterTick = OptionalLong.empty();
         Optional<T> first = Optional.empty();
         try {
@@ -56,7 +63,7 @@ record BothClusters<T>(Optional<T> first, Optional<T> second) {
         } catch (ClientException failure) {
             if (!next.isLeft()) {
                 if (first.isPresent()) {
-                    next.missed.add(parts, failure);
+                    next.missed.add(parts, new Failure(failure, lastTick.applyAsLong(first.get())));
                 }
                 throw first.isPresent() ? failure.afterAnEffect() : failure;
             }

@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.client.MissedChanges.Change;
+import io.tailwatch.client.MissedChanges.Failure;
 import io.tailwatch.model.Query;
 import java.time.Duration;
 import java.util.Collection;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * @param missed this client's own failed changes
  */
-record Comparison(Router old, Router next, Set<Change> missed, Backoff backoff) {
+record Comparison(Router old, Router next, Map<Change, Failure> missed, Backoff backoff) {
     /** A change reaches the old cluster first, and may then wait for an election in the new one. */
     private static final Duration TIME_TO_ARRIVE = Duration.ofSeconds(3);
 
@@ -28,12 +28,23 @@ record Comparison(Router old, Router next, Set<Change> missed, Backoff backoff) 
 
     private static final int MOST_NAMED = 10;
 
-    /** Of the queries that pass the test, which any backend may have changed. False if the old cluster is away. */
+    /** Of the queries that pass the test, which any backend may have changed. False if the old cluster cannot tell. */
     boolean requireAlike(Predicate<Query> subject) throws InterruptedException {
         if (!ShownQuery.answers(old, backoff)) {
             return false;
         }
-        Map<Long, Query> onOld = ShownQuery.standing(old, backoff);
+        Map<Long, Query> onOld;
+        try {
+            onOld = ShownQuery.standing(old, backoff);
+        } catch (ClientException failure) {
+            if (failure.status() != ShownQuery.CANNOT_LIST) {
+                throw failure;
+            }
+            if (missed.isEmpty()) {
+                return false;
+            }
+            throw new ClientException(409, "the new cluster may have missed this client's failed changes; repeat them");
+        }
         Map<Long, Query> onNew = ShownQuery.standing(next, backoff);
         List<Long> suspects = Stream.concat(onOld.values().stream(), onNew.values().stream())
                 .filter(subject)
@@ -68,7 +79,7 @@ record Comparison(Router old, Router next, Set<Change> missed, Backoff backoff) 
         Optional<ShownQuery> onOld = ShownQuery.read(old, id, null, backoff);
         Optional<ShownQuery> onNew = ShownQuery.read(next, id, null, backoff);
         if (onOld.isEmpty() || onNew.isEmpty()) {
-            return onOld.isEmpty();
+            return onOld.isEmpty() && onNew.filter(this::mayHaveMissedItsEnd).isEmpty();
         }
         ShownQuery copy = onNew.get();
         ShownQuery original = onOld.get();
@@ -83,13 +94,22 @@ record Comparison(Router old, Router next, Set<Change> missed, Backoff backoff) 
         return (copy.wasCutShort() || copy.fromTick() == null) && changedAt(copy) > changedAt(original) + RACING_TICKS;
     }
 
+    /** The old cluster forgets an ended query, and then only this client knows when its failed end was made. */
+    private boolean mayHaveMissedItsEnd(ShownQuery copy) {
+        return missed.entrySet().stream()
+                .filter(failed -> failed.getKey().ends(copy.stated()))
+                .anyMatch(failed -> copy.fromTick() != null
+                        || copy.first() <= failed.getValue().lastTick() + 1 + RACING_TICKS);
+    }
+
     /** Whether the new cluster's query had the id before the old one's. If ticks cannot tell, only this client's failure does. */
     private boolean isEarlier(ShownQuery inNext, ShownQuery original) {
         boolean ticksTell = inNext.fromTick() == null && original.fromTick() == null;
         if (inNext.stated().equals(original.stated())) {
             return ticksTell && inNext.first() + RACING_TICKS < original.first();
         }
-        return missed.contains(Change.adding(original.stated())) || (ticksTell && inNext.first() <= original.first());
+        return missed.containsKey(Change.adding(original.stated()))
+                || (ticksTell && inNext.first() <= original.first());
     }
 
     private static long changedAt(ShownQuery query) {

@@ -15,9 +15,6 @@ import java.util.function.Supplier;
  * addition looks afterwards: whichever looks later sees the other.
  */
 record CopiedChange(Cluster old, QueryChange change) {
-    /** What release 0.2.0 answers. It cannot end a feed either. */
-    private static final int CANNOT_LIST = 405;
-
     private interface Read<T> {
         T from(Router cluster) throws InterruptedException;
     }
@@ -49,7 +46,7 @@ record CopiedChange(Cluster old, QueryChange change) {
         try {
             return ShownQuery.isListed(cluster, id, change.backoff);
         } catch (ClientException failure) {
-            if (failure.status() == CANNOT_LIST) {
+            if (failure.status() == ShownQuery.CANNOT_LIST) {
                 return true;
             }
             throw failure;
@@ -122,7 +119,7 @@ record CopiedChange(Cluster old, QueryChange change) {
             all.values().removeIf(query -> !query.feed().equals(feed));
             return all;
         } catch (ClientException failure) {
-            if (failure.status() == CANNOT_LIST) {
+            if (failure.status() == ShownQuery.CANNOT_LIST) {
                 return Map.of();
             }
             throw failure;

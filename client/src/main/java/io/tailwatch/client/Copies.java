@@ -43,7 +43,16 @@ final class Copies {
     }
 
     void finishMove(Router old, Router next, Backoff backoff) throws InterruptedException {
-        long finishedAt = new QueryChange(next, backoff).version();
+        long finishedAt;
+        try {
+            finishedAt = new QueryChange(next, backoff).version();
+        } catch (ClientException failure) {
+            // A client with no right to queries has no copies to know.
+            if (failure.status() == 403) {
+                return;
+            }
+            throw failure;
+        }
         Move move = new Move(old, finishedAt, livesIn(old, backoff));
         synchronized (this) {
             moves.put(next, move);

@@ -31,18 +31,40 @@ final class MissedChanges {
             return new Change(null, feed, null, null);
         }
 
+        boolean ends(Query query) {
+            if (id == null) {
+                return query.feed().equals(feed);
+            }
+            return added == null
+                    && id == query.id()
+                    && (ended == null || ended.query().equals(query));
+        }
+
         private boolean clashesWith(Map<Long, Query> standing) {
             return added != null && !added.equals(standing.getOrDefault(added.id(), added));
         }
     }
 
-    private final Map<Change, ClientException> failures = new ConcurrentHashMap<>();
+    /** @param lastTick of what the change ended in the old cluster, or {@link #NOTHING_ENDED} */
+    record Failure(ClientException cause, long lastTick) {
+        private boolean isConflict() {
+            return cause.status() == 409;
+        }
 
-    void add(Collection<Change> changes, ClientException failure) {
-        changes.forEach(change -> failures.put(change, failure));
+        private Failure followedBy(Failure repeat) {
+            return new Failure(repeat.cause, Math.max(lastTick, repeat.lastTick));
+        }
     }
 
-    Map<Change, ClientException> soFar() {
+    static final long NOTHING_ENDED = Long.MIN_VALUE;
+
+    private final Map<Change, Failure> failures = new ConcurrentHashMap<>();
+
+    void add(Collection<Change> changes, Failure failure) {
+        changes.forEach(change -> failures.merge(change, failure, Failure::followedBy));
+    }
+
+    Map<Change, Failure> soFar() {
         return Map.copyOf(failures);
     }
 
@@ -50,23 +72,19 @@ final class MissedChanges {
      * Leaves out an addition that has found its id taken, while it still is. A finished backend may be using the id, so no
      * repeat would help.
      */
-    Map<Change, ClientException> worthRepeating(Router next, Backoff backoff) throws InterruptedException {
-        Map<Change, ClientException> due = new HashMap<>(failures);
-        if (due.values().stream().anyMatch(MissedChanges::isConflict)) {
+    Map<Change, Failure> worthRepeating(Router next, Backoff backoff) throws InterruptedException {
+        Map<Change, Failure> due = new HashMap<>(failures);
+        if (due.values().stream().anyMatch(Failure::isConflict)) {
             Map<Long, Query> standing = ShownQuery.standing(next, backoff);
             due.entrySet()
                     .removeIf(entry ->
-                            isConflict(entry.getValue()) && entry.getKey().clashesWith(standing));
+                            entry.getValue().isConflict() && entry.getKey().clashesWith(standing));
         }
         return due;
     }
 
-    private static boolean isConflict(ClientException failure) {
-        return failure.status() == 409;
-    }
-
     /** Keeps any that has failed again since {@link #soFar} gave these failures. */
-    void forget(Collection<Change> changes, Map<Change, ClientException> earlier) {
+    void forget(Collection<Change> changes, Map<Change, Failure> earlier) {
         changes.stream().filter(earlier::containsKey).forEach(change -> failures.remove(change, earlier.get(change)));
     }
 

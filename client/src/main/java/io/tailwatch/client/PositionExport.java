@@ -62,6 +62,7 @@ public final class PositionExport implements AutoCloseable {
             try {
                 StreamConnection open = connect();
                 if (open.status() == 200) {
+                    router.judgeTrust(endpoint, Reply.of(endpoint.url, 200, new byte[0]));
                     PositionBatch whole = readTick(open.body());
                     requireInUse(whole.tick());
                     source = open.text("Tailwatch-Cluster") + " " + open.text("Tailwatch-History");
@@ -76,7 +77,7 @@ public final class PositionExport implements AutoCloseable {
                 }
                 failure = Reply.failed(endpoint.url, silence);
             } catch (IOException e) {
-                failure = Reply.failed(endpoint.url, e);
+                failure = router.judgeTrust(endpoint, Reply.failed(endpoint.url, e));
             }
             close();
             if (failure.blamesServer()) {

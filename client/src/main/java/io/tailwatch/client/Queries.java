@@ -42,7 +42,8 @@ final class Queries {
                         copy.endOvertaken(queries, first.get().change(), call);
                     }
                     return starts;
-                });
+                },
+                starts -> MissedChanges.NOTHING_ENDED);
         List<StandingQuery> added = new ArrayList<>(queries.size());
         for (int i = 0; i < queries.size(); i++) {
             Started started = both.answer().each().get(i);
@@ -112,7 +113,8 @@ final class Queries {
                 clusters,
                 List.of(Change.ending(id, standing)),
                 change -> endIn(change, id, standing, null),
-                (copy, first) -> endIn(copy.change(), id, standing, copy));
+                (copy, first) -> endIn(copy.change(), id, standing, copy),
+                life -> life.map(its -> its.after().last()).orElse(MissedChanges.NOTHING_ENDED));
         List<Ended> ended = Stream.of(both.first(), both.second())
                 .flatMap(Optional::stream)
                 .flatMap(Optional::stream)
@@ -184,7 +186,8 @@ final class Queries {
                 clusters,
                 List.of(Change.endingFeed(feed)),
                 change -> lastTickOfFeed(change.make(call)),
-                (copy, first) -> copy.endFeed(feed, call));
+                (copy, first) -> copy.endFeed(feed, call),
+                Long::longValue);
         return Math.max(both.answer(), both.otherAnswer());
     }
 

@@ -10,7 +10,7 @@ public interface ResultListener {
     /**
      * Takes one tick's results. If they came after their deadline they have already been marked late.
      *
-     * @param receivedMillis the Unix time at which the event's last byte arrived
+     * @param receivedMillis the Unix time at which the event's last byte arrived, or the listener was free for it
      */
     void onEvent(FeedEvent event, long receivedMillis);
 }

@@ -26,6 +26,9 @@ record ShownQuery(
         @Nullable Long addedVersion) {
     static final String ADDED_VERSION = "added_version";
 
+    /** What release 0.2.0 answers. It cannot end a feed either. */
+    static final int CANNOT_LIST = 405;
+
     private record Page(List<ShownQuery> queries, @Nullable Long nextAfter) {}
 
     static ShownQuery of(Query query) {

@@ -4,6 +4,7 @@ import io.tailwatch.model.FeedEvent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -380,14 +381,22 @@ public final class Subscription implements AutoCloseable {
     }
 
     void deliver(Leg leg, FeedEvent event, long receivedMillis) {
-        listening.lock();
+        boolean hasWaited = !listening.tryLock();
+        if (hasWaited) {
+            listening.lock();
+        }
         try {
             Stream<FeedEvent> due = take(leg, event);
             if (due != null) {
                 // A stream that has ended meanwhile still owes these, unless its caller has closed it.
-                due.takeWhile(next -> !done.isDone())
-                        .forEachOrdered(next ->
-                                listener.onEvent(next.isLateAt(receivedMillis) ? next.late() : next, receivedMillis));
+                for (Iterator<FeedEvent> events = due.iterator();
+                        events.hasNext() && !done.isDone();
+                        hasWaited = true) {
+                    FeedEvent next = events.next();
+                    // What waits for the listener has not arrived, just as if it were still unread.
+                    long millis = hasWaited ? leg.cluster.options.clock().millis() : receivedMillis;
+                    listener.onEvent(next.isLateAt(millis) ? next.late() : next, millis);
+                }
                 listened(event, receivedMillis);
             }
         } catch (Throwable thrown) {

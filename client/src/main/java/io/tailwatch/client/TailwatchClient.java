@@ -146,11 +146,11 @@ public final class TailwatchClient implements AutoCloseable {
             next.router.hasPositionsFrom = now.closedThrough() - 2 * now.window() + 2;
         }
         Set<String> feeds = subscriptions.feedPathsIn(old.router);
-        Map<MissedChanges.Change, ClientException> missed = next.missed.worthRepeating(next.router, backoff);
+        Map<MissedChanges.Change, MissedChanges.Failure> missed = next.missed.worthRepeating(next.router, backoff);
         if (!feeds.isEmpty() || !missed.isEmpty()) {
             Predicate<Query> subject =
                     MissedChanges.subjectOf(missed.keySet()).or(query -> feeds.contains(Call.feedPath(query.feed())));
-            if (new Comparison(old.router, next.router, missed.keySet(), backoff).requireAlike(subject)) {
+            if (new Comparison(old.router, next.router, missed, backoff).requireAlike(subject)) {
                 next.missed.forget(missed.keySet(), missed);
             }
         }

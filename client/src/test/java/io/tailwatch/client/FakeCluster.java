@@ -48,6 +48,9 @@ final class FakeCluster implements AutoCloseable {
     /** A release before 0.4.0 does not. */
     volatile boolean namesStreams = true;
 
+    /** A release before 0.3.0 does not. */
+    volatile boolean listsQueries = true;
+
     /** If it is set, each change is made twice, with this in between, and only the second reply is passed on. */
     volatile Runnable betweenCopies;
 
@@ -99,6 +102,10 @@ final class FakeCluster implements AutoCloseable {
         return ended;
     }
 
+    synchronized void forgetEnded() {
+        lives.removeIf(life -> !stands(life));
+    }
+
     synchronized List<Query> standing() {
         return lives.stream().filter(this::stands).map(StandingQuery::query).toList();
     }
@@ -129,6 +136,8 @@ final class FakeCluster implements AutoCloseable {
         await(() -> !holds.test(exchange));
         if (down) {
             FakeServer.reply(exchange, 503, "{}");
+        } else if (!listsQueries && exchange.getRequestURI().toString().startsWith("/v1/queries?limit")) {
+            FakeServer.reply(exchange, 405, "{}");
         } else if (exchange.getRequestURI().getPath().endsWith("/results")) {
             stream(exchange);
         } else {

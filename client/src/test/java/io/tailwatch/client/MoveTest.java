@@ -262,6 +262,25 @@ class MoveTest {
     }
 
     @Test
+    void aSenderWithNoRightToQueriesFinishesAMove() throws IOException, InterruptedException {
+        FakeServer.Script sendersOnly = (number, exchange) -> {
+            switch (exchange.getRequestURI().getPath()) {
+                case "/v1/status" -> FakeServer.reply(exchange, 200, "{}");
+                case "/v1/positions" -> FakeServer.reply(exchange, 200, "{'outcomes':'0'}");
+                default -> FakeServer.reply(exchange, 403, "{}");
+            }
+        };
+        try (FakeServer old = new FakeServer(sendersOnly);
+                FakeServer next = new FakeServer(sendersOnly);
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next))) {
+            client.finishMove();
+
+            assertThat(client.servers()).isEqualTo(FakeServer.options(next).servers());
+            assertThat(client.send(batchOf(1)).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+        }
+    }
+
+    @Test
     void anExportWaitsForAnOpenTickPastItsTimeToGiveUp() throws IOException, InterruptedException {
         try (FakeServer server = new FakeServer((number, exchange) -> {
                     if (exchange.getRequestURI().getPath().equals("/v1/status")) {

@@ -670,6 +670,44 @@ class MovingQueriesTest {
     }
 
     @Test
+    void aFeedMovesOffAClusterThatCannotListItsQueriesOnceFailedChangesAreRepeated() throws InterruptedException {
+        old.listsQueries = false;
+        try (var brief = briefClient()) {
+            brief.subscribeToFeed("default", 1, Query.FOREVER, heard);
+            failInNew(() -> brief.addQuery(FIRST));
+            assertThatThrownBy(brief::moveSubscriptions).isInstanceOf(ClientException.class);
+            brief.addQuery(FIRST);
+
+            assertThatCode(brief::finishMove).doesNotThrowAnyException();
+            next.tick = 1;
+            heard.await(1);
+            assertThat(heard.results).containsExactly("1:1*");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aFailedEndIsMissedEvenOnceTheOldClusterHasForgottenItsQuery(boolean ofTheFeed, boolean isReplaced)
+            throws InterruptedException {
+        addToBoth();
+        publish(1);
+        try (var brief = briefClient()) {
+            Callable<Long> end = () -> ofTheFeed ? brief.endFeed(Query.DEFAULT_FEED) : brief.endQuery(7);
+            failInNew(end::call);
+            publish(200);
+            old.forgetEnded();
+
+            if (isReplaced) {
+                next.end(7);
+                next.add(SECOND);
+                assertThatCode(brief::finishMove).doesNotThrowAnyException();
+            } else {
+                assertThatThrownBy(brief::finishMove).hasMessageContaining("[7]");
+            }
+        }
+    }
+
+    @Test
     void aFailedAdditionIsSettledOnceAFinishedBackendHasEndedItsCopy() {
         try (var brief = briefClient()) {
             failInNew(() -> brief.addQuery(FIRST));

@@ -3,6 +3,7 @@ package io.tailwatch.client;
 import static io.tailwatch.client.FakeServer.options;
 import static io.tailwatch.client.FakeServer.reply;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -213,6 +214,32 @@ class SubscriptionTest {
                     .extracting(Result::status)
                     .containsExactly(Status.LATE, Status.EXACT);
         }
+    }
+
+    @Test
+    void downgradesAResultOfANewConnectionThatHasWaitedForTheListener() throws IOException {
+        AtomicLong now = new AtomicLong(1000);
+        List<Status> statuses = new CopyOnWriteArrayList<>();
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    write(exchange, event(from(exchange), 2000, false));
+                    Thread.sleep(Long.MAX_VALUE);
+                });
+                TailwatchClient client =
+                        new TailwatchClient(options(server).withClock(() -> Instant.ofEpochMilli(now.get())))) {
+            ResultListener slow = (event, received) -> {
+                statuses.add(event.results().get(0).status());
+                if (event.tick() == 0) {
+                    assertThatCode(() -> {
+                                client.useToken("another");
+                                Thread.sleep(300);
+                            })
+                            .doesNotThrowAnyException();
+                    now.set(2001);
+                }
+            };
+            client.subscribeToFeed("f", 0, 1, slow).done().join();
+        }
+        assertThat(statuses).containsExactly(Status.EXACT, Status.LATE);
     }
 
     @Test

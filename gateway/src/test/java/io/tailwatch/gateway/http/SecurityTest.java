@@ -100,6 +100,12 @@ class SecurityTest {
                 assertThat(client.request("GET", "/v1/queries/version", null).has("version"))
                         .isTrue();
             }
+            good.cluster.book.fix(6);
+            try (var exporter = new TailwatchClient(
+                            ClientOptions.of(List.of(bad.uri(""), good.uri(""))).withCredentials(keys.caCert(), null));
+                    var export = exporter.export(6, 6)) {
+                assertThat(export.next().tick()).isEqualTo(6);
+            }
         }
     }
 
