@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** One server of the new cluster was cut off from the others, but not from clients. After `finishMove`, a tick from before the move was exported as empty, and a feed gave it as whole with no results.
 
-**Cause.** The client marks such ticks by the `fixed_through` of any server's status. That is as old as the cut. `tailwatch move` took its ticks from the same field.
+**Cause.** The client marks such ticks by the `fixed_through` of any server's status. That is as old as the cut. `tailwatch move` took its ticks from the same field, and said Ready from windows that were long past.
 
 **Fix.** Both use `Progress`. On the wall clock it takes the time of a server that has a majority. On the manual clock it asks a server that has just said it is ready.
 

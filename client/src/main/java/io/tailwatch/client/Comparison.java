@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -29,9 +30,15 @@ record Comparison(Router old, Router next, Map<Change, Failure> missed, Backoff 
     private static final int MOST_NAMED = 10;
 
     /** Of the queries that pass the test, which any backend may have changed. False if the old cluster cannot tell. */
-    boolean requireAlike(Predicate<Query> subject) throws InterruptedException {
-        if (!ShownQuery.answers(old, backoff)) {
-            return false;
+    boolean requireAlike(Predicate<Query> subject, BooleanSupplier oldIsAlive) throws InterruptedException {
+        while (!ShownQuery.answers(old, backoff)) {
+            if (!oldIsAlive.getAsBoolean()) {
+                return false;
+            }
+            if (!backoff.pause()) {
+                throw new ClientException(
+                        503, "the old cluster still streams, but does not show its queries; try again");
+            }
         }
         Map<Long, Query> onOld;
         try {

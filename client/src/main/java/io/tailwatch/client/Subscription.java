@@ -283,9 +283,12 @@ public final class Subscription implements AutoCloseable {
 
     /** Whether the cluster that it reads is still there. */
     private synchronized boolean isHeard() {
-        return inListener
-                || System.nanoTime() - heardNanos
-                        < SUCCESSOR_PATIENCE.plusMillis(silenceMillis).toNanos();
+        return inListener || wasHeardLately();
+    }
+
+    synchronized boolean wasHeardLately() {
+        return System.nanoTime() - heardNanos
+                < SUCCESSOR_PATIENCE.plusMillis(silenceMillis).toNanos();
     }
 
     private Reply trySuccessor(Router cluster, Endpoint endpoint, boolean hasEveryChange, Backoff step)

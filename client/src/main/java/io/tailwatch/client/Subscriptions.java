@@ -64,6 +64,11 @@ final class Subscriptions implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
+    /** A server ends its streams when it has no majority. */
+    boolean showAlive(Router cluster) {
+        return all().stream().anyMatch(open -> open.cluster().equals(cluster) && open.wasHeardLately());
+    }
+
     void moveTo(Router cluster, boolean hasEveryChange, Backoff backoff) throws InterruptedException {
         workers.forEach(
                 all().stream().filter(open -> !open.cluster().equals(cluster)).toList(),

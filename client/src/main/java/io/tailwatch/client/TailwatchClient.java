@@ -150,7 +150,8 @@ public final class TailwatchClient implements AutoCloseable {
         if (!feeds.isEmpty() || !missed.isEmpty()) {
             Predicate<Query> subject =
                     MissedChanges.subjectOf(missed.keySet()).or(query -> feeds.contains(Call.feedPath(query.feed())));
-            if (new Comparison(old.router, next.router, missed, backoff).requireAlike(subject)) {
+            if (new Comparison(old.router, next.router, missed, backoff)
+                    .requireAlike(subject, () -> subscriptions.showAlive(old.router))) {
                 next.missed.forget(missed.keySet(), missed);
             }
         }

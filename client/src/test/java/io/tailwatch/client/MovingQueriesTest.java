@@ -119,6 +119,33 @@ class MovingQueriesTest {
     }
 
     @Test
+    void aFeedStaysIfTheOldClusterIsSlowToShowWhatTheNewOneLacks() throws InterruptedException {
+        old.add(FIRST);
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        publish(1);
+        heard.await(1);
+        AtomicReference<HttpExchange> first = new AtomicReference<>();
+        old.holds = exchange -> exchange.getRequestURI().getPath().endsWith("/version")
+                && (first.compareAndSet(null, exchange) || exchange.equals(first.get()));
+
+        assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[7]");
+    }
+
+    @Test
+    void aFeedMovesOffAClusterThatHasJustDied() throws InterruptedException {
+        addToBoth();
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        publish(1);
+        heard.await(1);
+        old.down = true;
+
+        client.moveSubscriptions();
+        next.tick = 2;
+        heard.await(2);
+        assertThat(heard.results).containsExactly("1:1*", "2:1");
+    }
+
+    @Test
     void aFeedMovesOnceAChangeThatIsOnItsWayHasArrived() throws InterruptedException {
         client.subscribeToFeed("default", 1, Query.FOREVER, heard);
         old.add(FIRST);

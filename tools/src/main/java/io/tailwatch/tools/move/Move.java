@@ -145,7 +145,7 @@ public final class Move {
     private Optional<String> finalCopy() throws IOException, InterruptedException {
         QueryCopy.Pass pass = copyAgain();
         if (pass.changed() == 0 && pass.problem().isPresent()) {
-            // The two counts of an old release's queries are not of one moment.
+            // A client's change may have been under way.
             pass = copyAgain();
         }
         return pass.changed() > 0 ? Optional.of(OLD_ONLY) : pass.problem();

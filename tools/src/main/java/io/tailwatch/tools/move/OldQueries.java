@@ -9,7 +9,9 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.tools.ListedQuery;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,11 @@ public record OldQueries(TailwatchClient client, List<String> feeds, List<Long> 
 
     private static final int REQUESTS_AT_ONCE = 16;
 
+    /** A status counts the queries as they stood up to 250 ms before. */
+    private static final Duration COUNT_LAG = Duration.ofMillis(300);
+
+    private static final int MOST_COUNTS = 4;
+
     /** @param isWhole whether the cluster vouches that there are no others */
     record Listing(List<ListedQuery> queries, boolean isWhole) {}
 
@@ -42,6 +49,34 @@ public record OldQueries(TailwatchClient client, List<String> feeds, List<Long> 
             }
             return new Listing(named(likely), false);
         }
+    }
+
+    /** Why a listing that is not whole may lack a query. Only a query that is listed before and after a count is surely in it. */
+    Optional<String> doubtAbout(Listing listing, Set<Long> likely) throws InterruptedException {
+        List<ListedQuery> before = listing.queries();
+        for (int count = 0; count < MOST_COUNTS; count++) {
+            Thread.sleep(COUNT_LAG);
+            JsonNode status = client.status();
+            long counted = status.at("/headroom/queries").asLong();
+            List<ListedQuery> after = named(likely);
+            Set<ListedQuery> either = new HashSet<>(before);
+            either.addAll(after);
+            long throughout = (long) before.size() + after.size() - either.size();
+            if (status.path("majority").asBoolean(true)) {
+                if (counted > either.size()) {
+                    return Optional.of(("the old cluster has %,d more queries than the new one, and its release cannot"
+                                    + " list them: name their feeds with --feed, or their ids with --ids")
+                            .formatted(counted - either.size()));
+                }
+                // The audit logs' ids are all that there are, so with them the count need not prove it.
+                if (counted <= throughout || !ids.isEmpty()) {
+                    return Optional.empty();
+                }
+            }
+            before = after;
+        }
+        return Optional.of("the old cluster's release cannot list its queries, and they change too often to be counted:"
+                + " give the ids of its audit logs with --ids");
     }
 
     private List<ListedQuery> named(Set<Long> likely) throws InterruptedException {

@@ -224,14 +224,9 @@ final class QueryCopy {
             return Optional.of("%,d queries are not copied yet: their ids are in use on the new cluster, or changing"
                     .formatted(uncopied));
         }
-        long unlisted = seen.old().isWhole()
-                ? 0
-                : old.client().status().at("/headroom/queries").asLong()
-                        - seen.old().queries().size();
-        return Optional.of(("the old cluster has %,d more queries than the new one, and its release cannot list"
-                                + " them: name their feeds with --feed, or their ids with --ids")
-                        .formatted(unlisted))
-                .filter(_ -> unlisted > 0);
+        return seen.old().isWhole()
+                ? Optional.empty()
+                : old.doubtAbout(seen.old(), seen.onNew().keySet());
     }
 
     static String some(Collection<Long> ids) {

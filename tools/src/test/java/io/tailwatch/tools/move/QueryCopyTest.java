@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -105,6 +106,39 @@ class QueryCopyTest {
 
         assertThat(pass.changed()).isEqualTo(2);
         assertThat(pass.problem().orElseThrow()).startsWith("1 queries are not copied yet");
+    }
+
+    @Test
+    void aQueryThatEndsBeforeTheCountHidesNoneThatCannotBeListed() throws Exception {
+        // Query 1 stands until the count, which has only the unlisted one.
+        Map<String, String> onOld = new ConcurrentHashMap<>(Map.of(
+                "/v1/status",
+                "{\"fixed_through\":9,\"headroom\":{\"queries\":1}}",
+                "/v1/feeds/app/queries",
+                "[" + query(1, "") + "]"));
+        TailwatchClient next = answering(Map.of(
+                "/v1/queries/history",
+                "{\"history\":\"1-0\"}",
+                "/v1/queries/version",
+                "{\"version\":1}",
+                "/v1/queries",
+                "{\"queries\":[" + query(1, "") + "]}"));
+        List<String> paths = new CopyOnWriteArrayList<>();
+        onRequest = path -> {
+            if (paths.contains("/v1/feeds/app/queries")) {
+                onOld.put("/v1/feeds/app/queries", "[]");
+            }
+            paths.add(path);
+        };
+
+        QueryCopy.Pass pass = new QueryCopy(
+                        new OldQueries(answering(onOld), List.of("app"), List.of()),
+                        "old",
+                        next,
+                        folder.resolve("move.json"))
+                .pass();
+
+        assertThat(pass.problem()).get().asString().startsWith("the old cluster has 1 more queries");
     }
 
     @Test
