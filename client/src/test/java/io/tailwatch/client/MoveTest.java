@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -156,8 +157,8 @@ class MoveTest {
 
     /** Once subscribers have moved, another backend may finish, and send only to the new cluster. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anExportFailsOnceItsClusterIsLeft(boolean finishes) throws IOException, InterruptedException {
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void anExportFailsOnceItsClusterIsLeft(boolean moves, boolean finishes) throws IOException, InterruptedException {
         try (FakeServer old = new FakeServer((number, exchange) -> {
                     exchange.sendResponseHeaders(200, 0);
                     for (long tick = 5; tick <= 6; tick++) {
@@ -169,7 +170,9 @@ class MoveTest {
                 TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next));
                 PositionExport export = client.export(5, Query.FOREVER)) {
             assertThat(export.next().tick()).isEqualTo(5);
-            client.moveSubscriptions();
+            if (moves) {
+                client.moveSubscriptions();
+            }
             if (finishes) {
                 client.finishMove();
             }
@@ -179,12 +182,13 @@ class MoveTest {
 
     /** Ticks up to 18 have closed, and every tick is empty. */
     private static FakeServer exporting() throws IOException {
+        return exporting("'clock':'wall','fixed_through':20");
+    }
+
+    private static FakeServer exporting(String state) throws IOException {
         return new FakeServer((number, exchange) -> {
             if (!exchange.getRequestURI().getPath().equals("/v1/positions")) {
-                FakeServer.reply(
-                        exchange,
-                        200,
-                        "{'clock':'wall','tick_ms':1000,'close_delay_ms':200,'window':3,'fixed_through':20}");
+                FakeServer.reply(exchange, 200, "{'tick_ms':1000,'close_delay_ms':200,'window':3," + state + "}");
                 return;
             }
             long from = Long.parseLong(exchange.getRequestURI().getQuery().replace("from=", ""));
@@ -210,6 +214,18 @@ class MoveTest {
     }
 
     @Test
+    void anExportFailsEvenAtAClosedTickOnceTheMoveIsFinished() throws IOException, InterruptedException {
+        try (FakeServer old = exporting();
+                FakeServer next = exporting();
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next));
+                PositionExport export = client.export(5, Query.FOREVER)) {
+            assertThat(export.next().tick()).isEqualTo(5);
+            client.finishMove();
+            assertThatThrownBy(export::next).hasMessageContaining("open another from tick 6");
+        }
+    }
+
+    @Test
     void theNewClusterExportsNoTickThatItMayNotHaveBeenSent() throws IOException, InterruptedException {
         try (FakeServer old = exporting();
                 FakeServer next = exporting();
@@ -220,6 +236,47 @@ class MoveTest {
                 assertThatThrownBy(early::next).hasMessageContaining("before tick 14");
                 assertThat(whole.next().tick()).isEqualTo(14);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'clock':'wall','majority':false,'now_ms':9500,'fixed_through':9",
+                "'clock':'wall','majority':true,'now_ms':21500,'fixed_through':-1",
+                "'clock':'manual','majority':true,'fixed_through':9"
+            })
+    void aServerThatIsBehindDoesNotSetTheTickOfTheMove(String state) throws IOException, InterruptedException {
+        boolean isManual = state.contains("manual");
+        try (FakeServer old = exporting();
+                FakeServer behind = exporting(state).ready(false);
+                FakeServer next =
+                        (isManual ? exporting("'clock':'manual','fixed_through':18") : exporting()).ready(true);
+                TailwatchClient client =
+                        new TailwatchClient(FakeServer.options(old), FakeServer.options(behind, next))) {
+            client.moveSubscriptions();
+            try (PositionExport early = client.export(13, Query.FOREVER)) {
+                assertThatThrownBy(early::next).hasMessageContaining("before tick 14");
+            }
+        }
+    }
+
+    @Test
+    void aSenderWithNoRightToQueriesFinishesAMove() throws IOException, InterruptedException {
+        FakeServer.Script sendersOnly = (number, exchange) -> {
+            switch (exchange.getRequestURI().getPath()) {
+                case "/v1/status" -> FakeServer.reply(exchange, 200, "{}");
+                case "/v1/positions" -> FakeServer.reply(exchange, 200, "{'outcomes':'0'}");
+                default -> FakeServer.reply(exchange, 403, "{}");
+            }
+        };
+        try (FakeServer old = new FakeServer(sendersOnly);
+                FakeServer next = new FakeServer(sendersOnly);
+                TailwatchClient client = new TailwatchClient(FakeServer.options(old), FakeServer.options(next))) {
+            client.finishMove();
+
+            assertThat(client.servers()).isEqualTo(FakeServer.options(next).servers());
+            assertThat(client.send(batchOf(1)).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
         }
     }
 

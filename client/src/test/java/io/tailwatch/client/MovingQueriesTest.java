@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -115,6 +116,33 @@ class MovingQueriesTest {
 
         assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[7]");
         assertThat(next.streams).isEmpty();
+    }
+
+    @Test
+    void aFeedStaysIfTheOldClusterIsSlowToShowWhatTheNewOneLacks() throws InterruptedException {
+        old.add(FIRST);
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        publish(1);
+        heard.await(1);
+        AtomicReference<HttpExchange> first = new AtomicReference<>();
+        old.holds = exchange -> exchange.getRequestURI().getPath().endsWith("/version")
+                && (first.compareAndSet(null, exchange) || exchange.equals(first.get()));
+
+        assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[7]");
+    }
+
+    @Test
+    void aFeedMovesOffAClusterThatHasJustDied() throws InterruptedException {
+        addToBoth();
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        publish(1);
+        heard.await(1);
+        old.down = true;
+
+        client.moveSubscriptions();
+        next.tick = 2;
+        heard.await(2);
+        assertThat(heard.results).containsExactly("1:1*", "2:1");
     }
 
     @Test
@@ -572,20 +600,150 @@ class MovingQueriesTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "a repeated end passes for a finished backend's", withExceptions = AssertionError.class)
-    void aRepeatedEndDoesNotSettleTheFailedAdditionAfterIt() throws InterruptedException {
-        try (var brief = new TailwatchClient(old.options().withGiveUpAfter(Duration.ofSeconds(2)), next.options())) {
-            addToBoth();
+    private TailwatchClient briefClient() {
+        return new TailwatchClient(old.options().withGiveUpAfter(Duration.ofSeconds(2)), next.options());
+    }
+
+    private void failInNew(ThrowingCallable change) {
+        next.down = true;
+        assertThatThrownBy(change).isInstanceOf(ClientException.class);
+        next.down = false;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatedEndDoesNotSettleTheFailedAdditionAfterIt(boolean wasBooked) throws InterruptedException {
+        try (var brief = briefClient()) {
+            client.addQuery(wasBooked ? firstOver(600, Query.FOREVER) : FIRST);
             publish(1);
             old.end(7);
-            next.down = true;
-            assertThatThrownBy(() -> brief.addQuery(SECOND)).isInstanceOf(ClientException.class);
-            next.down = false;
+            failInNew(() -> brief.addQuery(SECOND));
             publish(10);
             next.end(7);
 
             assertThatThrownBy(brief::finishMove).hasMessageContaining("missed changes");
+            brief.addQuery(SECOND);
+            brief.finishMove();
+            assertThat(next.standing()).containsExactly(SECOND);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFeedStaysIfAnotherBackendsLateEndIsAllThatTheNewClusterHas(boolean isSameBody) {
+        try (var brief = briefClient()) {
+            addToBoth();
+            brief.subscribeToFeed("default", 1, Query.FOREVER, heard);
+            publish(5);
+            old.end(7);
+            old.add(isSameBody ? FIRST : SECOND);
+            publish(10);
+            next.end(7);
+
+            assertThatThrownBy(brief::moveSubscriptions).hasMessageContaining("[7]");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Query.AT_ONCE, 600})
+    void aFeedMovesIfAFinishedBackendHasEndedTheIdsNextQueryToo(long fromTick) throws InterruptedException {
+        client.addQuery(SECOND);
+        client.subscribeToFeed("default", 1, Query.FOREVER, heard);
+        publish(1);
+        next.end(7);
+        next.add(firstOver(fromTick, Query.FOREVER));
+        publish(10);
+        next.end(7);
+
+        assertThatCode(client::finishMove).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAdditionThatFoundItsIdTakenIsMissedOnceTheIdIsFree(boolean movesMeanwhile) throws InterruptedException {
+        try (var brief = briefClient()) {
+            addToBoth();
+            publish(1);
+            old.end(7);
+            assertThatThrownBy(() -> brief.addQuery(SECOND)).hasMessageContaining("in the new cluster");
+            if (movesMeanwhile) {
+                brief.moveSubscriptions();
+            }
+            publish(10);
+            next.end(7);
+
+            assertThatThrownBy(brief::finishMove).hasMessageContaining("[7]");
+            brief.addQuery(SECOND);
+            brief.finishMove();
+            assertThat(next.standing()).containsExactly(SECOND);
+        }
+    }
+
+    @Test
+    void aTakenIdDoesNotSettleTheRestOfItsBatch() throws InterruptedException {
+        try (var brief = briefClient()) {
+            Query other = Query.of(8, 3, 1);
+            next.add(FIRST);
+            // The fake reads only the first of a batch.
+            old.add(other);
+            assertThatThrownBy(() -> brief.addQueries(List.of(SECOND, other)))
+                    .hasMessageContaining("in the new cluster");
+
+            assertThatThrownBy(brief::finishMove).hasMessageContaining("[8]");
+            brief.addQuery(other);
+            brief.finishMove();
+            assertThat(next.standing()).containsExactly(FIRST, other);
+        }
+    }
+
+    @Test
+    void aFeedMovesOffAClusterThatCannotListItsQueriesOnceFailedChangesAreRepeated() throws InterruptedException {
+        old.listsQueries = false;
+        try (var brief = briefClient()) {
+            brief.subscribeToFeed("default", 1, Query.FOREVER, heard);
+            failInNew(() -> brief.addQuery(FIRST));
+            assertThatThrownBy(brief::moveSubscriptions).isInstanceOf(ClientException.class);
+            brief.addQuery(FIRST);
+
+            assertThatCode(brief::finishMove).doesNotThrowAnyException();
+            next.tick = 1;
+            heard.await(1);
+            assertThat(heard.results).containsExactly("1:1*");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aFailedEndIsMissedEvenOnceTheOldClusterHasForgottenItsQuery(boolean ofTheFeed, boolean isReplaced)
+            throws InterruptedException {
+        addToBoth();
+        publish(1);
+        try (var brief = briefClient()) {
+            Callable<Long> end = () -> ofTheFeed ? brief.endFeed(Query.DEFAULT_FEED) : brief.endQuery(7);
+            failInNew(end::call);
+            publish(200);
+            old.forgetEnded();
+
+            if (isReplaced) {
+                next.end(7);
+                next.add(SECOND);
+                assertThatCode(brief::finishMove).doesNotThrowAnyException();
+            } else {
+                assertThatThrownBy(brief::finishMove).hasMessageContaining("[7]");
+            }
+        }
+    }
+
+    @Test
+    void aFailedAdditionIsSettledOnceAFinishedBackendHasEndedItsCopy() {
+        try (var brief = briefClient()) {
+            failInNew(() -> brief.addQuery(FIRST));
+            publish(3);
+            next.add(FIRST);
+            publish(10);
+            next.end(7);
+
+            assertThatCode(brief::finishMove).doesNotThrowAnyException();
         }
     }
 

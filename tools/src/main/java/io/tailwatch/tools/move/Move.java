@@ -84,7 +84,7 @@ public final class Move {
             return Optional.of("the new cluster's windows are not whole");
         }
 
-        long from = currentTick() + LEAD_TICKS;
+        long from = old.fixedThrough() + LEAD_TICKS;
         List<String> feeds = new ArrayList<>(latest.orElse(first).feeds());
         Collections.shuffle(feeds);
         Agreement.Figures figures = Agreement.measure(
@@ -115,7 +115,7 @@ public final class Move {
     /** Returns its last pass over the queries, and stops at one that had to copy any. */
     private Optional<QueryCopy.Pass> awaitWholeWindows(WholeWindows windows) throws IOException, InterruptedException {
         Optional<QueryCopy.Pass> latest = Optional.empty();
-        long from = Math.max(0, currentTick());
+        long from = Math.max(0, old.fixedThrough());
         try (PositionExport onOld = old.export(from, Query.FOREVER);
                 PositionExport onNew = next.export(from, Query.FOREVER)) {
             for (int ticks = 1; !windows.areWhole() && hasTimeLeft(); ticks++) {
@@ -145,14 +145,10 @@ public final class Move {
     private Optional<String> finalCopy() throws IOException, InterruptedException {
         QueryCopy.Pass pass = copyAgain();
         if (pass.changed() == 0 && pass.problem().isPresent()) {
-            // The two counts of an old release's queries are not of one moment.
+            // A client's change may have been under way.
             pass = copyAgain();
         }
         return pass.changed() > 0 ? Optional.of(OLD_ONLY) : pass.problem();
-    }
-
-    private long currentTick() throws InterruptedException {
-        return old.status().path("fixed_through").asLong();
     }
 
     private boolean hasTimeLeft() {
