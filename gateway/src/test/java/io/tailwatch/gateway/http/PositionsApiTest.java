@@ -3,6 +3,7 @@ package io.tailwatch.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.TestGateway.Reply;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
@@ -57,6 +58,22 @@ class PositionsApiTest {
         api.get("/v1/vehicles/9223372036854775807/path").assertJson("{'positions':[]}");
         assertThat(api.get("/metrics").body())
                 .contains("tailwatch_positions_total{outcome=\"accepted\"} 2.0", "tailwatch_ack_seconds_count 2");
+    }
+
+    @Test
+    void onTheManualClockAServerSavesNothingUntilItKnowsWhichTicksHaveClosed() throws Exception {
+        try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
+            String positions = "{'tick':1,'positions':[" + GOOD + "]}";
+            manual.cluster.book.nameTick(0).join();
+            manual.cluster.book.failure = ChangeException.Kind.UNAVAILABLE;
+            manual.send("POST", "/v1/positions", positions).assertRefused(503, "which ticks have closed");
+            manual.get("/v1/vehicles/5/path").assertJson("{'positions':[]}");
+
+            manual.cluster.book.failure = null;
+            manual.send("POST", "/v1/positions", positions).assertJson("{'tick':1,'accepted':1,'rejected':[]}");
+            manual.cluster.book.failure = ChangeException.Kind.UNAVAILABLE;
+            manual.send("POST", "/v1/positions", positions).assertJson("{'tick':1,'accepted':1,'rejected':[]}");
+        }
     }
 
     @Test
