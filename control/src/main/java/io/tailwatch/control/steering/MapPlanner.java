@@ -30,6 +30,9 @@ final class MapPlanner {
     /** A server that keeps coming and going must not drag paths to and fro. */
     static final Duration JOIN_AFTER = Duration.ofSeconds(2);
 
+    /** Regions that hold no path for so long are not just loading. */
+    private static final int IDLE_TICKS = 20;
+
     private final Liveness liveness;
     private final MapMaker maker;
     private final Overflow overflow;
@@ -39,6 +42,7 @@ final class MapPlanner {
     private final Map<Integer, CostProfile> reports = new TreeMap<>();
     private final Map<Integer, Long> upSinceNanos = new HashMap<>();
     private long balancedTick = Long.MIN_VALUE;
+    private long idleSinceTick = Long.MAX_VALUE;
 
     MapPlanner(Liveness liveness, MapMaker maker, Overflow overflow, Window window, TickClock clock) {
         this.liveness = liveness;
@@ -49,10 +53,12 @@ final class MapPlanner {
     }
 
     void report(int server, byte[] report) {
-        reports.put(server, CostProfile.decode(report));
+        CostProfile profile = CostProfile.decode(report);
+        reports.put(server, profile);
+        idleSinceTick = profile.pieces().isEmpty() ? idleSinceTick : Long.MAX_VALUE;
     }
 
-    /** The first of these that applies: the first map, a recovery, a map for paths that did not fit, and a planned move. */
+    /** The first of these that applies: the first map, a recovery, a map for paths that did not fit, a planned move, and a map for no traffic. */
     Optional<Making> next(ClusterState state, long nowNanos) {
         int[] up = state.membership().members().stream()
                 .mapToInt(Member::id)
@@ -94,7 +100,29 @@ final class MapPlanner {
         }
         return overflow.relief(state, up, nowNanos)
                 .map(drawing -> afresh(state, tick, drawing))
-                .or(() -> move(state, tick, up, nowNanos));
+                .or(() -> move(state, tick, up, nowNanos))
+                .or(() -> forgetVehicles(state, tick));
+    }
+
+    /** A map is cut at vehicles' places, and with no traffic no other would ever take its place on the disks. */
+    private Optional<Making> forgetVehicles(ClusterState state, long tick) {
+        MapPlan latest = state.latestPlan().orElseThrow();
+        long reported = MapMaker.oldestReport(latest.map(), reports);
+        if (clock.manual() || !MapMaker.isEmpty(latest.map(), reports) || reported < latest.fromTick()) {
+            return Optional.empty();
+        }
+        idleSinceTick = Math.min(idleSinceTick, reported);
+        if (reported - idleSinceTick < IDLE_TICKS) {
+            return Optional.empty();
+        }
+        idleSinceTick = reported;
+        return Optional.of(() -> {
+            RegionMap byRoads = maker.guess(latest.map().servers());
+            return state.plans().size() == 1
+                            && byRoads.renumbered(latest.map().number()).equals(latest.map())
+                    ? Optional.empty()
+                    : plan(state, tick, byRoads, true);
+        });
     }
 
     /** The reports lack the paths that did not fit, so a move that went by them would undo this map. */

@@ -114,4 +114,14 @@ final class SteeredCluster {
         }
         advance(100);
     }
+
+    void reportNoPathsFor(int ticks) {
+        for (int tick = 0; tick < ticks; tick++) {
+            byte[] report = new CostProfile(closedTick(), List.of(), 0).encode();
+            for (int server : clusterState().latestPlan().orElseThrow().map().servers()) {
+                var _ = network.ends.get(server).call(0, Topic.REGION_REPORT, report, Duration.ofSeconds(1));
+            }
+            advance(1000);
+        }
+    }
 }

@@ -39,6 +39,22 @@ class SteeringTest {
     }
 
     @Test
+    void onceTrafficHasStoppedNoMapIsKeptThatWasCutAtVehicles() {
+        cluster.advance(3000);
+        RegionMap byRoads = latest().map();
+        cluster.reportCosts(server -> server == 3 ? 900 : 100);
+        RegionMap byVehicles = latest().map();
+        assertThat(byVehicles.keys()).isNotEqualTo(byRoads.keys());
+
+        cluster.reportNoPathsFor(15);
+        assertThat(latest().map()).isEqualTo(byVehicles);
+        cluster.reportNoPathsFor(60);
+        assertThat(cluster.clusterState().plans())
+                .map(MapPlan::map)
+                .containsExactly(byRoads.renumbered(byVehicles.number() + 1));
+    }
+
+    @Test
     void aFollowerDecidesNothing() {
         cluster.groups.leads = false;
         cluster.advance(3000);
