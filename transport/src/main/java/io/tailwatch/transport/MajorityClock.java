@@ -29,7 +29,7 @@ final class MajorityClock {
     private volatile long offset;
     private volatile boolean known;
     private boolean shownByClocks;
-    private boolean disputed;
+    private volatile boolean disputed;
     private boolean warned;
 
     MajorityClock(LongSupplier nanos, InstantSource wall) {

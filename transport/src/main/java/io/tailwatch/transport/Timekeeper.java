@@ -114,7 +114,7 @@ final class Timekeeper {
     /** See {@link Liveness#checkTime}. */
     BooleanSupplier check() {
         long now = nanos.getAsLong();
-        return () -> (alone || checkedFrom - now > 0) && !isInDoubt();
+        return () -> (alone || checkedFrom - now > 0) && !isInDoubt() && !clock.isDisputed();
     }
 
     /** Whether this server knows the majority's time, or did a moment ago and has had its majority since. */

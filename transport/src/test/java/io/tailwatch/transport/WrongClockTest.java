@@ -74,6 +74,21 @@ class WrongClockTest {
     }
 
     @Test
+    void aCheckOfTheTimeNeverPassesOnOneThatAPeerDisputes() {
+        Liveness thawed = thawAfterThreeSeconds();
+        cluster.wallErrors[1] -= 11_000 * MILLI;
+        cluster.cut = (_, _) -> false;
+        BooleanSupplier check = thawed.checkTime();
+        for (int millis = 0; millis < 3_000; millis++) {
+            cluster.time.advance(Duration.ofMillis(1));
+            long error = Math.abs(thawed.nowMillis() - cluster.time.wall().millis());
+            assertThat(check.getAsBoolean() ? error : 0)
+                    .as("after %d ms", millis)
+                    .isLessThanOrEqualTo(TOLERANCE_MILLIS);
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "a frozen machine can write a late event as on time", withExceptions = AssertionError.class)
     void aMachineThatHasJustThawedJudgesNoEventByItsOldTime() {
         Liveness thawed = thawAfterThreeSeconds();
