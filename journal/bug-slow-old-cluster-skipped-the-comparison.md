@@ -14,4 +14,4 @@ Status: fixed, within the limit below.
 
 **Limit.** If no subscription of the client hears from the old cluster, 2 s of silence still pass for death. So `finishMove` after step 4 then skips the check of the client's own failed changes, whose calls have thrown.
 
-**Tests.** `MovingQueriesTest.aFeedStaysIfTheOldClusterIsSlowToShowWhatTheNewOneLacks`, and `aFeedMovesOffAClusterThatHasJustDied` for the other side.
+**Tests.** `MovingQueriesTest.aFeedStaysIfTheOldClusterIsSlowToShowWhatTheNewOneLacks`, and `aFeedMovesOffAClusterThatHasJustDied` for the other side. `aFailedChangeIsMissedThoughTheOldClusterIsSlowAndNobodyReadsIt` shows the limit, and is expected to fail.

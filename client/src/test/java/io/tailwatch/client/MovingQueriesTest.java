@@ -118,15 +118,32 @@ class MovingQueriesTest {
         assertThat(next.streams).isEmpty();
     }
 
+    private void stallOneLookAtTheOldCluster() {
+        AtomicReference<HttpExchange> first = new AtomicReference<>();
+        old.holds = exchange -> exchange.getRequestURI().getPath().endsWith("/version")
+                && (first.compareAndSet(null, exchange) || exchange.equals(first.get()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with no stream from it, a slow old cluster passes for dead",
+            withExceptions = AssertionError.class)
+    void aFailedChangeIsMissedThoughTheOldClusterIsSlowAndNobodyReadsIt() {
+        try (var brief = new TailwatchClient(old.options().withGiveUpAfter(Duration.ofSeconds(4)), next.options())) {
+            failInNew(() -> brief.addQuery(FIRST));
+            stallOneLookAtTheOldCluster();
+
+            assertThatThrownBy(brief::finishMove).hasMessageContaining("[7]");
+        }
+    }
+
     @Test
     void aFeedStaysIfTheOldClusterIsSlowToShowWhatTheNewOneLacks() throws InterruptedException {
         old.add(FIRST);
         client.subscribeToFeed("default", 1, Query.FOREVER, heard);
         publish(1);
         heard.await(1);
-        AtomicReference<HttpExchange> first = new AtomicReference<>();
-        old.holds = exchange -> exchange.getRequestURI().getPath().endsWith("/version")
-                && (first.compareAndSet(null, exchange) || exchange.equals(first.get()));
+        stallOneLookAtTheOldCluster();
 
         assertThatThrownBy(client::moveSubscriptions).hasMessageContaining("[7]");
     }
