@@ -158,11 +158,13 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | Entry | What went wrong | Fixed? |
 | --- | --- | --- |
 | [add-server-took-the-majority](bug-add-server-took-the-majority.md) | `add-server` stopped a serving cluster, and a refused one stayed in its folder | Yes |
-| [added-server-cannot-move](bug-added-server-cannot-move.md) | A grown cluster that is restored on new addresses does not start | No |
+| [added-server-cannot-move](bug-added-server-cannot-move.md) | A grown cluster that was restored on new addresses did not start | Yes |
+| [added-server-raised-the-lost-list](bug-added-server-raised-the-lost-list.md) | A server of a restored cluster made the lost history's members win | Yes |
 | [added-while-retiring](bug-added-while-retiring.md) | `add-server` said "Added" of a server that was retiring | Yes |
 | [addition-raced-the-end-of-its-feed](bug-addition-raced-the-end-of-its-feed.md) | In a move, an addition that raced the end of its feed was lost or revived | Yes |
 | [alert-silenced-by-one-server](bug-alert-silenced-by-one-server.md) | One restarted server silenced the alert that results had stopped | Yes |
 | [archive-across-a-snapshot-restore](bug-archive-across-a-snapshot-restore.md) | After a restore of volume snapshots, `incident` gave another rider's results | In part |
+| [archive-kept-expired-ticks-again](bug-archive-kept-expired-ticks-again.md) | A restarted archive kept expired ticks again | Yes |
 | [archive-lost-ended-queries](bug-archive-lost-ended-queries.md) | An archive that was down for 150 ticks lost queries for good | Yes |
 | [archive-mixed-histories](bug-archive-mixed-histories.md) | An archive mixed clusters and histories, and incident then wrote wrong results | Yes |
 | [archive-on-a-full-disk](bug-archive-on-a-full-disk.md) | An archive whose disk had filled never ran again | Yes |
@@ -172,16 +174,19 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [backends-at-different-steps](bug-backends-at-different-steps.md) | In a move, backends that are at different steps can refuse each other | No |
 | [backup-did-not-restore](bug-backup-did-not-restore.md) | Backups made as the manual said did not start, or started under another graph | Yes |
 | [bearings-and-datum](bug-bearings-and-datum.md) | Bearings in radians, and positions in another datum, gave exact and wrong results | Yes |
-| [blocked-dialler-stayed-ready](bug-blocked-dialler-stayed-ready.md) | A firewall stops one server's connections to another, and nobody stands aside | No |
+| [blocked-dialler-stayed-ready](bug-blocked-dialler-stayed-ready.md) | A firewall stopped one server's connections to another, and nobody stood aside | Yes |
 | [change-on-its-way-called-missed](bug-change-on-its-way-called-missed.md) | `moveSubscriptions` called a change missed that was on its way | Yes |
+| [change-waited-for-the-time-without-limit](bug-change-waited-for-the-time-without-limit.md) | A query change waited for the time without a limit | Yes |
 | [client-calls-never-ended](bug-client-calls-never-ended.md) | Calls of the Java client could wait for ever | Yes |
 | [client-repaired-from-a-stale-cluster](bug-client-repaired-from-a-stale-cluster.md) | In a move the client undid other backends' changes, and could not leave a dead cluster | Yes |
 | [clock-leap-fixed-queries-ahead](bug-clock-leap-fixed-queries-ahead.md) | One server's clock leap fixed the whole cluster's queries an hour ahead | Yes |
 | [cluster-folder-restored-in-part](bug-cluster-folder-restored-in-part.md) | `cluster` began anew beside the data of a folder that was restored in part | Yes |
 | [clusters-ended-a-query-at-different-ticks](bug-clusters-ended-a-query-at-different-ticks.md) | In a move, listeners got a tick after the last one that `endQuery` returned | No |
 | [coordinates-waited-for-the-warm-up](bug-coordinates-waited-for-the-warm-up.md) | A ready server with one thread refused timely coordinates as late | Yes |
+| [copied-cluster-waited-in-silence](bug-copied-cluster-waited-in-silence.md) | `cluster` did not say that a copied folder needs `accept-loss` | Yes |
 | [counter-leap-hides-a-fork](bug-counter-leap-hides-a-fork.md) | A counter's leap hid a lone founder's fork | Yes |
 | [cuts-that-standing-aside-does-not-mend](bug-cuts-that-standing-aside-does-not-mend.md) | Two kinds of partial cut stopped results, although a working majority could be chosen | Yes |
+| [disputed-time-called-positions-early](bug-disputed-time-called-positions-early.md) | A server whose time was disputed called timely positions early | Yes |
 | [distant-voter-answered-too-late](bug-distant-voter-answered-too-late.md) | A restarted replica never got its proof from a distant voter | Yes |
 | [early-position-during-a-leap](bug-early-position-during-a-leap.md) | A clock that leapt during the check of an early position gave it another outcome | Yes |
 | [empty-folder-condemned-disk](bug-empty-folder-condemned-disk.md) | One start on an empty folder made the real disk count as lost | Yes |
@@ -193,12 +198,14 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [export-stayed-on-the-left-cluster](bug-export-stayed-on-the-left-cluster.md) | The client's export gave empty ticks after a move, and gave up on a tick that was still open | Yes |
 | [failing-disk-kept-its-replicas](bug-failing-disk-kept-its-replicas.md) | A server whose disk failed outright stayed ready, and kept its dead replicas | Yes |
 | [feed-before-the-copy-looked-whole](bug-feed-before-the-copy-looked-whole.md) | After a move, a feed's ticks from before the copy were empty and looked whole | In part |
+| [feed-could-not-move-off-0-2-0](bug-feed-could-not-move-off-0-2-0.md) | A subscription to a feed could not move off release 0.2.0 | Yes |
 | [feed-end-left-a-repeated-query](bug-feed-end-left-a-repeated-query.md) | Ending a feed succeeded, and left a query whose `PUT` had just been repeated | Yes |
 | [feed-left-out-forgotten-queries](bug-feed-left-out-forgotten-queries.md) | A feed's old ticks left out ended queries, with nothing marked | Yes |
 | [feed-listing-left-out-booked-queries](bug-feed-listing-left-out-booked-queries.md) | A feed's listing left out the queries that were yet to start | Yes |
 | [finish-passed-over-a-failed-change](bug-finish-passed-over-a-failed-change.md) | `finishMove` passed over a change that had failed in the new cluster | Yes |
 | [finish-refused-over-a-repeated-change](bug-finish-refused-over-a-repeated-change.md) | `finishMove` refused over a change that had been repeated | Yes |
 | [forest-test-limit](bug-forest-test-limit.md) | A test's limit had been set to the figure that the code gave | Yes |
+| [forgotten-query-hid-its-failed-end](bug-forgotten-query-hid-its-failed-end.md) | In a move, a failed end passed once the old cluster had forgotten its query | Yes |
 | [founded-twice](bug-founded-twice.md) | Founders with empty disks founded the cluster again | Yes |
 | [founder-rolled-back-just-after-growth](bug-founder-rolled-back-just-after-growth.md) | Servers that lost power just after the growth vouched for a rolled-back founder | Yes |
 | [fresh-configuration-founds](bug-fresh-configuration-founds.md) | A replaced machine with a fresh, writable configuration founded the cluster again | Yes |
@@ -212,7 +219,9 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [https-ignored-when-listening-everywhere](bug-https-ignored-when-listening-everywhere.md) | A server that listened on every address ignored https.pem for its own host | Yes |
 | [hung-disk-fills-the-heap](bug-hung-disk-fills-the-heap.md) | While its disk hung, a server's leaders filled its heap | Yes |
 | [hung-disk-trusted-with-results](bug-hung-disk-trusted-with-results.md) | A server whose disk hung was still trusted with copies of results | Yes |
+| [hung-voter-called-a-view-undone](bug-hung-voter-called-a-view-undone.md) | A voter that hung through a restart called a valid view undone | Yes |
 | [idle-archive-deleted-nothing](bug-idle-archive-deleted-nothing.md) | An archive deleted nothing while the manual clock stood still | Yes |
+| [idle-maps-kept-places](bug-idle-maps-kept-places.md) | When traffic stopped, region maps kept a few vehicles' places on disk | Yes |
 | [import-misread-the-map](bug-import-misread-the-map.md) | graph import dropped open roads, cut the wrong ones, and retired ids of unchanged roads | Yes |
 | [import-replaced-another-graph](bug-import-replaced-another-graph.md) | An import with `--keep-ids-from` replaced another graph unasked | Yes |
 | [incident-view-wrong-vehicles](bug-incident-view-wrong-vehicles.md) | The incident view showed the wrong vehicles, and a silent rider as present | Yes |
@@ -238,10 +247,12 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [loops-waited-for-the-disk](bug-loops-waited-for-the-disk.md) | One hung disk stopped a server's loops | Yes |
 | [lost-history-resumed-later](bug-lost-history-resumed-later.md) | A lost history that resumed after the restore beat it | In part |
 | [lost-history-under-a-fast-clock](bug-lost-history-under-a-fast-clock.md) | A lost history that had resumed under a fast clock beat the restore | Yes |
-| [lost-members-win-after-an-addition](bug-lost-members-win-after-an-addition.md) | After going back to volumes from before a move, one addition lets the lost members win | No |
+| [lost-leader-added-again-stays-unready](bug-lost-leader-added-again-stays-unready.md) | A lost history's server that is added again while it works stays unready | No |
+| [lost-members-win-after-an-addition](bug-lost-members-win-after-an-addition.md) | After going back to volumes from before a move, one addition let the lost members win | Yes |
 | [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reported its lost queries only in its log | Yes |
 | [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | No |
 | [manual-clock-served-ticks-twice](bug-manual-clock-served-ticks-twice.md) | On the manual clock, `incident` gave the lost history for ticks that were served again | Yes |
+| [manual-close-forgotten-after-restart](bug-manual-close-forgotten-after-restart.md) | On the manual clock, a restarted cluster saved a position for a tick that had been closed | Yes |
 | [map-counted-unknown-ticks](bug-map-counted-unknown-ticks.md) | The live map counted time in the list across unknown ticks | Yes |
 | [map-dropped-the-alarm](bug-map-dropped-the-alarm.md) | In an outage the live map dropped a silent rider's alarm | Yes |
 | [map-erased-the-last-place](bug-map-erased-the-last-place.md) | The live map erased a silent rider's last place | Yes |
@@ -253,6 +264,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [map-through-changes](bug-map-through-changes.md) | The live map misled after a clock step, a move, a lost right or growth | Yes |
 | [members-after-restore](bug-members-after-restore.md) | A restored cluster counted by the members of the history that it had given up | Yes |
 | [move-copied-nothing-while-queries-changed](bug-move-copied-nothing-while-queries-changed.md) | `move` copied little while queries were changing, and then blamed a client | Yes |
+| [move-counted-a-busy-cluster](bug-move-counted-a-busy-cluster.md) | `move` from a busy 0.2.0 cluster said Ready with a query missing | Yes |
 | [move-ended-a-short-query-early](bug-move-ended-a-short-query-early.md) | `move` ended a short query early, and blamed its client | Yes |
 | [move-kept-a-copy-that-was-replaced-at-once](bug-move-kept-a-copy-that-was-replaced-at-once.md) | `move` never ended a copy whose original was replaced at once | Yes |
 | [move-miscounted-queries](bug-move-miscounted-queries.md) | move from 0.2.0 said Ready with a query missing | Yes |
@@ -263,6 +275,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [move-saw-an-old-only-change](bug-move-saw-an-old-only-change.md) | move saw a backend change only the old cluster, and said Ready | Yes |
 | [network-assumptions](bug-network-assumptions.md) | Three things were wrongly assumed of Vert.x and Netty | Yes |
 | [new-archive-after-a-restore](bug-new-archive-after-a-restore.md) | An archive that was first started after a restore gave wrong evidence | Yes |
+| [new-csv-checks-locked-data-out](bug-new-csv-checks-locked-data-out.md) | New checks of CSV rows locked an earlier release's data out | Yes |
 | [nginx-said-200-with-no-server](bug-nginx-said-200-with-no-server.md) | With no server up, the documented nginx answered 200 to any `fetch` of a stream | Yes |
 | [nginx-said-not-saved](bug-nginx-said-not-saved.md) | Behind the documented nginx, positions that were answered "not saved" were saved | Yes |
 | [numbers-misread](bug-numbers-misread.md) | Thousands were read as fractions, and ticks with three decimals were dropped | Yes |
@@ -273,6 +286,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [one-phone-takes-all-streams](bug-one-phone-takes-all-streams.md) | One phone's token could take all of a server's streams | Yes |
 | [one-server-feigned-leaderless-shards](bug-one-server-feigned-leaderless-shards.md) | One cut-off server could set off the alert for shards without a leader | Yes |
 | [one-token-withheld-anothers-repeats](bug-one-token-withheld-anothers-repeats.md) | One token's conflicts withheld the outcomes of another's honest repeats | Yes |
+| [one-untrusted-server-ended-an-export](bug-one-untrusted-server-ended-an-export.md) | One server with an untrusted certificate failed exports | Yes |
 | [one-untrusted-server-ended-client-calls](bug-one-untrusted-server-ended-client-calls.md) | One server with an untrusted certificate ended the client's subscriptions and failed its positions | Yes |
 | [open-ticks-before-the-first](bug-open-ticks-before-the-first.md) | On the manual clock, ticks before the first named one could fill the heap | Yes |
 | [open-ticks-close-replicas](bug-open-ticks-close-replicas.md) | With hundreds of open ticks, a healthy server closed replicas | Yes |
@@ -299,7 +313,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [rejecting-cut-was-not-bridged](bug-rejecting-cut-was-not-bridged.md) | A partial cut that turned connections away left a shard leaderless | Yes |
 | [reopened-export-gave-empty-ticks](bug-reopened-export-gave-empty-ticks.md) | An export that was opened again in a move gave saved ticks as empty | Yes |
 | [repair-hid-a-copy](bug-repair-hid-a-copy.md) | A backup that needed repair passed for the original at its second start | Yes |
-| [repeated-end-hid-a-failed-addition](bug-repeated-end-hid-a-failed-addition.md) | In a move, a repeated end hides the failed addition that followed it | No |
+| [repeated-end-hid-a-failed-addition](bug-repeated-end-hid-a-failed-addition.md) | In a move, a repeated end hid the failed addition that followed it | Yes |
 | [repeats-far-ahead-fill-the-heap](bug-repeats-far-ahead-fill-the-heap.md) | On the manual clock, repeating one saved batch filled every heap | Yes |
 | [replaced-secrets-kept-working](bug-replaced-secrets-kept-working.md) | Removed secrets kept working while the tokens file was broken, blank or missing | Yes |
 | [replay-waited-for-itself](bug-replay-waited-for-itself.md) | replay waited for ticks that only its own close would admit | Yes |
@@ -307,6 +321,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [restart-during-a-restore](bug-restart-during-a-restore.md) | A restart during the restore of a rolling backup left the cluster waiting | Yes |
 | [restore-condemned-good-disks](bug-restore-condemned-good-disks.md) | After a restore, the next power cut condemned the restored disks | Yes |
 | [restored-cluster-gave-a-version-again](bug-restored-cluster-gave-a-version-again.md) | A restored cluster gave an `added_version` out again, to another rider's query | Yes |
+| [result-that-waited-for-the-listener-was-exact](bug-result-that-waited-for-the-listener-was-exact.md) | A result that had waited for a blocked listener was handed over as on time | Yes |
 | [resumed-feed-looked-up-each-tick](bug-resumed-feed-looked-up-each-tick.md) | A resumed feed passed over all its ended queries once for every tick | Yes |
 | [resumes-exhaust-heap](bug-resumes-exhaust-heap.md) | Twelve resumes of a large feed ran a server out of heap | Yes |
 | [retire-server-early-or-never](bug-retire-server-early-or-never.md) | `retire-server` returned early or never, and `set-zones` could return early | Yes |
@@ -320,13 +335,17 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [same-body-passed-for-the-copy](bug-same-body-passed-for-the-copy.md) | The same body, added again during a move, passed for a query's copy | In part |
 | [score-over-2-60](bug-score-over-2-60.md) | An exact result left out a vehicle whose score was over 2^60 | Yes |
 | [second-founding-served-on](bug-second-founding-served-on.md) | A second founding served on after it had met the first | Yes |
+| [sender-could-not-finish-a-move](bug-sender-could-not-finish-a-move.md) | A client whose token only sends positions could not finish a move | Yes |
 | [servers-added-after-the-backup](bug-servers-added-after-the-backup.md) | Servers that were added after a backup ran a second cluster, or split the restored one | Yes |
 | [set-zones-returned-early](bug-set-zones-returned-early.md) | `set-zones` returned while replicas were still to move | Yes |
+| [set-zones-waited-for-a-dead-server](bug-set-zones-waited-for-a-dead-server.md) | `set-zones` waited for a dead server without end | Yes |
 | [short-export-replayed](bug-short-export-replayed.md) | An export that was too short replayed as exact | Yes |
-| [slow-link-keeps-its-region](bug-slow-link-keeps-its-region.md) | A server with a very slow link keeps its region for a few ticks | No |
+| [slow-link-keeps-its-region](bug-slow-link-keeps-its-region.md) | A server with a very slow link kept its region for a few ticks | Yes |
+| [slow-old-cluster-skipped-the-comparison](bug-slow-old-cluster-skipped-the-comparison.md) | One paused server made `moveSubscriptions` skip its comparison | In part |
 | [snapshots-from-before-a-move](bug-snapshots-from-before-a-move.md) | Volumes from before a move lost their members to the history that they undid | Yes |
 | [snapshots-joined-histories](bug-snapshots-joined-histories.md) | A restore of volume snapshots without one server joined two histories | Yes |
 | [sole-voter-unfenced](bug-sole-voter-unfenced.md) | A replica that took itself for the sole voter led without a fence | Yes |
+| [stale-status-set-the-moves-tick](bug-stale-status-set-the-moves-tick.md) | After a move, saved ticks were exported as empty if one server was cut off | Yes |
 | [stale-view-after-restore](bug-stale-view-after-restore.md) | A server that ran through a restore kept the lost queries | Yes |
 | [standing-query-taken-for-a-later-one](bug-standing-query-taken-for-a-later-one.md) | The client ended or followed a later query in place of a `StandingQuery` | Yes |
 | [start-without-tokens-file](bug-start-without-tokens-file.md) | A secured server that started without `tokens.json` needed no token | Yes |
@@ -335,15 +354,19 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [stream-held-up-in-seed-90209](bug-stream-held-up-in-seed-90209.md) | One server's slow start excused the control leader's slow disk | Yes |
 | [subscription-from-now-failed-in-a-move](bug-subscription-from-now-failed-in-a-move.md) | A subscription from now failed if it got its first tick while it moved | Yes |
 | [subscription-skipped-the-ticks-before-a-copy](bug-subscription-skipped-the-ticks-before-a-copy.md) | After a move, a subscription skipped the ticks before its query was copied | Yes |
+| [taken-id-settled-a-failed-addition](bug-taken-id-settled-a-failed-addition.md) | In a move, a 409 from the new cluster settled a failed addition for good | Yes |
 | [terms-leapt-alike](bug-terms-leapt-alike.md) | After a restore, a group's term could be one that it had used before | Yes |
 | [thread-for-every-batch](bug-thread-for-every-batch.md) | On Java 17 a dead cluster cost a thread for every batch, and small batches were given up too soon | Yes |
 | [token-names-share-a-ration](bug-token-names-share-a-ration.md) | Two tokens could share a ration of conflicts | Yes |
 | [truncation-and-closing](bug-truncation-and-closing.md) | A truncated log was not synced, and closing a replica could hang | Yes |
 | [two-add-servers-lose-keys](bug-two-add-servers-lose-keys.md) | Of two `add-server` commands at once, the refused one deleted the other's keys | Yes |
+| [two-servers-disputed-an-allowed-skew](bug-two-servers-disputed-an-allowed-skew.md) | Two servers whose clocks differed by less than the allowed 250 ms never served | Yes |
 | [two-zones-cut-apart](bug-two-zones-cut-apart.md) | A broken link between two zones made every result stale until it was mended | Yes |
 | [unknown-voter-refused](bug-unknown-voter-refused.md) | A replica with an old list of voters refused the only possible leader | Yes |
 | [unreadable-scratch-page](bug-unreadable-scratch-page.md) | A scratch page that could not be read was not taken for damage | Yes |
 | [upgrade-moved-positions-to-other-roads](bug-upgrade-moved-positions-to-other-roads.md) | An upgrade moved saved positions to other roads, if an OSMnx line ran from v to u | Yes |
+| [upgraded-queries-shared-a-version](bug-upgraded-queries-shared-a-version.md) | After an upgrade, one added version named two riders' queries | Yes |
 | [waiting-exports-take-all-connections](bug-waiting-exports-take-all-connections.md) | Exports of a future tick took every connection of a server | Yes |
 | [warm-up-exhausts-heap](bug-warm-up-exhausts-heap.md) | The warm-up exhausted a heap that the server had just accepted | Yes |
+| [working-voter-dropped-for-a-dead-one](bug-working-voter-dropped-for-a-dead-one.md) | A working voter was dropped while a dead one was kept | Yes |
 | [zeros-hid-ids-from-the-audit-log](bug-zeros-hid-ids-from-the-audit-log.md) | Zeros before an id hid from the audit log what was read | Yes |
