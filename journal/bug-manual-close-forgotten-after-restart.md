@@ -12,4 +12,4 @@
 
 **Cost.** One commit for each start. A server that has had no positions since its start answers 503 while the control group has no quorum.
 
-**Test.** `PositionsApiTest.onTheManualClockAServerSavesNothingUntilItKnowsWhichTicksHaveClosed` fails without the fix.
+**Test.** `PositionsApiTest.onTheManualClockAServerSavesNothingUnlessItKnowsWhichTicksHaveClosed` fails without the fix.

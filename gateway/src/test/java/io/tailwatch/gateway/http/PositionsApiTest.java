@@ -61,7 +61,7 @@ class PositionsApiTest {
     }
 
     @Test
-    void onTheManualClockAServerSavesNothingUntilItKnowsWhichTicksHaveClosed() throws Exception {
+    void onTheManualClockAServerSavesNothingUnlessItKnowsWhichTicksHaveClosed() throws Exception {
         try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
             String positions = "{'tick':1,'positions':[" + GOOD + "]}";
             manual.cluster.book.nameTick(0).join();
@@ -72,7 +72,7 @@ class PositionsApiTest {
             manual.cluster.book.failure = null;
             manual.send("POST", "/v1/positions", positions).assertJson("{'tick':1,'accepted':1,'rejected':[]}");
             manual.cluster.book.failure = ChangeException.Kind.UNAVAILABLE;
-            manual.send("POST", "/v1/positions", positions).assertJson("{'tick':1,'accepted':1,'rejected':[]}");
+            manual.send("POST", "/v1/positions", positions).assertRefused(503, "which ticks have closed");
         }
     }
 

@@ -47,8 +47,8 @@ public record SimulatedGateway(
                 .mapToLong(i -> graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]))
                 .toArray();
 
-        CompletableFuture<Void> named = schedule.manual() && book.currentTick().isEmpty()
-                ? Refusal.unavailableIfFails(book.nameTick(tick), "start the manual clock")
+        CompletableFuture<Void> named = schedule.manual()
+                ? PositionRoutes.readManualClock(book, tick)
                 : CompletableFuture.completedFuture(null);
         return named.thenCompose(_ -> log.save(tick, batch.vehicles().clone(), points))
                 .thenApply(outcomes -> receipt(tick, outcomes));
