@@ -1,15 +1,18 @@
-# On the manual clock, a restarted cluster saved a position for a tick that had been closed
+# On the manual clock, a position was saved for a tick that had been closed
 
-**Found by** an independent check by a model that wrote none of the product.
+**Found by** two independent checks by models that wrote none of the product.
 
-**How it showed.** Two replicas of a shard were down when a tick's close was acknowledged. All five servers were then killed and started, and a position for that tick was `accepted`. No result of the tick had been published, so none changed.
+**How it showed.** Two replicas of a shard were down when a tick's close was acknowledged. All five servers were then killed and started, and a position for that tick was `accepted`.
+It also showed with no restart, in 4 of 14 rounds, when a shard's leader and one follower had just been cut off. No result of the tick had been published, so none changed.
 
-**Cause.** A close is acknowledged once the control group has it. A starting server takes its first control state from any voter, which may give an old checkpoint, and the shard's own log had no seal.
+**Cause.** A close is acknowledged once the control group has it, and the servers that seem up have heard. A starting server may take an old checkpoint for its first control state, and one that was cut off keeps its lease for a while. The shard's own log had no seal.
 
-**Fix.** On the manual clock, a server's first positions wait for one trip through the control log. Its requests then carry the newest close to the shard's leader, as they always did.
+**The fix that failed.** Only a server's first positions waited for the control log. That ended the case of the restart, but not that of the cut.
+
+**Fix.** On the manual clock, every request of positions first makes a trip through the control log, which concurrent ones share. It then carries the newest close to the shard's leader, as it always did.
 
 **The design that lost.** Acknowledging a close only once every shard has sealed it would let one lost shard stop the clock.
 
-**Cost.** One commit for each start. A server that has had no positions since its start answers 503 while the control group has no quorum.
+**Cost.** One more commit before each save, and 503 while the control group has no quorum. The wall clock is not affected.
 
 **Test.** `PositionsApiTest.onTheManualClockAServerSavesNothingUnlessItKnowsWhichTicksHaveClosed` fails without the fix.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SteeringTest {
     private final SteeredCluster cluster = new SteeredCluster(4);
@@ -52,6 +53,19 @@ class SteeringTest {
         assertThat(cluster.clusterState().plans())
                 .map(MapPlan::map)
                 .containsExactly(byRoads.renumbered(byVehicles.number() + 1));
+    }
+
+    @Test
+    @ExpectedToFail(value = "region maps have no limit of age", withExceptions = AssertionError.class)
+    void noMapThatWasCutAtVehiclesIsKeptForFiveMinutesWhileTrafficGoesOn() {
+        cluster.advance(3000);
+        cluster.reportCosts(server -> server == 3 ? 900 : 100);
+        MapPlan byVehicles = latest();
+        for (int seconds = 0; seconds < 300; seconds += 5) {
+            cluster.advance(4900);
+            cluster.reportCosts(_ -> 100);
+        }
+        assertThat(cluster.clusterState().plans()).doesNotContain(byVehicles);
     }
 
     @Test
