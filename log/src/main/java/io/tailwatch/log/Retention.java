@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
 /** Decides the oldest tick that a shard keeps, from its log alone, so that all replicas agree. */
 public final class Retention {
     /** The promised minute after an outage, and some to spare. */
-    private static final long OUTCOME_MILLIS = 65_000;
+    static final long OUTCOME_MILLIS = 65_000;
 
     /** A shorter window keeps its ticks as long as this one, so that an archive may be away for 200 ticks. */
     private static final int LEAST_WINDOW = 60;

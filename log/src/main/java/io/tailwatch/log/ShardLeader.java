@@ -32,6 +32,7 @@ final class ShardLeader {
     private final ShardAdmission admission;
     private final OpenTickLimit openTicks;
     private final DiskWatch disks;
+    private final Holdback holdback;
     private final ConflictRation conflicts;
     private final Rounds rounds;
     private final Gathering<Offer> offers;
@@ -55,12 +56,14 @@ final class ShardLeader {
             VehicleRoom room,
             long secondsKept,
             DiskWatch disks,
+            Holdback holdback,
             BytesInFlight entries,
             BytesInFlight lookups) {
         this.entries = entries;
         this.lookups = lookups;
         openTicks = new OpenTickLimit(room, parts.clock());
         this.disks = disks;
+        this.holdback = holdback;
         this.shard = shard;
         this.parts = parts;
         admission = new ShardAdmission(room, secondsKept, parts::nanos);
@@ -114,7 +117,7 @@ final class ShardLeader {
         decide();
         ShardMachine machine = parts.replicas().get(shard);
         Futures.when(
-                commit(new Entry(sealed, false, parts.clock().published(), List.of())),
+                commit(new Entry(sealed, false, holdback.published(shard), List.of())),
                 (_, failure) -> waiting.forEach(reader -> {
                     if (failure == null && machine != null) {
                         reader.complete(machine);
@@ -190,7 +193,7 @@ final class ShardLeader {
     }
 
     private void propose(long sealThrough, PositionTable table) {
-        pending.commit(sealThrough, parts.clock().published(), table, this::commit);
+        pending.commit(sealThrough, holdback.published(shard), table, this::commit);
         pending = new PendingEntry();
     }
 
@@ -248,7 +251,7 @@ final class ShardLeader {
         return leading
                 && !parts.liveness().mayBeAhead()
                 && parts.nanos() - sealFromNanos >= 0
-                && ((awaitsSeal(closed) && sealed < closed) || parts.clock().published() - RELEASE_TICKS >= published);
+                && ((awaitsSeal(closed) && sealed < closed) || holdback.published(shard) - RELEASE_TICKS >= published);
     }
 
     private void putOffSeal(Duration wait) {

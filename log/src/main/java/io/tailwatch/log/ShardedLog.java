@@ -63,6 +63,7 @@ public final class ShardedLog implements PositionLog {
     private final Loop answers;
 
     private final DiskWatch disks;
+    private final Holdback holdback;
     private final Forwarder forwarder;
     private final List<ShardLeader> leaders;
     private final VehicleReads vehicleReads;
@@ -91,12 +92,13 @@ public final class ShardedLog implements PositionLog {
         parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newDiskLoop("log-refusals"));
         answers = platform.newLoop("log-answers");
         disks = new DiskWatch(shards, storage.disk());
+        holdback = new Holdback(parts, room, disks);
         forwarder = new Forwarder(parts);
         var entries = new BytesInFlight(config.shards(), platform.heapBytes());
         var lookups = new BytesInFlight(config.shards(), platform.heapBytes());
         leaders = IntStream.range(0, config.shards())
-                .mapToObj(shard ->
-                        new ShardLeader(shard, parts, room, Retention.secondsKept(config), disks, entries, lookups))
+                .mapToObj(shard -> new ShardLeader(
+                        shard, parts, room, Retention.secondsKept(config), disks, holdback, entries, lookups))
                 .toList();
         vehicleReads = new VehicleReads(parts, leaders, config.window());
         reader = new PathReader(shards, peers, loop);
@@ -135,6 +137,7 @@ public final class ShardedLog implements PositionLog {
         nextSeals.cancel();
 
         long closed = parts.clock().closed();
+        holdback.review(closed);
         boolean waiting = false;
         for (ShardLeader leader : leaders) {
             waiting |= leader.tendSeal(closed);

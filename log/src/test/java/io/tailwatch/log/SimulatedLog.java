@@ -147,12 +147,14 @@ final class SimulatedLog {
     final class Server implements Peers, Liveness, Groups {
         final ShardedLog log;
         final TickClock clock;
+        long freeBytes = LogCluster.DISK_BYTES;
         long clockError;
         boolean clockHasLeapt;
 
         private final int id;
         private final Map<Topic, Handler> handlers = new EnumMap<>(Topic.class);
         final Map<Integer, Machine> machines = new TreeMap<>();
+        private final Map<String, byte[]> said = new TreeMap<>();
         private long stalledFrom;
         private long stalledUntil;
         private boolean cut;
@@ -172,7 +174,7 @@ final class SimulatedLog {
                     clock,
                     new VehicleRoom(() -> shardVehicles, riders::contains, () -> refusedVehicles++),
                     new ShardedLog.Storage(
-                            () -> new DiskWatch.Disk(LogCluster.DISK_BYTES, LogCluster.DISK_BYTES), _ -> Scratch.NONE));
+                            () -> new DiskWatch.Disk(freeBytes, LogCluster.DISK_BYTES), _ -> Scratch.NONE));
             IntStream.range(0, config.shards())
                     .filter(shard -> shard % count == id || (shard + 1) % count == id)
                     .forEach(shard -> machines.put(shard, log.newMachine(shard)));
@@ -320,11 +322,13 @@ final class SimulatedLog {
         }
 
         @Override
-        public void announce(String subject, byte[] value) {}
+        public void announce(String subject, byte[] value) {
+            said.put(subject, value);
+        }
 
         @Override
         public Optional<byte[]> announced(int server, String subject) {
-            return Optional.empty();
+            return Optional.ofNullable(servers.get(server).said.get(subject));
         }
     }
 }
