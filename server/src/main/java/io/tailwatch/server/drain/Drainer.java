@@ -124,7 +124,8 @@ public final class Drainer {
         }
         Drain sick = sickness.review(seen, millis());
         if (parts.clusterState.get().membership().retiring().contains(parts.self) && departure == null) {
-            return new Drain(Cause.RETIRING, EnumSet.allOf(Work.class));
+            var all = new Drain(Cause.RETIRING, EnumSet.allOf(Work.class));
+            return clientsHaveNowhereToGo() ? all.without(Work.CLIENTS) : all;
         }
         // A server that was needed while it was slow gives up nothing more once it is well.
         boolean wanted = seen != Cause.NONE || announced.givesUp(Work.REGION);
@@ -138,6 +139,14 @@ public final class Drainer {
             sick = sick.with(Work.REPLICAS);
         }
         return departure == null ? sick : departure.review(sick);
+    }
+
+    /** Other retiring servers do not count, or they would take turns. */
+    private boolean clientsHaveNowhereToGo() {
+        return parts.liveness.hasMajority()
+                && ids().noneMatch(server -> server != parts.self
+                        && Drain.accepts(parts.liveness, server, Work.CLIENTS)
+                        && Drain.of(parts.liveness, server).cause() != Cause.RETIRING);
     }
 
     private Cause diskFault() {
