@@ -167,8 +167,10 @@ public final class Archiver {
             return false;
         }
         JsonNode status = client.status();
+        JsonNode page = client.request("GET", FIRST_QUERY, null);
         requireSource(sourceOf(status));
-        turnTo(histories.begin(origin(status, tickAt(status, "now_ms"), true)));
+        requireSource(sourceOf(page));
+        turnTo(histories.begin(origin(status, tickAt(status, page, "now_ms"), true)));
         return true;
     }
 
@@ -200,8 +202,10 @@ public final class Archiver {
         requireSource(sourceOf(status));
         // In a new archive no other history has a claim to any tick, but the log may reach back before a restore.
         boolean isNew = !histories.first().exists();
-        ArchiveFolder claimed = histories.claim(
-                origin(status, isNew ? firstTickOfHistory(status) : tickAt(status, "now_ms"), wasRestored(status)));
+        ArchiveFolder claimed = histories.claim(origin(
+                status,
+                isNew ? firstTickOfHistory(status, page) : tickAt(status, page, "now_ms"),
+                wasRestored(status)));
         if (!claimed.equals(folder)) {
             turnTo(claimed);
         }
@@ -231,14 +235,17 @@ public final class Archiver {
         return status.path("clock").asText().equals("manual");
     }
 
-    private static long firstTickOfHistory(JsonNode status) {
-        return wasRestored(status) ? tickAt(status, "restored_ms") : 0;
+    private static long firstTickOfHistory(JsonNode status, JsonNode page) {
+        return wasRestored(status) ? tickAt(status, page, "restored_ms") : 0;
     }
 
-    /** The manual clock has no tick for a time, so there it is the current one. After a restore that is the backup's. */
-    private static long tickAt(JsonNode status, String time) {
+    /**
+     * The manual clock has no tick for a time, so there it is the current one. After a restore that is the backup's. It is
+     * taken from a page of queries, since a server that is cut off or catching up gives an old one in its status.
+     */
+    private static long tickAt(JsonNode status, JsonNode page, String time) {
         return isOnManualClock(status)
-                ? status.path("fixed_through").asLong() + 1
+                ? page.path("fixed_through").asLong() + 1
                 : status.path(time).asLong() / status.path("tick_ms").asLong();
     }
 

@@ -102,6 +102,17 @@ class ArchiverTest {
     }
 
     @Test
+    void norDoesTheOldStatusOfAServerThatIsCatchingUpMakeItEvidence(@TempDir Path folder) throws IOException {
+        clock += ",\"restored_ms\":3200";
+        Histories histories = new Histories(archive(folder, exchange -> {
+            fixedThrough = exchange.getRequestURI().getPath().equals("/v1/status") ? 1 : 20;
+            answer(exchange);
+        }));
+
+        assertThatThrownBy(() -> histories.serving(3, 4)).hasMessageContaining("only from tick 21");
+    }
+
+    @Test
     void onTheManualClockARestoredClusterMayHaveServedTheSameTicksAgain(@TempDir Path folder) throws IOException {
         Histories histories = new Histories(archive(folder, exchange -> {
             clock = "\"clock\":\"manual\",\"restored_ms\":" + (turn == 0 ? 0 : 3200);
