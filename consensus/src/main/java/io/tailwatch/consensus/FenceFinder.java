@@ -98,10 +98,16 @@ final class FenceFinder {
             if (alone || (unfenced && (wouldResume || !local.isMember(local.self())))) {
                 servers.addAll(local.members());
             }
+            long brokenAt = local.listBrokenAtMillis();
             asking = Futures.after(
                     local.messenger().survey(servers, Messenger.Kind.STATUS, group, ReplicaStatus.class),
                     thread,
-                    (answers, _) -> failures.watch(() -> weigh(replica, answers, leeway)));
+                    (answers, _) -> {
+                        // Answers from before a break may be a lost history's.
+                        if (brokenAt == local.listBrokenAtMillis()) {
+                            failures.watch(() -> weigh(replica, answers, leeway));
+                        }
+                    });
         }
     }
 

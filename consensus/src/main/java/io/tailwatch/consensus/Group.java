@@ -68,7 +68,17 @@ final class Group {
     }
 
     Optional<LeaderDirectory.Claim> claim() {
-        return Optional.ofNullable(keeper.replica()).filter(Replica::leads).map(mover::claim);
+        return Optional.ofNullable(keeper.replica())
+                .filter(replica -> replica.leads() && keeper.gate().hasFence())
+                .map(mover::claim);
+    }
+
+    /** Voters of which most do not count can commit nothing, so the group loses no time by this. Never waits. */
+    void dropFenceIfLeftOut() {
+        Replica replica = keeper.replica();
+        if (replica != null && !replica.voterSets().stream().allMatch(local::countsMostOf)) {
+            keeper.gate().setFence(null);
+        }
     }
 
     Optional<String> problem() {

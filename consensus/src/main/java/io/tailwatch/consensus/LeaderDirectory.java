@@ -192,6 +192,12 @@ final class LeaderDirectory {
         }
     }
 
+    /** The next refresh takes in every leader's word again. */
+    void forgetLeadersUnless(Predicate<List<Integer>> votersCount) {
+        groups.values().removeIf(heard -> !votersCount.test(heard.claim().voters()));
+        lastAnnounced.clear();
+    }
+
     /** In {@link Solitude}, whose terms others must not remember. */
     void refreshInSilence(int self, List<Claim> claims) {
         logNew(claims);

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.ListVersion;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import java.util.List;
@@ -32,6 +33,15 @@ record LocalServer(
     /** Without those that were added and have yet to be heard, which hold nothing. */
     List<Integer> counted() {
         return liveness.counted().stream().map(Member::id).toList();
+    }
+
+    boolean countsMostOf(List<Integer> voters) {
+        return voters.stream().filter(counted()::contains).count() > voters.size() / 2;
+    }
+
+    /** The last restore or accepted loss that the list of members shows. */
+    long listBrokenAtMillis() {
+        return ListVersion.brokenAtMillis(liveness.memberList().version());
     }
 
     boolean countsOnlyItself() {

@@ -66,6 +66,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private final AtomicBoolean pokeDue = new AtomicBoolean();
     private final AtomicBoolean recordDue = new AtomicBoolean();
     private volatile List<Path> lost;
+    private long listBrokenAtMillis;
     private long complainAt = LocalServer.millis() + COMPLAIN_MILLIS;
 
     /**
@@ -320,8 +321,19 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         return diskCheck.admitted() && !local.awaitsWitnesses();
     }
 
+    /** A server that is added again before it meets the restored cluster is never without membership, yet its history is lost. */
+    private void leaveLostHistory() {
+        long brokenAt = local.listBrokenAtMillis();
+        if (brokenAt > listBrokenAtMillis) {
+            listBrokenAtMillis = brokenAt;
+            groups.forEach(Group::dropFenceIfLeftOut);
+            directory.forgetLeadersUnless(local::countsMostOf);
+        }
+    }
+
     private void poke() {
         local.history().refresh();
+        leaveLostHistory();
         var claims = groups.stream().flatMap(group -> group.claim().stream()).toList();
         if (!local.isMember(local.self())) {
             directory.forget();

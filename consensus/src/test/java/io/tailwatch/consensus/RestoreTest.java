@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.transport.ListVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -301,6 +302,57 @@ class RestoreTest {
                     () -> IntStream.range(0, 4)
                             .allMatch(id -> cluster.get(id).leader(SHARD).isPresent()));
             assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isEqualTo(8);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aServerThatIsAddedAgainWhileItsLostHistoryWorksGivesWayToTheRestore() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            restoreTheFounderOfFourAndStopIt(cluster);
+            cluster.start(1, 2, 3);
+            cluster.forgetAfter(SHARD, 5);
+            cluster.commit(SHARD, 10, 8);
+            cluster.awaitWhole(SHARD, 1, 2, 3);
+            int added = cluster.leader(SHARD);
+
+            long version = ListVersion.of(System.currentTimeMillis(), 0);
+            var members = List.of(cluster.member(0), cluster.member(added).withJoining(true));
+            cluster.networks.get(added).liveness().setMembers(version, members);
+            await("an end to its part", () -> !cluster.get(added).keeper(SHARD).isVouchedFor());
+
+            Files.deleteIfExists(folder.resolve("grown"));
+            // The restored server is at work before it hears of the lost replica.
+            cluster.mute(added);
+            cluster.startUnaware(0);
+            cluster.networks.get(0).liveness().setMembers(version, members);
+            await("the restored shard", () -> cluster.get(0).leads(SHARD));
+            cluster.unmute(added);
+            cluster.networks
+                    .get(0)
+                    .liveness()
+                    .setMembers(version + 1, List.of(cluster.member(0), cluster.member(added)));
+            await("the report", () -> cluster.reports(added, "lost-group-1-"));
+            await("the restored leader", () -> cluster.get(added).leader(SHARD).orElse(-1) == 0);
+            cluster.forgetAfter(SHARD, 7);
+            cluster.commit(SHARD, 1, 8);
+            assertThat(cluster.tally(0, SHARD).count()).isEqualTo(8);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aBreakElsewhereDoesNotStopAGroupThatHasMostOfItsVoters() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(2);
+            long version = ListVersion.of(System.currentTimeMillis(), 0);
+            var members = List.of(cluster.member(0), cluster.member(1));
+            IntStream.of(0, 1).forEach(id -> cluster.networks.get(id).liveness().setMembers(version, members));
+            // Time to act on the list.
+            Thread.sleep(1_000);
+            cluster.commit(SHARD, 5, 8);
+            assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isEqualTo(cluster.acknowledged(SHARD));
         }
     }
 
