@@ -8,7 +8,7 @@ Status: fixed, within the limit below.
 
 **Cause.** A move must not need a dead old cluster, and 2 s without an answer passed for death. Behind one address that is a single attempt.
 
-**Fix.** The old cluster is asked again for as long as any of this client's subscriptions hears from it, since a server without a majority ends its streams. If time runs out first, the step fails.
+**Fix.** The old cluster is asked again for as long as any of this client's subscriptions hears from it, since a server without a majority ends its streams. If time runs out first, the step fails. Keep-alives [count only at first](bug-move-could-not-leave-paused-streams.md).
 
 **Cost.** Moving off a cluster that has only just died takes about 2 s longer.
 

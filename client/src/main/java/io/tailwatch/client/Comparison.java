@@ -5,13 +5,13 @@ import io.tailwatch.client.MissedChanges.Failure;
 import io.tailwatch.model.Query;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -27,12 +27,19 @@ record Comparison(Router old, Router next, Map<Change, Failure> missed, Backoff 
     /** Changes that are this close may be two that reached the clusters in different orders. */
     private static final int RACING_TICKS = 2;
 
+    /** A cluster that shows no queries for this long, and whose streams bring only keep-alives, has stopped. */
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(10);
+
     private static final int MOST_NAMED = 10;
 
     /** Of the queries that pass the test, which any backend may have changed. False if the old cluster cannot tell. */
-    boolean requireAlike(Predicate<Query> subject, BooleanSupplier oldIsAlive) throws InterruptedException {
+    boolean requireAlike(Predicate<Query> subject, Subscriptions streams) throws InterruptedException {
+        // Half of the time is kept for the move itself.
+        Backoff stall = new Backoff(
+                Collections.min(List.of(LONGEST_STALL, backoff.left().dividedBy(2))));
         while (!ShownQuery.answers(old, backoff)) {
-            if (!oldIsAlive.getAsBoolean()) {
+            boolean mayBeStalling = !stall.left().isNegative();
+            if (!streams.showAlive(old, mayBeStalling)) {
                 return false;
             }
             if (!backoff.pause()) {
@@ -47,10 +54,8 @@ record Comparison(Router old, Router next, Map<Change, Failure> missed, Backoff 
             if (failure.status() != ShownQuery.CANNOT_LIST) {
                 throw failure;
             }
-            if (missed.isEmpty()) {
-                return false;
-            }
-            throw new ClientException(409, "the new cluster may have missed this client's failed changes; repeat them");
+            requireFailedChangesSettled();
+            return true;
         }
         Map<Long, Query> onNew = ShownQuery.standing(next, backoff);
         List<Long> suspects = Stream.concat(onOld.values().stream(), onNew.values().stream())
@@ -69,6 +74,23 @@ record Comparison(Router old, Router next, Map<Change, Failure> missed, Backoff 
         }
         requireEmpty(behind);
         return true;
+    }
+
+    /** An old cluster that cannot list its queries still shows each by its id. */
+    private void requireFailedChangesSettled() throws InterruptedException {
+        for (Change change : missed.keySet()) {
+            Long id = change.id();
+            if (id == null || !unended(old, id).equals(unended(next, id))) {
+                throw new ClientException(
+                        409, "the new cluster may have missed this client's failed changes; repeat them");
+            }
+        }
+    }
+
+    private Optional<Query> unended(Router cluster, long id) throws InterruptedException {
+        return ShownQuery.read(cluster, id, null, backoff)
+                .filter(query -> !query.wasCutShort())
+                .map(ShownQuery::stated);
     }
 
     private SortedSet<Long> differing(Collection<Long> ids) throws InterruptedException {

@@ -59,6 +59,7 @@ public final class Subscription implements AutoCloseable {
     private @Nullable Leg successor;
     private boolean inListener;
     private long heardNanos = System.nanoTime();
+    private long eventNanos = heardNanos;
     private long lastDeadlineMillis = FeedEvent.NO_DEADLINE;
     private long overdueAtMillis = Long.MAX_VALUE;
     private Backoff backoff;
@@ -283,11 +284,11 @@ public final class Subscription implements AutoCloseable {
 
     /** Whether the cluster that it reads is still there. */
     private synchronized boolean isHeard() {
-        return inListener || wasHeardLately();
+        return inListener || wasHeardLately(true);
     }
 
-    synchronized boolean wasHeardLately() {
-        return System.nanoTime() - heardNanos
+    synchronized boolean wasHeardLately(boolean keepAlivesCount) {
+        return System.nanoTime() - (keepAlivesCount ? heardNanos : eventNanos)
                 < SUCCESSOR_PATIENCE.plusMillis(silenceMillis).toNanos();
     }
 
@@ -441,6 +442,7 @@ public final class Subscription implements AutoCloseable {
     /** The time that the listener took is not a server's silence. */
     private synchronized void listened(FeedEvent event, long receivedMillis) {
         inListener = false;
+        eventNanos = System.nanoTime();
         legs.forEach(this::keptAlive);
         long deadline = event.deadlineMillis();
         overdueAtMillis = Long.MAX_VALUE;

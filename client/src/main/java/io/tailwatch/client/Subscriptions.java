@@ -64,9 +64,9 @@ final class Subscriptions implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    /** A server ends its streams when it has no majority. */
-    boolean showAlive(Router cluster) {
-        return all().stream().anyMatch(open -> open.cluster().equals(cluster) && open.wasHeardLately());
+    /** A server ends its streams when it has no majority, but keeps them alive while only the control group has none. */
+    boolean showAlive(Router cluster, boolean keepAlivesCount) {
+        return all().stream().anyMatch(open -> open.cluster().equals(cluster) && open.wasHeardLately(keepAlivesCount));
     }
 
     void moveTo(Router cluster, boolean hasEveryChange, Backoff backoff) throws InterruptedException {

@@ -150,8 +150,7 @@ public final class TailwatchClient implements AutoCloseable {
         if (!feeds.isEmpty() || !missed.isEmpty()) {
             Predicate<Query> subject =
                     MissedChanges.subjectOf(missed.keySet()).or(query -> feeds.contains(Call.feedPath(query.feed())));
-            if (new Comparison(old.router, next.router, missed, backoff)
-                    .requireAlike(subject, () -> subscriptions.showAlive(old.router))) {
+            if (new Comparison(old.router, next.router, missed, backoff).requireAlike(subject, subscriptions)) {
                 next.missed.forget(missed.keySet(), missed);
             }
         }

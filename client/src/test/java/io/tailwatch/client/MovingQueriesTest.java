@@ -149,6 +149,22 @@ class MovingQueriesTest {
     }
 
     @Test
+    void aFeedMovesOffAClusterWhoseStreamsArePaused() throws InterruptedException {
+        addToBoth();
+        try (var brief = new TailwatchClient(old.options().withGiveUpAfter(Duration.ofSeconds(7)), next.options())) {
+            brief.subscribeToFeed("default", 1, Query.FOREVER, heard);
+            publish(1);
+            heard.await(1);
+            old.holds = exchange -> exchange.getRequestURI().getPath().startsWith("/v1/queries");
+
+            brief.moveSubscriptions();
+            next.tick = 2;
+            heard.await(2);
+        }
+        assertThat(heard.results).containsExactly("1:1*", "2:1");
+    }
+
+    @Test
     void aFeedMovesOffAClusterThatHasJustDied() throws InterruptedException {
         addToBoth();
         client.subscribeToFeed("default", 1, Query.FOREVER, heard);
@@ -726,6 +742,18 @@ class MovingQueriesTest {
             next.tick = 1;
             heard.await(1);
             assertThat(heard.results).containsExactly("1:1*");
+        }
+    }
+
+    @Test
+    void aFailedChangeThatLaterOnesHaveOvertakenDoesNotBarLeavingAClusterThatCannotList() throws InterruptedException {
+        old.listsQueries = false;
+        try (var brief = briefClient()) {
+            failInNew(() -> brief.addQuery(FIRST));
+            brief.endQuery(7);
+            brief.addQuery(SECOND);
+
+            assertThatCode(brief::finishMove).doesNotThrowAnyException();
         }
     }
 
