@@ -164,8 +164,10 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [addition-raced-the-end-of-its-feed](bug-addition-raced-the-end-of-its-feed.md) | In a move, an addition that raced the end of its feed was lost or revived | Yes |
 | [alert-silenced-by-one-server](bug-alert-silenced-by-one-server.md) | One restarted server silenced the alert that results had stopped | Yes |
 | [archive-across-a-snapshot-restore](bug-archive-across-a-snapshot-restore.md) | After a restore of volume snapshots, `incident` gave another rider's results | In part |
+| [archive-believed-an-old-status](bug-archive-believed-an-old-status.md) | On the manual clock, an old status made an archive answer for ticks from before a restore | Yes |
 | [archive-kept-expired-ticks-again](bug-archive-kept-expired-ticks-again.md) | A restarted archive kept expired ticks again | Yes |
 | [archive-lost-ended-queries](bug-archive-lost-ended-queries.md) | An archive that was down for 150 ticks lost queries for good | Yes |
+| [archive-lost-ticks-while-a-shard-was-away](bug-archive-lost-ticks-while-a-shard-was-away.md) | While one shard was away for over 225 ticks, a running archive lost the other shards' positions | In part |
 | [archive-mixed-histories](bug-archive-mixed-histories.md) | An archive mixed clusters and histories, and incident then wrote wrong results | Yes |
 | [archive-on-a-full-disk](bug-archive-on-a-full-disk.md) | An archive whose disk had filled never ran again | Yes |
 | [archive-stalled-after-an-old-backup](bug-archive-stalled-after-an-old-backup.md) | After an old backup was restored, the archive stalled in silence | Yes |
@@ -196,6 +198,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [export-broke-off-at-the-logs-end](bug-export-broke-off-at-the-logs-end.md) | A tick that only some shards had dropped was exported as 200, and broken off | Yes |
 | [export-lacked-a-finished-backends-positions](bug-export-lacked-a-finished-backends-positions.md) | In a move, an export lacked the positions of backends that had finished | Yes |
 | [export-stayed-on-the-left-cluster](bug-export-stayed-on-the-left-cluster.md) | The client's export gave empty ticks after a move, and gave up on a tick that was still open | Yes |
+| [failed-change-barred-leaving-0-2-0](bug-failed-change-barred-leaving-0-2-0.md) | One failed change could keep a client from ever finishing a move off 0.2.0 | Yes |
 | [failing-disk-kept-its-replicas](bug-failing-disk-kept-its-replicas.md) | A server whose disk failed outright stayed ready, and kept its dead replicas | Yes |
 | [feed-before-the-copy-looked-whole](bug-feed-before-the-copy-looked-whole.md) | After a move, a feed's ticks from before the copy were empty and looked whole | In part |
 | [feed-could-not-move-off-0-2-0](bug-feed-could-not-move-off-0-2-0.md) | A subscription to a feed could not move off release 0.2.0 | Yes |
@@ -221,7 +224,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [hung-disk-trusted-with-results](bug-hung-disk-trusted-with-results.md) | A server whose disk hung was still trusted with copies of results | Yes |
 | [hung-voter-called-a-view-undone](bug-hung-voter-called-a-view-undone.md) | A voter that hung through a restart called a valid view undone | Yes |
 | [idle-archive-deleted-nothing](bug-idle-archive-deleted-nothing.md) | An archive deleted nothing while the manual clock stood still | Yes |
-| [idle-maps-kept-places](bug-idle-maps-kept-places.md) | When traffic stopped, region maps kept a few vehicles' places on disk | Yes |
+| [idle-maps-kept-places](bug-idle-maps-kept-places.md) | When traffic stopped, region maps kept a few vehicles' places on disk | No |
 | [import-misread-the-map](bug-import-misread-the-map.md) | graph import dropped open roads, cut the wrong ones, and retired ids of unchanged roads | Yes |
 | [import-replaced-another-graph](bug-import-replaced-another-graph.md) | An import with `--keep-ids-from` replaced another graph unasked | Yes |
 | [incident-view-wrong-vehicles](bug-incident-view-wrong-vehicles.md) | The incident view showed the wrong vehicles, and a silent rider as present | Yes |
@@ -247,12 +250,12 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [loops-waited-for-the-disk](bug-loops-waited-for-the-disk.md) | One hung disk stopped a server's loops | Yes |
 | [lost-history-resumed-later](bug-lost-history-resumed-later.md) | A lost history that resumed after the restore beat it | In part |
 | [lost-history-under-a-fast-clock](bug-lost-history-under-a-fast-clock.md) | A lost history that had resumed under a fast clock beat the restore | Yes |
-| [lost-leader-added-again-stays-unready](bug-lost-leader-added-again-stays-unready.md) | A lost history's server that is added again while it works stays unready | No |
+| [lost-leader-added-again-stays-unready](bug-lost-leader-added-again-stays-unready.md) | A lost history's server that was added again while it worked stayed unready | Yes |
 | [lost-members-win-after-an-addition](bug-lost-members-win-after-an-addition.md) | After going back to volumes from before a move, one addition let the lost members win | Yes |
 | [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reported its lost queries only in its log | Yes |
 | [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | No |
 | [manual-clock-served-ticks-twice](bug-manual-clock-served-ticks-twice.md) | On the manual clock, `incident` gave the lost history for ticks that were served again | Yes |
-| [manual-close-forgotten-after-restart](bug-manual-close-forgotten-after-restart.md) | On the manual clock, a restarted cluster saved a position for a tick that had been closed | Yes |
+| [manual-close-forgotten-after-restart](bug-manual-close-forgotten-after-restart.md) | On the manual clock, a position was saved for a tick that had been closed | Yes |
 | [map-counted-unknown-ticks](bug-map-counted-unknown-ticks.md) | The live map counted time in the list across unknown ticks | Yes |
 | [map-dropped-the-alarm](bug-map-dropped-the-alarm.md) | In an outage the live map dropped a silent rider's alarm | Yes |
 | [map-erased-the-last-place](bug-map-erased-the-last-place.md) | The live map erased a silent rider's last place | Yes |
@@ -264,6 +267,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [map-through-changes](bug-map-through-changes.md) | The live map misled after a clock step, a move, a lost right or growth | Yes |
 | [members-after-restore](bug-members-after-restore.md) | A restored cluster counted by the members of the history that it had given up | Yes |
 | [move-copied-nothing-while-queries-changed](bug-move-copied-nothing-while-queries-changed.md) | `move` copied little while queries were changing, and then blamed a client | Yes |
+| [move-could-not-leave-paused-streams](bug-move-could-not-leave-paused-streams.md) | `finishMove` could not leave an old cluster whose streams were paused | Yes |
 | [move-counted-a-busy-cluster](bug-move-counted-a-busy-cluster.md) | `move` from a busy 0.2.0 cluster said Ready with a query missing | Yes |
 | [move-ended-a-short-query-early](bug-move-ended-a-short-query-early.md) | `move` ended a short query early, and blamed its client | Yes |
 | [move-kept-a-copy-that-was-replaced-at-once](bug-move-kept-a-copy-that-was-replaced-at-once.md) | `move` never ended a copy whose original was replaced at once | Yes |
@@ -288,6 +292,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [one-token-withheld-anothers-repeats](bug-one-token-withheld-anothers-repeats.md) | One token's conflicts withheld the outcomes of another's honest repeats | Yes |
 | [one-untrusted-server-ended-an-export](bug-one-untrusted-server-ended-an-export.md) | One server with an untrusted certificate failed exports | Yes |
 | [one-untrusted-server-ended-client-calls](bug-one-untrusted-server-ended-client-calls.md) | One server with an untrusted certificate ended the client's subscriptions and failed its positions | Yes |
+| [only-retiring-servers-left](bug-only-retiring-servers-left.md) | With only retiring servers left, a load balancer had nobody | Yes |
 | [open-ticks-before-the-first](bug-open-ticks-before-the-first.md) | On the manual clock, ticks before the first named one could fill the heap | Yes |
 | [open-ticks-close-replicas](bug-open-ticks-close-replicas.md) | With hundreds of open ticks, a healthy server closed replicas | Yes |
 | [opening-replica-hid-its-place](bug-opening-replica-hid-its-place.md) | A replica that was being opened had state, and said that it had applied nothing | Yes |
