@@ -224,7 +224,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [hung-disk-trusted-with-results](bug-hung-disk-trusted-with-results.md) | A server whose disk hung was still trusted with copies of results | Yes |
 | [hung-voter-called-a-view-undone](bug-hung-voter-called-a-view-undone.md) | A voter that hung through a restart called a valid view undone | Yes |
 | [idle-archive-deleted-nothing](bug-idle-archive-deleted-nothing.md) | An archive deleted nothing while the manual clock stood still | Yes |
-| [idle-maps-kept-places](bug-idle-maps-kept-places.md) | When traffic stopped, region maps kept a few vehicles' places on disk | No |
+| [idle-maps-kept-places](bug-idle-maps-kept-places.md) | When traffic stopped, region maps kept a few vehicles' places on disk | In part |
 | [import-misread-the-map](bug-import-misread-the-map.md) | graph import dropped open roads, cut the wrong ones, and retired ids of unchanged roads | Yes |
 | [import-replaced-another-graph](bug-import-replaced-another-graph.md) | An import with `--keep-ids-from` replaced another graph unasked | Yes |
 | [incident-view-wrong-vehicles](bug-incident-view-wrong-vehicles.md) | The incident view showed the wrong vehicles, and a silent rider as present | Yes |

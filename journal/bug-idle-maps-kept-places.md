@@ -1,6 +1,6 @@
 # When traffic stopped, region maps kept a few vehicles' places on disk
 
-Status: open, while some traffic goes on.
+Status: fixed in part. It is open while some traffic goes on.
 
 **Found by** an independent check by a model that wrote none of the product.
 
