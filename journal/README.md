@@ -251,6 +251,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [lost-history-resumed-later](bug-lost-history-resumed-later.md) | A lost history that resumed after the restore beat it | In part |
 | [lost-history-under-a-fast-clock](bug-lost-history-under-a-fast-clock.md) | A lost history that had resumed under a fast clock beat the restore | Yes |
 | [lost-leader-added-again-stays-unready](bug-lost-leader-added-again-stays-unready.md) | A lost history's server that was added again while it worked stayed unready | Yes |
+| [lost-leader-fed-a-restored-server](bug-lost-leader-fed-a-restored-server.md) | A lost history's leader that was added again overwrote a restored server's replica | Yes |
 | [lost-members-win-after-an-addition](bug-lost-members-win-after-an-addition.md) | After going back to volumes from before a move, one addition let the lost members win | Yes |
 | [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reported its lost queries only in its log | Yes |
 | [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | No |

@@ -176,10 +176,26 @@ final class LeaderDirectory {
             liveness.announced(server, SUBJECT).ifPresent(bytes -> {
                 ByteBuffer announced = ByteBuffer.wrap(bytes);
                 if (!announced.equals(lastAnnounced.put(server, announced))) {
-                    take(server, Json.read(bytes, Claim[].class));
+                    Claim[] heard = Json.read(bytes, Claim[].class);
+                    Claim[] credible = Stream.of(heard)
+                            .filter(claim -> !areMostlyStrangers(claim.voters()))
+                            .toArray(Claim[]::new);
+                    take(server, credible);
+                    if (credible.length < heard.length) {
+                        // It may be this server's list of members that is behind.
+                        lastAnnounced.remove(server);
+                    }
                 }
             });
         }
+    }
+
+    /** A leader needs most of its voters, and reaches only members. So one with these is of a history that has been given up. */
+    boolean areMostlyStrangers(List<Integer> voters) {
+        long members = liveness.members().stream()
+                .filter(member -> voters.contains(member.id()))
+                .count();
+        return 2 * members < voters.size();
     }
 
     /** For a server that is no member. If it is added again, the leaders may be in earlier terms than it has heard. */

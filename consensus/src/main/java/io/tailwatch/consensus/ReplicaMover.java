@@ -184,7 +184,9 @@ final class ReplicaMover {
     }
 
     private void add(Replica replica, List<Integer> voters, int server) throws IOException {
-        if (directory.joining(server) >= MAX_JOINING_ONE_SERVER || !feeding.compareAndSet(false, true)) {
+        if (directory.areMostlyStrangers(voters)
+                || directory.joining(server) >= MAX_JOINING_ONE_SERVER
+                || !feeding.compareAndSet(false, true)) {
             return;
         }
         LOG.info("Adding server {} to {}", server, Groups.name(group));
