@@ -278,6 +278,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [move-revived-an-ended-query](bug-move-revived-an-ended-query.md) | Repeating move started an ended query again | Yes |
 | [move-said-unsaved-of-a-saved-position](bug-move-said-unsaved-of-a-saved-position.md) | In a move, `send` said that a position was not saved which the other cluster had saved | Yes |
 | [move-saw-an-old-only-change](bug-move-saw-an-old-only-change.md) | move saw a backend change only the old cluster, and said Ready | Yes |
+| [moved-address-outlives-a-restore](bug-moved-address-outlives-a-restore.md) | A server that was not restored seeks a moved server at its later address | No |
 | [network-assumptions](bug-network-assumptions.md) | Three things were wrongly assumed of Vert.x and Netty | Yes |
 | [new-archive-after-a-restore](bug-new-archive-after-a-restore.md) | An archive that was first started after a restore gave wrong evidence | Yes |
 | [new-csv-checks-locked-data-out](bug-new-csv-checks-locked-data-out.md) | New checks of CSV rows locked an earlier release's data out | Yes |
@@ -313,6 +314,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [query-of-step-5-lost-in-the-next-move](bug-query-of-step-5-lost-in-the-next-move.md) | A query that was added in step 5 was 404 after the next move | In part |
 | [rations-not-charged](bug-rations-not-charged.md) | Rations of conflicts take heap that nobody has reserved | No |
 | [ready-with-an-old-view](bug-ready-with-an-old-view.md) | A server was ready, and answered, with an old copy of the control state | Yes |
+| [refilled-server-raised-the-lost-list](bug-refilled-server-raised-the-lost-list.md) | A lost server that had been refilled made the lost history's members win | Yes |
 | [refused-addition-started-later](bug-refused-addition-started-later.md) | A delayed copy of an addition that had been refused started its queries | Yes |
 | [refused-event-source-audited-as-started](bug-refused-event-source-audited-as-started.md) | A refused `EventSource` was audited as a stream that had started | Yes |
 | [region-without-room](bug-region-without-room.md) | An admitted fleet in one district ran the servers out of heap, one after another | Yes |

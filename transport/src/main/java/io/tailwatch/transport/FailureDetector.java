@@ -249,7 +249,7 @@ public final class FailureDetector implements Liveness {
         long raised = ListVersion.of(ListVersion.brokenAtMillis(version), ListVersion.resumedAtMillis(own.version()));
         // A server with a lower id may have been retired before this one was added.
         boolean isStranger = !setup.links().knewAtStart(sender)
-                && (sender > self || own.joining().contains(sender));
+                && (own.has(sender) ? own.joining().contains(sender) : sender > self);
         if (version > own.version() && raised > version && isStranger && !addsThisServer) {
             setMembers(raised, own.members());
         }

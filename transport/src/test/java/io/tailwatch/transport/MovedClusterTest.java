@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster grew from one server, and starts from its disks with the founder at a new address. */
 class MovedClusterTest {
@@ -91,6 +92,23 @@ class MovedClusterTest {
         await("the end of the roll call", () -> System.nanoTime() - until > 0);
         assertThat(List.of(running.members(), restarted.members())).containsOnly(members);
         assertThat(copy.hasMajority()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a moved address outlives a restore", withExceptions = AssertionError.class)
+    void aServerThatWasNotRestoredFindsOneThatIsBackAtItsFirstAddress() {
+        List<Member> members = List.of(founder, LocalNetworks.member(1), LocalNetworks.member(2));
+        var list = new MemberList(2, members);
+        List<Liveness> restored = start(networks, list, founder, members.get(1));
+        await("a majority", () -> restored.stream().allMatch(Liveness::hasMajority));
+        long servedUntil = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+        await("a while of service", () -> System.nanoTime() - servedUntil > 0);
+
+        new MemberFile(networks.dataDir(2), config).saveMoved(List.of(LocalNetworks.member(1)));
+        Liveness late = start(networks, list, members.get(2)).getFirst();
+        long until = System.nanoTime() + Duration.ofSeconds(6).toNanos();
+        await("the end of the search", () -> System.nanoTime() - until > 0);
+        assertThat(late.members()).isEqualTo(members);
     }
 
     private List<Liveness> start(LocalNetworks machines, MemberList list, Member... servers) {

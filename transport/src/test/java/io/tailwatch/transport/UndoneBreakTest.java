@@ -93,6 +93,15 @@ class UndoneBreakTest {
     }
 
     @Test
+    void norDoesAMemberOfTheLostListThatARefilledServerHasOnlyJustLearntOf() {
+        List<Member> members = withJoiner(founders, added.getLast());
+        Liveness refilled = start(added.subList(0, 1), 0, founders).getFirst();
+        refilled.setMembers(RESUMED_LATER, grown);
+        ((FailureDetector) refilled).offer(added.getLast().id(), new MemberList(WITH_BREAK, members));
+        assertThat(refilled.memberList()).isEqualTo(new MemberList(WITH_BREAK, members));
+    }
+
+    @Test
     void aRestoreKeepsItsMembersThoughTheLostHistoryResumedLater() {
         start(added, RESUMED_LATER, grown);
         start(founders, WITH_BREAK, founders);
