@@ -14,5 +14,6 @@ It also showed with no restart, in 4 of 14 rounds, when a shard's leader and one
 **The design that lost.** Acknowledging a close only once every shard has sealed it would let one lost shard stop the clock.
 
 **Cost.** One more commit before each save, and 503 while the control group has no quorum. The wall clock is not affected.
+A replay of 300 ticks, 20,000 vehicles and 500 queries on three servers took 14.7, 14.9 and 15.4 s, against 16.6, 14.0 and 15.4 s at 7ed3a27, with equal results. They ran in turn, on 16 cores of a shared machine.
 
 **Test.** `PositionsApiTest.onTheManualClockAServerSavesNothingUnlessItKnowsWhichTicksHaveClosed` fails without the fix.
