@@ -12,6 +12,7 @@ import io.tailwatch.model.Status;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -227,8 +228,16 @@ class MapTruthBrowserTest extends MapInBrowser {
                     size += step;
                   } catch {}
                 }""");
-        publish(Status.EXACT, 0, 8);
-        awaitPaths(2);
+        // Filling the storage can stall the page until it drops its stream or a request, so results go on, as a
+        // cluster's do.
+        var dueNanos = new AtomicLong(System.nanoTime());
+        await("2 paths are drawn", () -> {
+            if (System.nanoTime() - dueNanos.get() >= 0) {
+                publish(Status.EXACT, 0, 8);
+                dueNanos.set(System.nanoTime() + 2_000_000_000L);
+            }
+            return browser.findElements(By.cssSelector("#map svg path")).size() == 2;
+        });
         publish(Status.EXACT, 4, 9);
         awaitText("#headline", "RIDER SILENT");
         api.cluster.majority = false;
