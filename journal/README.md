@@ -218,6 +218,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [guessing-a-place](bug-guessing-a-place.md) | A token that may only save positions could find any vehicle by guessing | In part |
 | [gzip-ahead-of-results](bug-gzip-ahead-of-results.md) | Refused gzip bodies at one server made every result incomplete | Yes |
 | [handover-wedged-a-shard](bug-handover-wedged-a-shard.md) | A handover that failed at once left a shard refusing every position, while all looked well | Yes |
+| [held-ticks-outlive-their-queries](bug-held-ticks-outlive-their-queries.md) | While a shard is away, a busy cluster keeps ticks for the archive but forgets their queries | No |
 | [https-chain-not-reloaded](bug-https-chain-not-reloaded.md) | A mended https.pem with the same leaf was never taken up | Yes |
 | [https-ignored-when-listening-everywhere](bug-https-ignored-when-listening-everywhere.md) | A server that listened on every address ignored https.pem for its own host | Yes |
 | [hung-disk-fills-the-heap](bug-hung-disk-fills-the-heap.md) | While its disk hung, a server's leaders filled its heap | Yes |
