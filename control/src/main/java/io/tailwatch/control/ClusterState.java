@@ -1,9 +1,14 @@
 package io.tailwatch.control;
 
+import io.tailwatch.log.Generations;
+import io.tailwatch.log.Lease;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.map.RegionMap;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,15 +30,29 @@ public record ClusterState(
         long published,
         List<MapPlan> plans,
         @Nullable Long rewoundTo,
-        Membership membership) {
+        Membership membership,
+        Generations generations,
+        Tenure tenure) {
     /** Regions may be this far behind, under the map of that time. */
     public static final int LAGGING_TICKS = 3;
 
     /** Regions only run the last few ticks, and a map lasts several. */
     private static final int KEPT_PLANS = 3;
 
-    static ClusterState founding(List<Member> members) {
-        return new ClusterState(-1, -1, -1, List.of(), null, new Membership(0, members, Set.of(), Set.of()));
+    /** Checkpoints before format 8 have no generations and no tenure. */
+    public ClusterState {
+        generations = Objects.requireNonNullElse(generations, Generations.FIRST);
+        tenure = Objects.requireNonNullElse(tenure, Tenure.FOUNDER);
+    }
+
+    static ClusterState founding(ClusterConfig config) {
+        var membership = new Membership(0, config.members(), Set.of(), Set.of());
+        Tenure tenure = config.origin() == null ? Tenure.FOUNDER : Tenure.SUCCESSOR;
+        return new ClusterState(-1, -1, -1, List.of(), null, membership, Generations.FIRST, tenure);
+    }
+
+    public Lease lease() {
+        return new Lease(fixedThrough, generations, tenure);
     }
 
     /** The plan in force at a tick. The oldest one kept also stands for all ticks before it. */
@@ -91,11 +110,15 @@ public record ClusterState(
                 published,
                 plans,
                 rewoundTo,
-                membership);
+                membership,
+                generations,
+                tenure);
     }
 
     ClusterState naming(long tick) {
-        return firstNamed >= 0 ? this : new ClusterState(fixedThrough, tick, published, plans, rewoundTo, membership);
+        return firstNamed >= 0
+                ? this
+                : new ClusterState(fixedThrough, tick, published, plans, rewoundTo, membership, generations, tenure);
     }
 
     /** What regions finished before the last rewind or recovery does not count. */
@@ -110,7 +133,9 @@ public record ClusterState(
                 Math.max(published, tick),
                 plans,
                 tick < published ? Long.valueOf(tick + 1) : null,
-                membership);
+                membership,
+                generations,
+                tenure);
     }
 
     /** The map gets a new number, which tells the second time through a tick from the first. */
@@ -120,7 +145,7 @@ public record ClusterState(
         }
         RegionMap map = plans.getLast().map();
         List<MapPlan> again = List.of(new MapPlan(tick, map.renumbered(map.number() + 1)));
-        return new ClusterState(fixedThrough, firstNamed, published, again, tick, membership);
+        return new ClusterState(fixedThrough, firstNamed, published, again, tick, membership, generations, tenure);
     }
 
     /** Numbers must follow on, so that one number never stands for two maps. */
@@ -139,10 +164,21 @@ public record ClusterState(
                 published,
                 Stream.concat(kept.stream(), Stream.of(plan)).toList(),
                 rewoundTo,
-                membership);
+                membership,
+                generations,
+                tenure);
     }
 
     ClusterState with(Membership changed) {
-        return new ClusterState(fixedThrough, firstNamed, published, plans, rewoundTo, changed);
+        return new ClusterState(fixedThrough, firstNamed, published, plans, rewoundTo, changed, generations, tenure);
+    }
+
+    ClusterState with(Generations changed) {
+        return new ClusterState(fixedThrough, firstNamed, published, plans, rewoundTo, membership, changed, tenure);
+    }
+
+    ClusterState with(Tenure changed) {
+        return new ClusterState(
+                fixedThrough, firstNamed, published, plans, rewoundTo, membership, generations, changed);
     }
 }

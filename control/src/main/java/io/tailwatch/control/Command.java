@@ -2,6 +2,7 @@ package io.tailwatch.control;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tailwatch.consensus.Run;
 import io.tailwatch.transport.Member;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,11 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Rewind.class),
     @JsonSubTypes.Type(Command.KeepEnded.class),
     @JsonSubTypes.Type(Command.Leap.class),
-    @JsonSubTypes.Type(Command.SetZones.class)
+    @JsonSubTypes.Type(Command.SetZones.class),
+    @JsonSubTypes.Type(Command.Suspend.class),
+    @JsonSubTypes.Type(Command.Resume.class),
+    @JsonSubTypes.Type(Command.Renew.class),
+    @JsonSubTypes.Type(Command.TakeOver.class)
 })
 public sealed interface Command {
     /** Changes nothing; its place in the log tells a server when it has seen all earlier entries. */
@@ -133,4 +138,22 @@ public sealed interface Command {
 
     /** Gives each member a zone, by its id. */
     record SetZones(Map<Integer, String> zones) implements Command {}
+
+    /** Stops extending the lease of a shard's newest generation, which has no leader. */
+    record Suspend(int shard, int generation) implements Command {}
+
+    record Resume(int shard, int generation) implements Command {}
+
+    /** Names the successor of a suspended generation. */
+    record Renew(int shard, int generation, List<Run> founders) implements Command {}
+
+    /**
+     * Makes a cluster that follows the owner of all ticks from the first on.
+     *
+     * @param pastVersion the newest that the predecessor is known to have given
+     * @param lead of the predecessor's versions over the time
+     * @param mayLackChanges as after a restore; a change that names any earlier version is then turned away
+     */
+    record TakeOver(long firstTick, long knownFrom, long pastVersion, long lead, boolean mayLackChanges)
+            implements Command {}
 }

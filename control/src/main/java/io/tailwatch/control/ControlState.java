@@ -26,7 +26,7 @@ record ControlState(
         List<Long> recentlyFixed,
         RecentChanges changes,
         QueryTable queries) {
-    private static final int FORMAT = 7;
+    private static final int FORMAT = 8;
 
     private static final int FIRST_WITH_LEAD = 7;
 
@@ -40,7 +40,7 @@ record ControlState(
                 config.schedule().manual(),
                 0,
                 0,
-                ClusterState.founding(config.members()),
+                ClusterState.founding(config),
                 0,
                 List.of(),
                 RecentChanges.NONE,

@@ -28,6 +28,10 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
 
     static final RecentChanges NONE = of(List.of(), 0);
 
+    static RecentChanges allForgottenAt(long version) {
+        return of(List.of(), version);
+    }
+
     private static RecentChanges of(List<Change> changes, long forgotten) {
         return new RecentChanges(
                 SortedTree.of(BY_KEY, changes), SortedTree.of(BY_AGE, changes), changes.size(), forgotten);

@@ -2,6 +2,8 @@ package io.tailwatch.control;
 
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
+import io.tailwatch.log.ShardLine;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
@@ -12,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +106,12 @@ final class Transition {
             case Command.Rewind(long tick) -> clusterState = clusterState.rewinding(tick);
             case Command.Plan(MapPlan plan, boolean recovery) -> clusterState = clusterState.planning(plan, recovery);
             case Command.SetBackfill _ -> {}
+            case Command.Suspend(int shard, int generation) ->
+                change(shard, line -> line.suspending(generation, clusterState.fixedThrough()));
+            case Command.Resume(int shard, int generation) -> change(shard, line -> line.resuming(generation));
+            case Command.Renew(int shard, int generation, var founders) ->
+                change(shard, line -> line.renewing(generation, founders, clusterState.fixedThrough()));
+            case Command.TakeOver order -> takeOver(order);
             case Command.AddMember(Member member) ->
                 clusterState = clusterState.with(clusterState.membership().adding(member));
             case Command.CountMember(int id) ->
@@ -127,14 +136,44 @@ final class Transition {
         version = Math.max(version, Math.min(least + lead, Command.Leap.HIGHEST));
     }
 
+    /** Only the cluster's own ticks. */
     private void fix(long tick) {
+        if (clusterState.tenure().role() == Tenure.Role.OWNING) {
+            fixThrough(Math.min(tick, clusterState.tenure().lastTick()));
+        }
+    }
+
+    private void fixThrough(long tick) {
         clusterState = clusterState.fixing(tick);
+        clusterState = clusterState.with(clusterState.generations().forgettingBefore(tick - queriesKeptTicks()));
         queries = queries.fixing(tick);
+    }
+
+    private void change(int shard, UnaryOperator<ShardLine> step) {
+        clusterState = clusterState.with(clusterState.generations().changing(shard, step));
+    }
+
+    private void takeOver(Command.TakeOver order) {
+        if (clusterState.tenure().role() != Tenure.Role.FOLLOWING) {
+            return;
+        }
+        version = Math.max(version + Math.max(0, order.lead() - lead), order.pastVersion() + 1);
+        lead = Math.max(lead, order.lead());
+        changes = order.mayLackChanges() ? RecentChanges.allForgottenAt(version) : changes;
+        clusterState = clusterState.with(new Tenure(Tenure.Role.OWNING, order.firstTick(), order.knownFrom(), null));
+        fixThrough(order.firstTick() - 1);
+    }
+
+    private void requireOwnership() {
+        if (clusterState.tenure().role() != Tenure.Role.OWNING) {
+            throw new ChangeException(Kind.UNAVAILABLE, "another cluster owns the queries");
+        }
     }
 
     /** The queries that the command would start. Changes nothing. */
     private Collection<Query> admit(Command.AddQueries command, List<Query> wanted) {
         Long since = command.unchangedSince();
+        requireOwnership();
         requireReached(since);
         Collection<Query> fresh = notStanding(command, wanted);
         for (Query query : fresh) {
@@ -272,6 +311,7 @@ final class Transition {
     private CommandReply end(Command.EndQuery command) {
         long id = command.id();
         Long since = command.unchangedSince();
+        requireOwnership();
         requireReached(since);
         fix(command.nowTick());
         StoredQuery query = queries.newest(id);
@@ -308,6 +348,7 @@ final class Transition {
     private CommandReply end(Command.EndFeed command) {
         long since = command.unchangedSince();
         boolean byAddedVersion = command.afterTick() != null;
+        requireOwnership();
         requireReached(since);
         if (!byAddedVersion && changes.forgotten() > since) {
             throw overtaken("the feed", since);

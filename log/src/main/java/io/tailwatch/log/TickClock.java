@@ -21,6 +21,7 @@ public final class TickClock {
     private final AtomicLong closedByClient = new AtomicLong(-1);
     private volatile long published = -1;
     private volatile long firstNamed = -1;
+    private volatile Lease lease = Lease.NONE;
 
     public TickClock(Schedule schedule, Liveness liveness) {
         this.schedule = schedule;
@@ -62,6 +63,15 @@ public final class TickClock {
             published = publishedTick;
             listeners.forEach(Runnable::run);
         }
+    }
+
+    /** By this server's newest view of the control log. */
+    public Lease lease() {
+        return lease;
+    }
+
+    public void grant(Lease newest) {
+        lease = newest;
     }
 
     /** Takes the tick that is the manual clock's current one until the first close, or -1. */

@@ -95,6 +95,7 @@ public final class Core implements Admin {
         retirement = new Retirement(peers, liveness, () -> view.clusterState().membership());
         TickClock clock = new TickClock(config.schedule(), liveness);
         homecoming = new Homecoming(peers.self(), clock, platform::nanos);
+        view.onChange(() -> clock.grant(view.clusterState().lease()));
         view.onChange(() -> clock.advance(view.closed(), view.published()));
         view.onChange(() -> clock.nameFirst(view.clusterState().firstNamed()));
         var room = new VehicleRoom(memory::shardVehicles, view::isRider, memory::refusedAVehicle);

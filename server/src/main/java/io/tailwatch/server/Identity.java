@@ -25,9 +25,9 @@ record Identity(
         Path configFile = options.configFile();
         int id = options.id();
         ClusterConfig config = read(configFile, ClusterConfig.class);
-        if (config.format() != ClusterConfig.FORMAT) {
-            throw new BadInputException(
-                    configFile + " has format " + config.format() + "; this release reads " + ClusterConfig.FORMAT);
+        if (!config.hasKnownFormat()) {
+            throw new BadInputException(configFile + " has format " + config.format() + "; this release reads 1 to "
+                    + ClusterConfig.FORMAT);
         }
         Path caCert = configFile.resolveSibling("ca.pem");
         Path tokens = tokensFile(configFile);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.control.Membership;
+import io.tailwatch.log.Generations;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.map.RegionMap;
@@ -24,7 +26,14 @@ class HomecomingTest {
 
     private ClusterState state(long fixedThrough, MapPlan... plans) {
         return new ClusterState(
-                fixedThrough, 0, -1, List.of(plans), null, new Membership(0, network.members, Set.of(), Set.of()));
+                fixedThrough,
+                0,
+                -1,
+                List.of(plans),
+                null,
+                new Membership(0, network.members, Set.of(), Set.of()),
+                Generations.FIRST,
+                Tenure.FOUNDER);
     }
 
     private static MapPlan plan(long number, long fromTick, int... servers) {

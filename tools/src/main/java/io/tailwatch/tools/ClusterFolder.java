@@ -59,8 +59,8 @@ public record ClusterFolder(Path path) {
             throw new BadInputException(path + " holds no cluster: it has no config.json");
         }
         ClusterConfig config = readJson(configFile(), ClusterConfig.class);
-        if (config.format() != ClusterConfig.FORMAT) {
-            throw new BadInputException("%s has format %d, but this version reads format %d"
+        if (!config.hasKnownFormat()) {
+            throw new BadInputException("%s has format %d, but this release reads 1 to %d"
                     .formatted(configFile(), config.format(), ClusterConfig.FORMAT));
         }
         return config;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.consensus.SoleVoter;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Membership;
+import io.tailwatch.log.Generations;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.testkit.SimulatedTime;
@@ -29,8 +31,15 @@ import org.junit.jupiter.api.Test;
 class DrainerTest {
     private static final List<Member> MEMBERS =
             IntStream.range(0, 3).mapToObj(id -> new Member(id, "host", 0, 0)).toList();
-    private static final ClusterState STATE =
-            new ClusterState(-1, -1, -1, List.of(), null, new Membership(0, MEMBERS, Set.of(0, 1), Set.of()));
+    private static final ClusterState STATE = new ClusterState(
+            -1,
+            -1,
+            -1,
+            List.of(),
+            null,
+            new Membership(0, MEMBERS, Set.of(0, 1), Set.of()),
+            Generations.FIRST,
+            Tenure.FOUNDER);
 
     private final SimulatedTime time = new SimulatedTime(1, Instant.EPOCH);
     private final Set<Integer> up = new HashSet<>(Set.of(0, 1, 2));

@@ -1,0 +1,4 @@
+package io.tailwatch.consensus;
+
+/** One process of a server, from its start to its end. Its id is random, so no restart or restored disk can repeat it. */
+public record Run(int server, long id) {}
