@@ -6,8 +6,9 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The cluster's replicated groups, as one server sees them. Group 0 is the control group and group {@code s + 1} is
- * shard {@code s}. Replicas are placed, replaced and rebuilt without the caller's help.
+ * The cluster's replicated groups, as one server sees them: the control group, and one for each generation of each shard.
+ * Replicas are placed, replaced and rebuilt without the caller's help. A group that is unknown here has no leader, voter
+ * or replica.
  */
 public interface Groups {
     int CONTROL = 0;
@@ -15,9 +16,31 @@ public interface Groups {
     /** The largest request to add queries is just over 4 MiB. */
     int MAX_ENTRY_BYTES = (4 << 20) + (128 << 10);
 
+    /** Part of the names of folders. */
+    int MAX_SHARDS = 10_000;
+
+    /** The group of one generation of a shard. */
+    static int of(int shard, int generation) {
+        return Math.addExact(1 + shard, Math.multiplyExact(generation, MAX_SHARDS));
+    }
+
+    /** Not for the control group. */
+    static int shardOf(int group) {
+        return (group - 1) % MAX_SHARDS;
+    }
+
+    /** The cluster is founded with generation 0 of each shard, and the control group has no other. */
+    static int generationOf(int group) {
+        return (group - 1) / MAX_SHARDS;
+    }
+
     /** How logs and problems call the group. */
     static String name(int group) {
-        return group == CONTROL ? "the control group" : "shard " + (group - 1);
+        if (group == CONTROL) {
+            return "the control group";
+        }
+        int generation = generationOf(group);
+        return "shard " + shardOf(group) + (generation == 0 ? "" : " (generation " + generation + ")");
     }
 
     /** The entry was certainly not added to the log. After any other failure it may yet be committed. */

@@ -1,6 +1,8 @@
 package io.tailwatch.consensus;
 
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntFunction;
 
@@ -16,6 +18,25 @@ public interface HostedGroups extends Groups {
      * @param withoutRegion are still warming up, and are not handed a lead just to even the load
      */
     void place(Set<Integer> retiring, Set<Integer> withoutRegion);
+
+    /**
+     * Tells which groups of shards the control log keeps, which every server must do at each change. A group that is older
+     * than the oldest of its shard is closed and its files are deleted. One that is newer than these is left alone. Never
+     * waits.
+     *
+     * @param foundersByGroup the only runs that may begin each group empty; none for generation 0
+     */
+    default void host(Map<Integer, List<Run>> foundersByGroup) {}
+
+    /** The id of that server's present {@link Run}, if it is up and could begin a group. Never waits. */
+    default OptionalLong runOf(int server) {
+        return OptionalLong.empty();
+    }
+
+    /** Whether servers that are up are still reading logs which could bring the group back. Never waits. */
+    default boolean isReplaying(int group) {
+        return false;
+    }
 
     /** For how long the oldest write under way has waited for this server's disk. Never waits itself. */
     long diskWaitMillis();
