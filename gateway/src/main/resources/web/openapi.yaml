@@ -68,7 +68,7 @@ paths:
     post:
       operationId: addQueries
       summary: Add all of these queries, or none.
-      parameters: [$ref: '#/components/parameters/unchangedSince', $ref: '#/components/parameters/afterTick']
+      parameters: [$ref: '#/components/parameters/unchangedSince']
       security: [{}, token: [query]]
       requestBody:
         required: true
@@ -124,14 +124,13 @@ paths:
                 required: [version]
                 properties:
                   version: {type: integer, format: int64}
-                  tick: {type: integer, format: int64, description: The current tick. Only on the wall clock.}
         default: {$ref: '#/components/responses/Error'}
   /v1/queries/{id}:
     parameters: [$ref: '#/components/parameters/id']
     put:
       operationId: addQuery
       summary: Add a query. The same body again is harmless; a different one is 409.
-      parameters: [$ref: '#/components/parameters/unchangedSince', $ref: '#/components/parameters/afterTick']
+      parameters: [$ref: '#/components/parameters/unchangedSince']
       security: [{}, token: [query]]
       requestBody:
         required: true
@@ -155,7 +154,6 @@ paths:
       parameters:
         - $ref: '#/components/parameters/addedVersion'
         - $ref: '#/components/parameters/unchangedSince'
-        - $ref: '#/components/parameters/afterTick'
       security: [{}, token: [query]]
       responses:
         '200': {$ref: '#/components/responses/Query'}
@@ -249,7 +247,6 @@ paths:
       parameters:
         - $ref: '#/components/parameters/feed'
         - $ref: '#/components/parameters/unchangedSince'
-        - $ref: '#/components/parameters/afterTick'
       responses:
         '200':
           description: How many this request ended, and a tick after which none of them has a result.
@@ -414,11 +411,6 @@ components:
       in: query
       description: From /v1/queries/version. If the query has been changed since, nothing is done, and the reply is 412.
       schema: {type: integer, format: int64, minimum: 0}
-    afterTick:
-      name: after_tick
-      in: query
-      description: Puts the change off until after this tick, by two ticks at most, so that both clusters of a move make it at the same one.
-      schema: {$ref: '#/components/schemas/Whole'}
     addedVersion:
       name: added_version
       in: query

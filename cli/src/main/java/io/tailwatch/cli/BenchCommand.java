@@ -13,7 +13,6 @@ import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.tools.Stint;
 import io.tailwatch.tools.bench.Bench;
-import io.tailwatch.tools.bench.BenchMove;
 import io.tailwatch.tools.bench.ClusterClock;
 import io.tailwatch.tools.bench.Part;
 import io.tailwatch.tools.bench.PartTraffic;
@@ -142,9 +141,6 @@ final class BenchCommand implements Callable<Integer> {
     @Mixin
     private ConnectOptions connect;
 
-    @Mixin
-    private BenchMoveOptions moveOptions;
-
     @Option(names = "--servers", paramLabel = "N", description = "Servers of its own cluster (default: 3).")
     private @Nullable Integer servers;
 
@@ -235,16 +231,11 @@ final class BenchCommand implements Callable<Integer> {
             ClientOptions tuned =
                     options.withJson(json).withPatience(patience()).withClock(clock);
             try (TailwatchClient client = new TailwatchClient(tuned);
-                    BenchMove move = moveOptions.open(tuned, graph);
                     PlainSender plain = connections == null ? null : new PlainSender(options, connections)) {
                 Bench bench = new Bench(client, clock, graph, workload, generated);
                 Thread tokens = Thread.startVirtualThread(() -> connect.followToken(client));
                 try {
-                    if (move == null) {
-                        bench.drive(plain == null ? client::send : plain::send);
-                    } else {
-                        bench.drive(move);
-                    }
+                    bench.drive(plain == null ? client::send : plain::send);
                 } finally {
                     tokens.interrupt();
                 }

@@ -43,7 +43,6 @@ public final class Main {
             RetireServerCommand.class,
             TokenCommand.class,
             CertificateCommand.class,
-            MoveCommand.class,
             ArchiveCommand.class,
             IncidentCommand.class);
 

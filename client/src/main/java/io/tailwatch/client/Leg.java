@@ -17,15 +17,12 @@ final class Leg implements Runnable {
      * What it asks for.
      *
      * @param addedVersion the one that the target names
-     * @param goesBack whether it is from the new cluster of a move to the old
      */
     record Request(
             String target,
             OptionalLong lastEventId,
-            @Nullable Long addedVersion,
-            boolean goesBack) {}
+            @Nullable Long addedVersion) {}
 
-    final Router cluster;
     final Endpoint endpoint;
     final Request request;
     final BlockingQueue<Reply> firstReply = new ArrayBlockingQueue<>(1);
@@ -34,6 +31,7 @@ final class Leg implements Runnable {
     long heardMillis;
     boolean queuing = true;
 
+    private final Router router;
     private final Subscription subscription;
     private volatile boolean dropped;
 
@@ -41,9 +39,9 @@ final class Leg implements Runnable {
     private @Nullable Thread reader;
     private @Nullable StreamConnection unanswered;
 
-    Leg(Subscription subscription, Router cluster, Endpoint endpoint, Request request, long nowMillis) {
+    Leg(Subscription subscription, Router router, Endpoint endpoint, Request request, long nowMillis) {
         this.subscription = subscription;
-        this.cluster = cluster;
+        this.router = router;
         this.endpoint = endpoint;
         this.request = request;
         heardMillis = nowMillis;
@@ -83,7 +81,7 @@ final class Leg implements Runnable {
         } catch (EOFException e) {
             subscription.ended(this, Reply.streamEnded(endpoint.url));
         } catch (IOException e) {
-            subscription.ended(this, cluster.judgeTrust(endpoint, Reply.failed(endpoint.url, e)));
+            subscription.ended(this, router.judgeTrust(endpoint, Reply.failed(endpoint.url, e)));
         } catch (RuntimeException | Error e) {
             subscription.failed(this, e);
         } finally {
@@ -96,13 +94,13 @@ final class Leg implements Runnable {
             return Reply.noTurn(endpoint.url);
         }
         try (StreamConnection connection = ask()) {
-            Reply reply = cluster.judgeTrust(endpoint, subscription.answered(this, connection));
+            Reply reply = router.judgeTrust(endpoint, subscription.answered(this, connection));
             if (reply.status() != 200) {
                 return reply;
             }
-            EventReader events = EventReader.of(connection.body(), cluster.options.json());
+            EventReader events = EventReader.of(connection.body(), router.options.json());
             for (byte[] bytes = events.next(); !dropped && !subscription.isOver(); bytes = events.next()) {
-                long receivedMillis = cluster.options.clock().millis();
+                long receivedMillis = router.options.clock().millis();
                 subscription.keptAlive(this);
                 if (bytes.length > 0 && !deliver(events.decode(bytes), receivedMillis)) {
                     break;
@@ -122,9 +120,9 @@ final class Leg implements Runnable {
     private StreamConnection ask() throws IOException {
         try {
             subscription.admitted(this);
-            StreamConnection connection = cluster.http.stream(
+            StreamConnection connection = router.http.stream(
                     endpoint.url.resolve(request.target()),
-                    EventReader.mediaType(cluster.options.json()),
+                    EventReader.mediaType(router.options.json()),
                     request.lastEventId());
             setUnanswered(connection);
             return connection.ask();

@@ -13,13 +13,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The saved positions of one tick after another. It goes on at another server when one fails. It reads one cluster, and fails
- * at a tick of which a move may have left that without some. For one thread.
- */
+/** The saved positions of one tick after another. It goes on at another server when one fails. For one thread. */
 public final class PositionExport implements AutoCloseable {
     /** Far longer than an election, and far shorter than a tick stays in the log. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
@@ -28,7 +24,6 @@ public final class PositionExport implements AutoCloseable {
 
     private record Clock(String clock, long tickMs, long closeDelayMs, long fixedThrough) {}
 
-    private final Supplier<Cluster> serving;
     private final Router router;
     private final long untilTick;
     private long nextTick;
@@ -36,9 +31,8 @@ public final class PositionExport implements AutoCloseable {
     private Endpoint endpoint;
     private @Nullable StreamConnection connection;
 
-    PositionExport(Supplier<Cluster> serving, long fromTick, long untilTick) {
-        this.serving = serving;
-        router = serving.get().router;
+    PositionExport(Router router, long fromTick, long untilTick) {
+        this.router = router;
         this.untilTick = untilTick;
         nextTick = fromTick;
         endpoint = router.best();
@@ -57,14 +51,16 @@ public final class PositionExport implements AutoCloseable {
     public Optional<PositionBatch> poll() throws InterruptedException {
         Backoff backoff = router.newBackoff();
         while (true) {
-            requireInUse(nextTick);
+            if (router.isClosed()) {
+                close();
+                throw Router.closed();
+            }
             Reply failure;
             try {
                 StreamConnection open = connect();
                 if (open.status() == 200) {
                     router.judgeTrust(endpoint, Reply.of(endpoint.url, 200, new byte[0]));
                     PositionBatch whole = readTick(open.body());
-                    requireInUse(whole.tick());
                     source = open.text("Tailwatch-Cluster") + " " + open.text("Tailwatch-History");
                     return Optional.of(whole);
                 }
@@ -105,26 +101,6 @@ public final class PositionExport implements AutoCloseable {
     /** The id and history of the cluster that gave the latest tick. It changes at a restore, or if the address leads to another. */
     public String source() {
         return source;
-    }
-
-    /** Once subscribers have moved, any sender may leave the cluster. It goes on closing ticks, without their positions. */
-    private void requireInUse(long tick) {
-        if (tick < router.hasPositionsFrom) {
-            throw new ClientException(
-                    404,
-                    "the new cluster may lack positions before tick %d; export those with a client of the old one"
-                            .formatted(router.hasPositionsFrom));
-        }
-        boolean isLeft = !serving.get().router.equals(router);
-        if ((isLeft && tick > router.hasPositionsThrough) || router.isClosed()) {
-            close();
-            nextTick = tick;
-            throw isLeft
-                    ? new ClientException(
-                            ClientException.NO_REPLY,
-                            "the client has left the cluster of this export; open another from tick " + tick)
-                    : Router.closed();
-        }
     }
 
     private StreamConnection connect() throws IOException {

@@ -21,9 +21,6 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
     /** Stands for a request that cannot be made, as after the client's close, or a reply that cannot be read. */
     private static final int UNUSABLE = 494;
 
-    /** Stands for a stream that is not of the subscription's query. */
-    private static final int ANOTHER_QUERY = 493;
-
     private static final int COME_AGAIN = 408;
 
     static Reply of(URI server, int status, byte[] body) {
@@ -60,10 +57,6 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
         return problem(server, UNUSABLE, why, false);
     }
 
-    static Reply ofAnotherQuery(URI server, long id) {
-        return problem(server, ANOTHER_QUERY, "its query " + id + " is not the one that was subscribed to", false);
-    }
-
     static Reply problem(URI server, int status, String text, boolean hidesOutcome) {
         return new Reply(server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome);
     }
@@ -94,10 +87,6 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
         return status == 412;
     }
 
-    boolean isOfAnotherQuery() {
-        return status == ANOTHER_QUERY;
-    }
-
     boolean isOverload() {
         return status == 429;
     }
@@ -124,9 +113,9 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
 
     ClientException asException() {
         String text = new String(body, StandardCharsets.UTF_8);
-        boolean local = status == ClientException.NO_REPLY || (status >= ANOTHER_QUERY && status <= UNTRUSTED);
+        boolean local = status == ClientException.NO_REPLY || status == UNUSABLE || status == UNTRUSTED;
         return new ClientException(
-                status == UNUSABLE ? ClientException.NO_REPLY : status == ANOTHER_QUERY ? 404 : status,
+                status == UNUSABLE ? ClientException.NO_REPLY : status,
                 local ? server + ": " + text : server + " answered " + status + ": " + text,
                 hidesOutcome);
     }

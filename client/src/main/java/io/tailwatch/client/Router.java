@@ -43,15 +43,6 @@ final class Router implements AutoCloseable {
     final Http http;
     final ClientOptions options;
 
-    /** Before this tick a cluster that the client has moved to may lack queries, which were yet to be copied. */
-    volatile long hasQueriesFrom;
-
-    /** Before this tick it may lack positions, of senders that had not begun the move. */
-    volatile long hasPositionsFrom = Long.MIN_VALUE;
-
-    /** After this tick a cluster that subscriptions have left may lack positions, of senders that have left it too. */
-    volatile long hasPositionsThrough = Long.MIN_VALUE;
-
     private final List<Endpoint> endpoints;
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicInteger requests = new AtomicInteger();

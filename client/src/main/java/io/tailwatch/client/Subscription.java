@@ -4,9 +4,7 @@ import io.tailwatch.model.FeedEvent;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -14,7 +12,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A connection is a <i>leg</i>. When the newest falls silent, or a feed's event is overdue, a second is opened on
  * another server from the same tick. The first to bring an event wins and the other is dropped unread, so no tick can
- * come twice and a false alarm delays nothing. To move to another cluster or token, a <i>successor</i> is opened beside
+ * come twice and a false alarm delays nothing. To change to another token, a <i>successor</i> is opened beside
  * them, and replaces them as soon as its server has agreed to it.
  *
  * <p>No code of the caller's runs inside the monitor, so a listener may block or call the client.
@@ -37,14 +34,10 @@ public final class Subscription implements AutoCloseable {
     /** How long a server has to agree to a successor, which is in no hurry. */
     private static final Duration SUCCESSOR_PATIENCE = Duration.ofSeconds(2);
 
-    /** A query that has just ended brings its last results within this time, and then has no need to move. */
-    private static final Duration TIME_TO_END = Duration.ofSeconds(5);
-
     private final Executor threads;
     private final String path;
     private final @Nullable FollowedQuery query;
     private final Cursor cursor;
-    private final Overruns overruns = new Overruns();
     private final ResultListener listener;
     private final long keepAliveMillis;
     private final long silenceMillis;
@@ -55,11 +48,9 @@ public final class Subscription implements AutoCloseable {
     private final Lock listening = new ReentrantLock();
 
     private final List<Leg> legs = new ArrayList<>();
-    private volatile Router router;
+    private final Router router;
     private @Nullable Leg successor;
     private boolean inListener;
-    private long heardNanos = System.nanoTime();
-    private long eventNanos = heardNanos;
     private long lastDeadlineMillis = FeedEvent.NO_DEADLINE;
     private long overdueAtMillis = Long.MAX_VALUE;
     private Backoff backoff;
@@ -203,101 +194,52 @@ public final class Subscription implements AutoCloseable {
         if (legs.size() == MAX_LEGS) {
             legs.remove(MAX_LEGS - 1).drop();
         }
-        legs.add(startLeg(router, endpoint, now, false));
+        legs.add(startLeg(endpoint, now));
     }
 
-    private Leg startLeg(Router cluster, Endpoint endpoint, long now, boolean goesBack) {
-        OptionalLong last = cursor.lastDelivered();
-        // A feed that goes back begins with its last tick, to learn which queries had started there by then.
-        int back = goesBack && query == null && last.isPresent() ? 1 : 0;
-        Long version = query == null ? null : query.versionIn(cluster);
+    private Leg startLeg(Endpoint endpoint, long now) {
+        Long version = query == null ? null : query.addedVersion();
         String target = path + "/results?keepalive_ms=" + keepAliveMillis
-                + (version == null ? "" : "&" + ShownQuery.ADDED_VERSION + "=" + version)
-                + (cursor.nextTick() == FROM_NOW ? "" : "&from=" + (cursor.nextTick() - back));
-        OptionalLong lastEventId = last.isPresent() ? OptionalLong.of(last.getAsLong() - back) : last;
-        Leg leg = new Leg(this, cluster, endpoint, new Leg.Request(target, lastEventId, version, goesBack), now);
+                + (version == null ? "" : "&" + Queries.ADDED_VERSION + "=" + version)
+                + (cursor.nextTick() == FROM_NOW ? "" : "&from=" + cursor.nextTick());
+        Leg leg = new Leg(this, router, endpoint, new Leg.Request(target, cursor.lastDelivered(), version), now);
         threads.execute(leg);
         return leg;
     }
 
-    String path() {
-        return path;
-    }
-
-    Router cluster() {
-        return router;
-    }
-
     /**
-     * The query has been ended through this client, in these clusters. One that has not heard from a server yet must not
-     * take the id's next query for its own. Returns the last tick that the listener gets at the latest.
+     * A query with its id has been ended through this client. One that has not heard from a server yet must not take the
+     * id's next query for its own.
      */
-    synchronized long endsWith(List<QueryChange.Ended> lives, long lastTick) {
-        for (QueryChange.Ended life : lives) {
-            ShownQuery ended = life.after();
-            boolean isOwn = cursor.nextTick() == FROM_NOW || cursor.nextTick() >= ended.first();
-            if (query != null && isOwn && life.cluster().equals(router)) {
-                query.identify(router, ended.addedVersion(), ended.rider());
-            }
+    synchronized void endsWith(Queries.Life ended) {
+        if (query != null && (cursor.nextTick() == FROM_NOW || cursor.nextTick() >= ended.firstTick())) {
+            query.identify(ended.addedVersion());
         }
-        return lives.size() > 1 ? cursor.stopAfter(lastTick) : lastTick;
     }
 
-    /** The same for a query of this feed, which the clusters of a move may have ended at different ticks. */
-    synchronized void endsOneWith(List<QueryChange.Ended> lives, long lastTick) {
-        lives.forEach(life -> overruns.add(life, lastTick));
-    }
-
-    /**
-     * Returns once the stream comes from a new connection to that cluster, or has ended. If it throws, nothing changed.
-     *
-     * @param hasEveryChange whether that cluster's word on the query is final, as the old one's is in a move
-     */
-    void reopenAt(Router cluster, boolean hasEveryChange, Backoff step) throws InterruptedException {
-        Backoff toEnd = step.atMost(TIME_TO_END);
+    /** Returns once the stream comes from a new connection, or has ended. If it throws, nothing changed. */
+    void reopen(Backoff step) throws InterruptedException {
         while (!isOver()) {
-            Endpoint endpoint = cluster.best();
-            Reply reply = trySuccessor(cluster, endpoint, hasEveryChange, step);
+            Endpoint endpoint = router.best();
+            Reply reply = trySuccessor(endpoint, step);
             if (reply.status() == 200) {
                 return;
             }
             if (reply.blamesServer()) {
-                cluster.suspect(endpoint);
+                router.suspect(endpoint);
             }
-            boolean hasEnded = reply.status() == NO_MORE_RESULTS;
-            if (query == null
-                    || !(hasEnded || reply.isOfAnotherQuery() || reply.status() == 404 || reply.status() == 409)) {
-                if ((!reply.isWorthRepeating() || !step.pauseAfter(reply)) && !isOver()) {
-                    throw reply.asException();
-                }
-            } else if ((hasEnded && hasEveryChange) || !isHeard() || !toEnd.pause()) {
-                if (!hasEveryChange && isHeard() && !isOver()) {
-                    throw new ClientException(
-                            409,
-                            "the new cluster lacks query %d, or has ended it; run tailwatch move again (%s)"
-                                    .formatted(query.id, reply.asException().getMessage()));
-                }
-                finish(hasEnded || (hasEveryChange && reply.isOfAnotherQuery()) ? null : reply.asException());
+            if (reply.status() == NO_MORE_RESULTS) {
+                finish(null);
+            } else if ((!reply.isWorthRepeating() || !step.pauseAfter(reply)) && !isOver()) {
+                throw reply.asException();
             }
         }
     }
 
-    /** Whether the cluster that it reads is still there. */
-    private synchronized boolean isHeard() {
-        return inListener || wasHeardLately(true);
-    }
-
-    synchronized boolean wasHeardLately(boolean keepAlivesCount) {
-        return System.nanoTime() - (keepAlivesCount ? heardNanos : eventNanos)
-                < SUCCESSOR_PATIENCE.plusMillis(silenceMillis).toNanos();
-    }
-
-    private Reply trySuccessor(Router cluster, Endpoint endpoint, boolean hasEveryChange, Backoff step)
-            throws InterruptedException {
+    private Reply trySuccessor(Endpoint endpoint, Backoff step) throws InterruptedException {
         Leg leg;
         synchronized (this) {
-            boolean goesBack = hasEveryChange && !cluster.equals(router);
-            leg = startLeg(cluster, endpoint, router.options.clock().millis(), goesBack);
+            leg = startLeg(endpoint, router.options.clock().millis());
             successor = leg;
         }
         try {
@@ -325,37 +267,22 @@ public final class Subscription implements AutoCloseable {
     }
 
     /** What a server's answer comes to. With 200, the leg is to be read. */
-    Reply answered(Leg leg, StreamConnection connection) throws IOException, InterruptedException {
+    Reply answered(Leg leg, StreamConnection connection) throws IOException {
         int status = connection.status();
         Reply reply = Reply.of(
                 leg.endpoint.url,
                 status,
                 status == 200 ? new byte[0] : connection.body().readAllBytes());
-        if (query != null && (reply.isSuccess() || status == 404)) {
-            reply = ofOwnQuery(leg, connection, query, reply);
-        }
-        return reply.status() == 200 ? agreed(leg, reply) : reply;
-    }
-
-    private Reply ofOwnQuery(Leg leg, StreamConnection connection, FollowedQuery followed, Reply reply)
-            throws InterruptedException {
-        try {
-            Backoff brief = new Backoff(SUCCESSOR_PATIENCE);
-            boolean moves = !leg.cluster.equals(router);
-            if (reply.isSuccess() && followed.isStreamOf(leg.cluster, connection, leg.request, moves, brief)) {
-                return reply;
+        if (query != null && leg.request.addedVersion() == null && (reply.isSuccess() || status == 404)) {
+            Long version = connection.number("Tailwatch-Added-Version");
+            if (status == 200) {
+                query.identify(version);
             }
-        } catch (ClientException notKnownYet) {
-            return Reply.comeAgain(leg.endpoint.url, String.valueOf(notKnownYet.getMessage()));
+            if (!query.mayBe(version)) {
+                return Reply.comeAgain(leg.endpoint.url, "the query was identified after this request");
+            }
         }
-        if (leg.request.addedVersion() != null) {
-            followed.forgetVersionIn(leg.cluster);
-            return Reply.comeAgain(leg.endpoint.url, "it does not know the query by its added version");
-        }
-        if (followed.versionIn(leg.cluster) != null) {
-            return Reply.comeAgain(leg.endpoint.url, "the query was identified after this request");
-        }
-        return reply.isSuccess() ? Reply.ofAnotherQuery(leg.endpoint.url, followed.id) : reply;
+        return status == 200 ? agreed(leg, reply) : reply;
     }
 
     private synchronized Reply agreed(Leg leg, Reply reply) {
@@ -366,7 +293,6 @@ public final class Subscription implements AutoCloseable {
             }
             successor = null;
             dropLegsExcept(null);
-            router = leg.cluster;
             legs.add(leg);
             keptAlive(leg);
             lastFailure = null;
@@ -390,17 +316,11 @@ public final class Subscription implements AutoCloseable {
             listening.lock();
         }
         try {
-            Stream<FeedEvent> due = take(leg, event);
-            if (due != null) {
-                // A stream that has ended meanwhile still owes these, unless its caller has closed it.
-                for (Iterator<FeedEvent> events = due.iterator();
-                        events.hasNext() && !done.isDone();
-                        hasWaited = true) {
-                    FeedEvent next = events.next();
-                    // What waits for the listener has not arrived, just as if it were still unread.
-                    long millis = hasWaited ? leg.cluster.options.clock().millis() : receivedMillis;
-                    listener.onEvent(next.isLateAt(millis) ? next.late() : next, millis);
-                }
+            // A stream that has ended meanwhile still owes this, unless its caller has closed it.
+            if (take(leg, event) && !done.isDone()) {
+                // What waits for the listener has not arrived, just as if it were still unread.
+                long millis = hasWaited ? router.options.clock().millis() : receivedMillis;
+                listener.onEvent(event.isLateAt(millis) ? event.late() : event, millis);
                 listened(event, receivedMillis);
             }
         } catch (Throwable thrown) {
@@ -415,24 +335,21 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
-    /** What the listener is to get for the event, or null if nothing. */
-    private synchronized @Nullable Stream<FeedEvent> take(Leg leg, FeedEvent event) {
+    /** Whether the listener is to get the event. */
+    private synchronized boolean take(Leg leg, FeedEvent event) {
         if (!legs.contains(leg) || isOver()) {
-            return null;
+            return false;
         }
         if (query != null && cursor.isOfALaterQuery(event)) {
             finish(null);
-            return null;
+            return false;
         }
-        FeedEvent marked = query == null && event.tick() < leg.cluster.hasQueriesFrom
-                ? new FeedEvent(event.tick(), event.deadlineMillis(), event.results(), event.started(), true)
-                : event;
-        Stream<FeedEvent> next = cursor.advance(overruns.removeFrom(marked, leg.cluster));
-        if (next != null) {
-            dropLegsExcept(leg);
-            inListener = true;
+        if (!cursor.advance(event)) {
+            return false;
         }
-        return next;
+        dropLegsExcept(leg);
+        inListener = true;
+        return true;
     }
 
     private synchronized boolean isAtItsEnd() {
@@ -442,7 +359,6 @@ public final class Subscription implements AutoCloseable {
     /** The time that the listener took is not a server's silence. */
     private synchronized void listened(FeedEvent event, long receivedMillis) {
         inListener = false;
-        eventNanos = System.nanoTime();
         legs.forEach(this::keptAlive);
         long deadline = event.deadlineMillis();
         overdueAtMillis = Long.MAX_VALUE;
@@ -463,7 +379,6 @@ public final class Subscription implements AutoCloseable {
 
     synchronized void keptAlive(Leg leg) {
         leg.heardMillis = router.options.clock().millis();
-        heardNanos = System.nanoTime();
         backoff = new Backoff(router.options.giveUpAfter());
     }
 

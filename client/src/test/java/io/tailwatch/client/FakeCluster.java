@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -39,17 +40,7 @@ final class FakeCluster implements AutoCloseable {
     /** A request that passes the test gets no answer until it no longer does. */
     volatile Predicate<HttpExchange> holds = exchange -> false;
 
-    /** How many ticks after that one are fixed already. */
-    volatile int changesLateBy;
-
     volatile boolean down;
-    volatile boolean onWallClock;
-
-    /** A release before 0.4.0 does not. */
-    volatile boolean namesStreams = true;
-
-    /** A release before 0.3.0 does not. */
-    volatile boolean listsQueries = true;
 
     /** If it is set, each change is made twice, with this in between, and only the second reply is passed on. */
     volatile Runnable betweenCopies;
@@ -102,10 +93,6 @@ final class FakeCluster implements AutoCloseable {
         return ended;
     }
 
-    synchronized void forgetEnded() {
-        lives.removeIf(life -> !stands(life));
-    }
-
     synchronized List<Query> standing() {
         return lives.stream().filter(this::stands).map(StandingQuery::query).toList();
     }
@@ -136,8 +123,6 @@ final class FakeCluster implements AutoCloseable {
         await(() -> !holds.test(exchange));
         if (down) {
             FakeServer.reply(exchange, 503, "{}");
-        } else if (!listsQueries && exchange.getRequestURI().toString().startsWith("/v1/queries?limit")) {
-            FakeServer.reply(exchange, 405, "{}");
         } else if (exchange.getRequestURI().getPath().endsWith("/results")) {
             stream(exchange);
         } else {
@@ -156,24 +141,13 @@ final class FakeCluster implements AutoCloseable {
 
     private synchronized Answer read(HttpExchange exchange) {
         return switch (exchange.getRequestURI().getPath()) {
-            case "/v1/status" -> new Answer(200, Map.of("window", 2, "fixed_through", tick));
-            case "/v1/queries/version" ->
-                new Answer(200, onWallClock ? Map.of("version", version, "tick", tick) : Map.of("version", version));
-            case "/v1/queries" ->
-                new Answer(
-                        200,
-                        Map.of(
-                                "queries",
-                                lives.stream()
-                                        .filter(this::stands)
-                                        .map(life -> shown(life).body())
-                                        .toList()));
+            case "/v1/queries/version" -> new Answer(200, Map.of("version", version));
             default -> newest(named(exchange)).map(FakeCluster::shown).orElse(new Answer(404, Map.of()));
         };
     }
 
     private static Answer shown(StandingQuery life) {
-        var stated = Json.MAPPER.convertValue(ShownQuery.of(life.query()), ObjectNode.class);
+        var stated = Json.MAPPER.convertValue(StatedQuery.of(life.query()), ObjectNode.class);
         stated.put("first_tick", life.firstTick()).put("added_version", life.addedVersion());
         return new Answer(200, life.lastTick() == Query.FOREVER ? stated : stated.put("last_tick", life.lastTick()));
     }
@@ -181,9 +155,17 @@ final class FakeCluster implements AutoCloseable {
     private synchronized Answer change(HttpExchange exchange, byte[] body) {
         changes.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
         long since = parameter(exchange, "unchanged_since", version);
-        long after = Math.max(tick + changesLateBy, parameter(exchange, "after_tick", tick));
+        long after = tick;
         if (exchange.getRequestMethod().equals("POST")) {
-            Query query = Json.read(body, ShownQuery[].class)[0].stated();
+            StatedQuery stated = Json.read(body, StatedQuery[].class)[0];
+            Query query = new Query(
+                    stated.query(),
+                    stated.rider(),
+                    stated.k(),
+                    stated.feed(),
+                    stated.exclude(),
+                    Objects.requireNonNullElse(stated.fromTick(), Query.AT_ONCE),
+                    Objects.requireNonNullElse(stated.untilTick(), Query.FOREVER));
             Optional<StandingQuery> same =
                     newest(life -> life.query().equals(query) && life.lastTick() == query.untilTick());
             if (same.isPresent()) {
@@ -232,9 +214,6 @@ final class FakeCluster implements AutoCloseable {
             exchange.getResponseHeaders().add("Tailwatch-Added-Version", Long.toString(chosen.addedVersion()));
             exchange.getResponseHeaders()
                     .add("Tailwatch-Rider", Long.toString(chosen.query().rider()));
-            if (!namesStreams) {
-                exchange.getResponseHeaders().clear();
-            }
             next = Math.max(next, chosen.firstTick());
             if (next > chosen.lastTick()) {
                 FakeServer.reply(exchange, 204, "");

@@ -142,12 +142,11 @@ class NeverHangsTest {
         CountDownLatch chained = new CountDownLatch(1);
         CountDownLatch blocks = new CountDownLatch(1);
         CompletableFuture<Void> released = new CompletableFuture<>();
-        try (FakeServer old = new FakeServer((number, exchange) -> {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
                     chained.await();
                     reply(exchange, 200, "{'rejected':[]}");
                 });
-                FakeServer silent = FakeServer.paused();
-                TailwatchClient client = new TailwatchClient(options(old), options(silent));
+                TailwatchClient client = new TailwatchClient(options(server));
                 PositionBatcher batcher = new PositionBatcher(client)) {
             var unused = client.send(one(1)).thenRun(() -> {
                 blocks.countDown();
@@ -155,7 +154,7 @@ class NeverHangsTest {
             });
             chained.countDown();
             blocks.await();
-            assertThat(batcher.add(2, 0, 0, 0).get()).isEqualTo(Outcome.UNKNOWN);
+            assertThat(batcher.add(2, 0, 0, 0).get()).isEqualTo(Outcome.ACCEPTED);
         } finally {
             released.complete(null);
         }

@@ -15,9 +15,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class QueryChangeTest {
-    private static final String WITHOUT_VERSION = "{'query':7,'rider':5,'k':1,'feed':'f','exclude':[],'first_tick':3";
-
-    private volatile String query = WITHOUT_VERSION + ",'added_version':2";
+    private static final String QUERY = "{'query':7,'rider':5,'first_tick':3,'added_version':2";
 
     private final List<String> changes = new CopyOnWriteArrayList<>();
 
@@ -28,11 +26,11 @@ class QueryChangeTest {
             if (exchange.getRequestURI().getPath().equals("/v1/queries/version")) {
                 reply(exchange, 200, "{'version':" + version.incrementAndGet() + "}");
             } else if (exchange.getRequestMethod().equals("GET")) {
-                reply(exchange, 200, query + "}");
+                reply(exchange, 200, QUERY + "}");
             } else {
                 changes.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
                 boolean adds = exchange.getRequestMethod().equals("POST");
-                reply(exchange, statuses[changes.size() - 1], adds ? "[{'first_tick':3}]" : query + ",'last_tick':9}");
+                reply(exchange, statuses[changes.size() - 1], adds ? "[{'first_tick':3}]" : QUERY + ",'last_tick':9}");
             }
         });
     }
@@ -69,8 +67,8 @@ class QueryChangeTest {
         try (FakeServer server = answering(504, 412, 200, 504, 412);
                 TailwatchClient client = new TailwatchClient(options(server))) {
             assertThat(client.endQuery(7)).isEqualTo(9);
-            query = WITHOUT_VERSION;
-            assertThatThrownBy(() -> client.endQuery(7)).hasMessageContaining("412");
+            assertThatThrownBy(() -> client.request("DELETE", "/v1/queries/7", null))
+                    .hasMessageContaining("412");
         }
         assertThat(changes)
                 .map(change -> change.replaceAll(".*[?]|unchanged_since=", ""))

@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Query;
@@ -108,6 +109,28 @@ class ReusedIdTest {
         cluster.add(SECOND);
         assertThat(client.endQuery(standing)).isEqualTo(2);
         assertThat(cluster.standing()).contains(SECOND);
+    }
+
+    @Test
+    void aSubscriptionToAForgottenQueryDoesNotFollowTheSameRidersNext() throws InterruptedException {
+        cluster.add(FIRST);
+        cluster.tick = 3;
+        Subscription subscription = client.subscribeToQuery(new StandingQuery(FIRST, 1, Query.FOREVER, 9_000), heard);
+
+        FakeCluster.await(() -> subscription.done().isDone() || !heard.results.isEmpty());
+        assertThat(heard.results).isEmpty();
+        assertThat(subscription.done()).isCompletedExceptionally();
+    }
+
+    @Test
+    void aListenerMayChangeTheToken() throws InterruptedException {
+        client.subscribeToQuery(client.addQuery(FIRST), (event, received) -> {
+            assertThatCode(() -> client.useToken("for tick " + event.tick())).doesNotThrowAnyException();
+            heard.onEvent(event, received);
+        });
+        cluster.tick = 2;
+        heard.await(2);
+        assertThat(heard.results).containsExactly("1:1*", "2:1");
     }
 
     @Test

@@ -45,6 +45,9 @@ public sealed interface Command {
     /** Changes nothing; its place in the log tells a server when it has seen all earlier entries. */
     Command NOTHING = new Fix(-1);
 
+    /** The {@code afterTick} of every new entry. Only release 0.4.0 put changes off. */
+    long AT_ONCE = -1;
+
     /**
      * The queries are in {@link QueryCodec} form. The wall clock's tick, or -1, is fixed first.
      *

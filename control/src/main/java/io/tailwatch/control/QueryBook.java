@@ -36,9 +36,6 @@ public interface QueryBook {
         }
     }
 
-    /** In place of a tick after which a change is to take effect. */
-    long AT_ONCE = -1;
-
     static String noSuchQuery(long id, OptionalLong addedVersion) {
         return "there is no query " + id
                 + (addedVersion.isEmpty()
@@ -67,22 +64,14 @@ public interface QueryBook {
     /** Present just after this process has stood still: the version that it knew before. */
     OptionalLong versionBeforePause();
 
-    /**
-     * Adds all of the queries or none. One that already stands with the same body is returned as it is.
-     *
-     * @param afterTick the change takes effect after this tick if it is just ahead, so that two clusters can agree on one
-     */
-    CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince, long afterTick);
-
-    default CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince) {
-        return add(queries, unchangedSince, AT_ONCE);
-    }
+    /** Adds all of the queries or none. One that already stands with the same body is returned as it is. */
+    CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince);
 
     /** Ends the query with that added version, or else the newest. It stays known while its results can be resumed. */
-    CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince, long afterTick);
+    CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince);
 
     /** Ends a feed's queries, but for those that have been added since that version. */
-    CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterTick);
+    CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince);
 
     /** Completes when local reads reflect every change acknowledged before the call. */
     CompletableFuture<Void> sync();

@@ -71,12 +71,12 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince, long afterTick) {
+    public CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince) {
         CompletableFuture<Command> command = queries.size() <= FEW
-                ? whenSureOfTime().thenApply(_ -> adding(queries, unchangedSince, afterTick))
+                ? whenSureOfTime().thenApply(_ -> adding(queries, unchangedSince))
                 : version()
                         .thenCompose(_ -> whenSureOfTime())
-                        .thenApplyAsync(_ -> checked(queries, unchangedSince, afterTick), checker)
+                        .thenApplyAsync(_ -> checked(queries, unchangedSince), checker)
                         .exceptionallyCompose(failure -> noteIfConflict(failure, queries, unchangedSince));
         return command.thenCompose(control::commit)
                 .thenApply(reply -> IntStream.range(0, queries.size())
@@ -97,38 +97,37 @@ public final class ReplicatedQueryBook implements QueryBook {
                 : CompletableFuture.failedFuture(failure);
     }
 
-    private Command.AddQueries adding(List<Query> queries, long unchangedSince, long afterTick) {
+    private Command.AddQueries adding(List<Query> queries, long unchangedSince) {
         return new Command.AddQueries(
-                nowTick(), QueryCodec.encode(queries), unchangedSince, limit.get(), true, afterTick);
+                nowTick(), QueryCodec.encode(queries), unchangedSince, limit.get(), true, Command.AT_ONCE);
     }
 
     /** A refusal changes no query, so a view that has every acknowledged change may give it in the log's place. */
-    private Command checked(List<Query> queries, long unchangedSince, long afterTick) {
-        Command.AddQueries command = adding(queries, unchangedSince, afterTick);
+    private Command checked(List<Query> queries, long unchangedSince) {
+        Command.AddQueries command = adding(queries, unchangedSince);
         Transition.check(view.state(), command, queries);
         return command;
     }
 
     @Override
-    public CompletableFuture<StandingQuery> end(
-            long id, OptionalLong addedVersion, long unchangedSince, long afterTick) {
+    public CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince) {
         Long named = addedVersion.isPresent() ? addedVersion.getAsLong() : null;
         return whenSureOfTime()
-                .thenCompose(_ -> control.commit(new Command.EndQuery(nowTick(), id, named, unchangedSince, afterTick)))
+                .thenCompose(_ ->
+                        control.commit(new Command.EndQuery(nowTick(), id, named, unchangedSince, Command.AT_ONCE)))
                 .thenApply(reply -> Objects.requireNonNull(reply.lastEnded()));
     }
 
     @Override
-    public CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterTick) {
-        return endFeed(feed, unchangedSince, afterTick, -1, new EndedFeed(0, -1));
+    public CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
+        return endFeed(feed, unchangedSince, -1, new EndedFeed(0, -1));
     }
 
     /** A few at a time, so that a large feed holds up no other entry. */
-    private CompletableFuture<EndedFeed> endFeed(
-            String feed, long unchangedSince, long afterTick, long afterId, EndedFeed before) {
+    private CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterId, EndedFeed before) {
         return whenSureOfTime()
                 .thenCompose(_ -> control.commit(
-                        new Command.EndFeed(nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince, afterTick)))
+                        new Command.EndFeed(nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince, Command.AT_ONCE)))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         before.ended() == 0
                                 ? failure
@@ -142,7 +141,7 @@ public final class ReplicatedQueryBook implements QueryBook {
                     Long nextAfter = part.nextAfter();
                     return nextAfter == null
                             ? CompletableFuture.completedFuture(soFar)
-                            : endFeed(feed, unchangedSince, afterTick, nextAfter, soFar);
+                            : endFeed(feed, unchangedSince, nextAfter, soFar);
                 });
     }
 

@@ -40,15 +40,15 @@ final class AppliedLog {
     /** A change that is made now, and may be applied later. */
     Command adding(long nowTick, Query... queries) {
         return new Command.AddQueries(
-                nowTick, QueryCodec.encode(List.of(queries)), state.version(), limit, true, QueryBook.AT_ONCE);
+                nowTick, QueryCodec.encode(List.of(queries)), state.version(), limit, true, Command.AT_ONCE);
     }
 
     Command ending(long nowTick, long id) {
-        return new Command.EndQuery(nowTick, id, null, state.version(), QueryBook.AT_ONCE);
+        return new Command.EndQuery(nowTick, id, null, state.version(), Command.AT_ONCE);
     }
 
     Command endingFeed(long nowTick, String feed) {
-        return new Command.EndFeed(nowTick, feed, -1, 100, state.version(), QueryBook.AT_ONCE);
+        return new Command.EndFeed(nowTick, feed, -1, 100, state.version(), Command.AT_ONCE);
     }
 
     CommandReply add(long nowTick, Query... queries) {

@@ -21,13 +21,11 @@ class ControlTest {
     private final SimulatedControl.Server follower = cluster.servers.get(3);
 
     private CompletableFuture<List<StandingQuery>> add(SimulatedControl.Server server, Query... queries) {
-        return server.book.version().thenCompose(since -> server.book.add(List.of(queries), since, QueryBook.AT_ONCE));
+        return server.book.version().thenCompose(since -> server.book.add(List.of(queries), since));
     }
 
     private CompletableFuture<StandingQuery> end(SimulatedControl.Server server, long id) {
-        return server.book
-                .version()
-                .thenCompose(since -> server.book.end(id, OptionalLong.empty(), since, QueryBook.AT_ONCE));
+        return server.book.version().thenCompose(since -> server.book.end(id, OptionalLong.empty(), since));
     }
 
     private static Query[] feed(String name, long from, int count) {
@@ -79,8 +77,7 @@ class ControlTest {
         cluster.restore(entry, backup);
 
         assertFails(follower.book.sync(), Kind.UNAVAILABLE);
-        assertFails(
-                follower.book.add(List.of(Query.of(2, 5, 10)), backup.version(), QueryBook.AT_ONCE), Kind.UNAVAILABLE);
+        assertFails(follower.book.add(List.of(Query.of(2, 5, 10)), backup.version()), Kind.UNAVAILABLE);
         assertThat(cluster.entries()).isEqualTo(entry);
     }
 
@@ -114,12 +111,12 @@ class ControlTest {
     void aChangeThatWasNeverSentIsUnavailableAndOneThatWasIsUnknown() {
         long since = cluster.await(follower.book.version());
         follower.heldProposals = new ArrayList<>();
-        CompletableFuture<?> sent = follower.book.add(List.of(Query.of(1, 5, 10)), since, QueryBook.AT_ONCE);
+        CompletableFuture<?> sent = follower.book.add(List.of(Query.of(1, 5, 10)), since);
         cluster.advanceMillis(100);
         follower.up = false;
 
         assertFails(sent, Kind.UNKNOWN);
-        assertFails(follower.book.add(List.of(Query.of(2, 5, 10)), since, QueryBook.AT_ONCE), Kind.UNAVAILABLE);
+        assertFails(follower.book.add(List.of(Query.of(2, 5, 10)), since), Kind.UNAVAILABLE);
         assertFails(follower.book.version(), Kind.UNAVAILABLE);
     }
 
@@ -147,7 +144,7 @@ class ControlTest {
         cluster.await(add(voter, Query.of(7, 5, 10)));
         long since = cluster.await(follower.book.version());
         follower.heldProposals = new ArrayList<>();
-        assertFails(follower.book.end(7, OptionalLong.empty(), since, QueryBook.AT_ONCE), Kind.UNKNOWN);
+        assertFails(follower.book.end(7, OptionalLong.empty(), since), Kind.UNKNOWN);
         StandingQuery ended = cluster.await(end(voter, 7));
         StandingQuery next = cluster.await(add(voter, Query.of(7, 6, 10))).getFirst();
 
@@ -164,9 +161,7 @@ class ControlTest {
         long since = cluster.await(follower.book.version());
         cluster.await(add(voter, feed("app", 7000, 1)));
 
-        assertThat(cluster.await(follower.book.endFeed("app", since, QueryBook.AT_ONCE))
-                        .ended())
-                .isEqualTo(6000);
+        assertThat(cluster.await(follower.book.endFeed("app", since)).ended()).isEqualTo(6000);
         assertThat(follower.control.view().queryLoad().standing()).isEqualTo(11);
     }
 
@@ -251,7 +246,7 @@ class ControlTest {
         follower.up = true;
         assertThat(follower.control.view().queryLoad().standing()).isOne();
 
-        CompletableFuture<?> batch = follower.book.add(List.of(feed("app", 0, 6000)), since, QueryBook.AT_ONCE);
+        CompletableFuture<?> batch = follower.book.add(List.of(feed("app", 0, 6000)), since);
         cluster.await(batch);
         assertThat(follower.control.view().queryLoad().standing()).isEqualTo(6000);
     }

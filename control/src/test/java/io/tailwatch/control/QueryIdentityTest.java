@@ -36,11 +36,11 @@ class QueryIdentityTest {
     @Test
     void anEndThatNamesAVersionLeavesTheNextQueryOfItsId() {
         log.add(100, FIRST);
-        end(102, 1L, QueryBook.AT_ONCE);
+        end(102, 1L, Command.AT_ONCE);
         log.add(103, SECOND);
 
-        assertThat(end(105, 1L, QueryBook.AT_ONCE).lastEnded()).isEqualTo(new StandingQuery(FIRST, 101, 102, 1));
-        assertThat(end(105, 2L, QueryBook.AT_ONCE).refusal()).isEqualTo(Kind.NOT_FOUND);
+        assertThat(end(105, 1L, Command.AT_ONCE).lastEnded()).isEqualTo(new StandingQuery(FIRST, 101, 102, 1));
+        assertThat(end(105, 2L, Command.AT_ONCE).refusal()).isEqualTo(Kind.NOT_FOUND);
         assertThat(log.at(200)).containsExactly(SECOND);
     }
 
@@ -59,10 +59,9 @@ class QueryIdentityTest {
                 log.restored().state.queries().begunOrEndedSince(0, -1, 10).queries();
         StandingQuery first = listed.getFirst();
         assertThat(first.query()).isEqualTo(FIRST);
-        assertThat(end(105, first.addedVersion(), QueryBook.AT_ONCE).lastEnded())
-                .isEqualTo(first);
+        assertThat(end(105, first.addedVersion(), Command.AT_ONCE).lastEnded()).isEqualTo(first);
         assertThat(log.at(200)).containsExactly(SECOND);
-        assertThat(end(106, StandingQuery.NO_VERSION, QueryBook.AT_ONCE).lastEnded())
+        assertThat(end(106, StandingQuery.NO_VERSION, Command.AT_ONCE).lastEnded())
                 .isEqualTo(new StandingQuery(SECOND, 104, 106));
     }
 

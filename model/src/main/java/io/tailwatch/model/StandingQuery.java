@@ -3,7 +3,7 @@ package io.tailwatch.model;
 /**
  * An acknowledged query and the ticks, both inclusive, that it gets results for.
  *
- * @param addedVersion tells it from the other queries that have its id in one cluster, before or after it
+ * @param addedVersion tells it from the other queries that have its id, before or after it
  */
 public record StandingQuery(Query query, long firstTick, long lastTick, long addedVersion) {
     /** The added version of a query from a release before 0.4.0, or from no cluster. */

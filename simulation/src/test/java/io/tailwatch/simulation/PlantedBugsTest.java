@@ -70,8 +70,7 @@ class PlantedBugsTest {
                 QueryBook.class,
                 "end",
                 (_, book, arguments, _) -> book.version()
-                        .thenCompose(newest ->
-                                book.end((Long) arguments[0], OptionalLong.empty(), newest, QueryBook.AT_ONCE)));
+                        .thenCompose(newest -> book.end((Long) arguments[0], OptionalLong.empty(), newest)));
         assertCaught(bug, Rule.UNDONE_CHANGE);
     }
 

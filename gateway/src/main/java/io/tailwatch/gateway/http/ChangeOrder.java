@@ -20,7 +20,6 @@ import java.util.stream.Stream;
  */
 final class ChangeOrder {
     private static final String UNCHANGED_SINCE = "unchanged_since";
-    private static final String AFTER_TICK = "after_tick";
 
     /** Each attempt that is overtaken lost to another client's change of the same query. */
     private static final int MAX_ATTEMPTS = 20;
@@ -30,7 +29,6 @@ final class ChangeOrder {
     private final Context eventLoop;
     private final OptionalLong named;
     private final OptionalLong beforePause;
-    private final long afterTick;
 
     /** Call it as soon as the request is seen. */
     ChangeOrder(QueryBook book, RoutingContext request) {
@@ -39,18 +37,11 @@ final class ChangeOrder {
         eventLoop = request.vertx().getOrCreateContext();
         String text = request.request().getParam(UNCHANGED_SINCE);
         named = text == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(UNCHANGED_SINCE, text));
-        String tick = request.request().getParam(AFTER_TICK);
-        afterTick = tick == null ? QueryBook.AT_ONCE : Numbers.tick(AFTER_TICK, tick);
         beforePause = book.versionBeforePause();
     }
 
     static String[] parameters(String... others) {
-        return Stream.concat(Stream.of(UNCHANGED_SINCE, AFTER_TICK), Stream.of(others))
-                .toArray(String[]::new);
-    }
-
-    long afterTick() {
-        return afterTick;
+        return Stream.concat(Stream.of(UNCHANGED_SINCE), Stream.of(others)).toArray(String[]::new);
     }
 
     <T> CompletableFuture<T> make(LongFunction<CompletableFuture<T>> change) {

@@ -56,7 +56,7 @@ final class GrantedQuery {
 
     private Optional<Subject.Single> known(Grant grant) {
         return parts.book().lives(Numbers.id("the token's query", grant.query())).stream()
-                .filter(life -> grant.isFor(life, parts.config().clusterId()))
+                .filter(grant::isFor)
                 .reduce((_, newer) -> newer)
                 .map(Subject.Single::of);
     }

@@ -27,9 +27,7 @@ final class QueryJson {
         }
     }
 
-    /** @param tick the current one, on the wall clock */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    record Version(long version, @Nullable Long tick) {}
+    record Version(long version) {}
 
     /** A standing query. A tick that was not given, or is not known yet, is left out. */
     @JsonInclude(JsonInclude.Include.NON_NULL)

@@ -56,7 +56,7 @@ final class QueryRoutes {
         NamedQuery named = NamedQuery.of(request);
         Refusal.requireMajority(parts.liveness());
         ChangeOrder order = new ChangeOrder(book, request);
-        return order.make(since -> book.end(named.id(), named.addedVersion(), since, order.afterTick()))
+        return order.make(since -> book.end(named.id(), named.addedVersion(), since))
                 .thenApply(QueryJson.Shown::of);
     }
 
@@ -64,18 +64,12 @@ final class QueryRoutes {
         String feed = QueryJson.feedName(request.pathParam("feed"));
         Refusal.requireMajority(parts.liveness());
         ChangeOrder order = new ChangeOrder(book, request);
-        return order.makeUnlessPaused(since -> book.endFeed(feed, since, order.afterTick()));
+        return order.makeUnlessPaused(since -> book.endFeed(feed, since));
     }
 
     CompletableFuture<?> version() {
         Refusal.requireMajority(parts.liveness());
-        Schedule schedule = parts.config().schedule();
-        return book.version()
-                .thenApply(version -> new QueryJson.Version(
-                        version,
-                        schedule.manual()
-                                ? null
-                                : schedule.tickAt(parts.liveness().nowMillis())));
+        return book.version().thenApply(QueryJson.Version::new);
     }
 
     /** The first of the feed's queries that stand or are yet to start. */
@@ -120,7 +114,7 @@ final class QueryRoutes {
                 .flatMap(query -> book.lives(query.id()).stream())
                 .collect(Collectors.toSet());
         AuditLog.concerns(request, queries);
-        return order.make(since -> book.add(queries, since, order.afterTick())).thenApply(added -> {
+        return order.make(since -> book.add(queries, since)).thenApply(added -> {
             AuditLog.concerns(
                     request,
                     added.stream()

@@ -25,7 +25,6 @@ final class QueryTokens {
      * A token's claims. Ids are text, because JavaScript's numbers cannot hold them.
      *
      * @param addedVersion a token of an earlier release has none, and reads as 0 like that release's queries
-     * @param cluster the id of the cluster that gave it out, or null if that is the one it is signed under
      * @param exp Unix seconds
      * @param origin the one site whose pages may use it, or null if any may
      * @param paths whether it reads its matches' paths
@@ -37,8 +36,7 @@ final class QueryTokens {
             long addedVersion,
             long exp,
             @Nullable String origin,
-            boolean paths,
-            @Nullable String cluster) {
+            boolean paths) {
         static Grant of(StandingQuery standing, long exp, @Nullable String origin, boolean paths) {
             return new Grant(
                     Long.toString(standing.query().id()),
@@ -47,28 +45,19 @@ final class QueryTokens {
                     standing.addedVersion(),
                     exp,
                     origin,
-                    paths,
-                    null);
-        }
-
-        private Grant from(String clusterId) {
-            return new Grant(query, rider, firstTick, addedVersion, exp, origin, paths, clusterId);
+                    paths);
         }
 
         long millisLeftAt(long nowMillis) {
             return exp * 1000 - nowMillis;
         }
 
-        /**
-         * False for any other query that has had the id, before or since. But a query's copy in another cluster began at
-         * another tick, so there it is known by its rider.
-         */
-        boolean isFor(StandingQuery standing, String clusterId) {
+        /** False for any other query that has had the id, before or since. A successor cluster keeps all that this names. */
+        boolean isFor(StandingQuery standing) {
             return query.equals(Long.toString(standing.query().id()))
                     && rider.equals(Long.toString(standing.query().rider()))
-                    && (clusterId.equals(cluster)
-                            ? hasVersionOf(standing) && standing.firstTick() == firstTick
-                            : standing.lastTick() >= firstTick);
+                    && hasVersionOf(standing)
+                    && standing.firstTick() == firstTick;
         }
 
         private boolean hasVersionOf(StandingQuery standing) {
@@ -89,8 +78,7 @@ final class QueryTokens {
     }
 
     String issue(Tokens.Token issuer, Grant grant) {
-        JWSObject token =
-                new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(Json.write(grant.from(clusterId))));
+        JWSObject token = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(Json.write(grant)));
         try {
             token.sign(new MACSigner(keyOf(issuer)));
         } catch (JOSEException e) {
@@ -106,8 +94,7 @@ final class QueryTokens {
             for (Tokens.Token issuer : tokens.tokens()) {
                 if (issuer.rights().contains(Tokens.Right.QUERY) && token.verify(new MACVerifier(keyOf(issuer)))) {
                     Grant grant = Json.read(token.getPayload().toBytes(), Grant.class);
-                    return Optional.of(new Signed(
-                            issuer, grant.cluster == null ? grant.from(tokens.signingId(clusterId)) : grant));
+                    return Optional.of(new Signed(issuer, grant));
                 }
             }
             return Optional.empty();

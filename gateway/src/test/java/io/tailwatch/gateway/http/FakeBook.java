@@ -35,8 +35,6 @@ public final class FakeBook implements QueryBook {
     /** Stands for the time that it takes to pass over a feed's ended queries. */
     public volatile Runnable onFeedLookup = () -> {};
 
-    final List<Long> afterTicks = new CopyOnWriteArrayList<>();
-
     /** Added through another server, and unknown here until a sync. */
     final List<Query> unsynced = new CopyOnWriteArrayList<>();
 
@@ -103,16 +101,13 @@ public final class FakeBook implements QueryBook {
     }
 
     @Override
-    public CompletableFuture<List<StandingQuery>> add(List<Query> added, long unchangedSince, long afterTick) {
-        afterTicks.add(afterTick);
+    public CompletableFuture<List<StandingQuery>> add(List<Query> added, long unchangedSince) {
         namedVersions.add(unchangedSince);
         return CompletableFuture.supplyAsync(() -> addNow(added));
     }
 
     @Override
-    public CompletableFuture<StandingQuery> end(
-            long id, OptionalLong addedVersion, long unchangedSince, long afterTick) {
-        afterTicks.add(afterTick);
+    public CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince) {
         namedVersions.add(unchangedSince);
         return CompletableFuture.supplyAsync(() -> {
             StandingQuery named = new NamedQuery(id, addedVersion).newest(this);
@@ -121,8 +116,7 @@ public final class FakeBook implements QueryBook {
     }
 
     @Override
-    public synchronized CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterTick) {
-        afterTicks.add(afterTick);
+    public synchronized CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
         namedVersions.add(unchangedSince);
         List<StandingQuery> standing =
                 select(life -> life.query().feed().equals(feed) && life.lastTick() > fixedThrough);

@@ -76,20 +76,6 @@ class QueriesApiTest {
     }
 
     @Test
-    void aChangeMayNameTheTickThatItFollows() {
-        api.send("PUT", "/v1/queries/7?after_tick=1", "{'rider':5}");
-        api.send("POST", "/v1/queries?after_tick=2", "[{'query':7,'rider':5}]");
-        api.send("DELETE", "/v1/queries/7?after_tick=3", "");
-        api.send("DELETE", "/v1/feeds/default/queries?after_tick=4", "");
-        api.send("DELETE", "/v1/queries/7", "");
-        assertThat(api.cluster.book.afterTicks).containsExactly(1L, 2L, 3L, 4L, -1L);
-        try (TestGateway wall = new TestGateway(Schedule.WALL)) {
-            wall.cluster.pass(1_790_000_000_000L - wall.cluster.nowMillis());
-            wall.get("/v1/queries/version").assertJson("{'version':40,'tick':1790000000}");
-        }
-    }
-
-    @Test
     void aRefusalSaysIfAnEarlierCopyTookEffect() {
         api.cluster.book.failure = Kind.REPEATED;
         TestGateway.Reply reply = api.send("PUT", "/v1/queries/7?unchanged_since=12", "{'rider':5}");

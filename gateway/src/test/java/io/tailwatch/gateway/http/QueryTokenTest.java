@@ -26,7 +26,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Query 7 lists vehicles 1 and 2, and its rider is 5. */
 class QueryTokenTest {
@@ -134,24 +133,13 @@ class QueryTokenTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a copy does not name its original", withExceptions = AssertionError.class)
-    void inTheOtherClusterOfAMoveItDoesNotReadTheSameRidersNextQuery() {
-        var ofTheOldCluster = new QueryTokens.Grant("7", "5", 0, 1000, 1000, null, false, "old");
-        api.cluster.book.endNow(7);
-        api.cluster.book.addNow(List.of(Query.of(7, 5, 2)));
-
-        assertThat(ofTheOldCluster.isFor(api.cluster.book.find(7).orElseThrow(), "test"))
-                .isFalse();
-    }
-
-    @Test
     void oneOfAnEarlierReleaseReadsItsQueryAfterTheIdWasUsedAgain() {
-        var grant = new QueryTokens.Grant("7", "5", 40, StandingQuery.NO_VERSION, 1000, null, false, "test");
+        var grant = new QueryTokens.Grant("7", "5", 40, StandingQuery.NO_VERSION, 1000, null, false);
         Query query = Query.of(7, 5, 2);
 
-        assertThat(grant.isFor(new StandingQuery(query, 40, 50, QueryBook.standInVersion(40)), "test"))
+        assertThat(grant.isFor(new StandingQuery(query, 40, 50, QueryBook.standInVersion(40))))
                 .isTrue();
-        assertThat(grant.isFor(new StandingQuery(query, 40, 50, 9120), "test")).isFalse();
+        assertThat(grant.isFor(new StandingQuery(query, 40, 50, 9120))).isFalse();
     }
 
     @Test
@@ -244,10 +232,11 @@ class QueryTokenTest {
     }
 
     @Test
-    void worksForTheSameRidersQueryInTheClusterThatTheTokensWereCopiedToOrFrom() throws IOException {
+    void worksInASuccessorClusterForItsOwnQueryAlone() throws IOException {
         Tokens.Token issuer = tokens.tokens().getLast();
-        StandingQuery there = new StandingQuery(Query.of(7, 5, 2), 3, Query.FOREVER);
-        StandingQuery otherRider = new StandingQuery(Query.of(7, 6, 2), 3, Query.FOREVER);
+        StandingQuery there = api.cluster.book.find(7).orElseThrow();
+        StandingQuery earlierRide =
+                new StandingQuery(there.query(), there.firstTick(), there.lastTick(), there.addedVersion() - 1);
         QueryTokens old = new QueryTokens(tokens, "old");
         String path = "/v1/queries/7/results?from=4&access_token=";
         String moved = old.issue(issuer, QueryTokens.Grant.of(there, 1000, null, false));
@@ -259,10 +248,9 @@ class QueryTokenTest {
             assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
                     .isEqualTo("HTTP/1.1 200");
         }
-        api.get(path + old.issue(issuer, QueryTokens.Grant.of(otherRider, 1000, null, false)))
+        api.get(path + old.issue(issuer, QueryTokens.Grant.of(earlierRide, 1000, null, false)))
                 .assertRefused(404, "has ended");
-        assertThat(old.verify(token("")).orElseThrow().grant().isFor(there, "old"))
-                .isTrue();
+        assertThat(old.verify(token("")).orElseThrow().grant().isFor(there)).isTrue();
     }
 
     @Test

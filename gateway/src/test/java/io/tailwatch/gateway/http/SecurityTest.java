@@ -150,7 +150,7 @@ class SecurityTest {
             }
         }
         String forOneQuery = new QueryTokens(tokens, "test")
-                .issue(tokens.tokens().getLast(), new QueryTokens.Grant("7", "5", 0, 1, 1000, null, true, null));
+                .issue(tokens.tokens().getLast(), new QueryTokens.Grant("7", "5", 0, 1, 1000, null, true));
         TestGateway.Reply reply = api.send(method, target, "", "Authorization", "Bearer " + forOneQuery);
         if (security.at("/2").has("queryToken")) {
             assertThat(reply.status()).as(target).isIn(204, 400);

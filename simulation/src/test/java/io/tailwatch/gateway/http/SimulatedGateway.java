@@ -60,12 +60,12 @@ public record SimulatedGateway(
     }
 
     public CompletableFuture<?> put(Query query, OptionalLong unchangedSince) {
-        return change(unchangedSince, since -> book.add(List.of(query), since, QueryBook.AT_ONCE))
+        return change(unchangedSince, since -> book.add(List.of(query), since))
                 .thenApply(added -> QueryJson.Added.of(added.getFirst()));
     }
 
     public CompletableFuture<?> delete(long id, OptionalLong unchangedSince) {
-        return change(unchangedSince, since -> book.end(id, OptionalLong.empty(), since, QueryBook.AT_ONCE))
+        return change(unchangedSince, since -> book.end(id, OptionalLong.empty(), since))
                 .thenApply(QueryJson.Shown::of);
     }
 

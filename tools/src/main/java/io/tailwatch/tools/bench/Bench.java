@@ -1,7 +1,6 @@
 package io.tailwatch.tools.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tailwatch.client.ClientException;
 import io.tailwatch.client.Receipt;
 import io.tailwatch.client.Subscription;
 import io.tailwatch.client.TailwatchClient;
@@ -35,7 +34,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +70,6 @@ public final class Bench {
     private final ExecutorService bookkeeper = Executors.newSingleThreadExecutor();
 
     private @Nullable PartTraffic unsentTraffic;
-    private @Nullable BenchMove move;
 
     /**
      * Fixes the run's first tick a few seconds ahead, so call {@link #drive} at once.
@@ -110,34 +107,12 @@ public final class Bench {
         resender = new Resender(client::send, schedule, clock, sent);
     }
 
-    /** Drives the run through the move's client. Figures of the servers stay those of the old cluster. */
-    public void drive(BenchMove planned) throws InterruptedException {
-        move = planned;
-        drive(planned.client()::send);
-    }
-
-    private TailwatchClient subscriber() {
-        return move == null ? client : move.client();
-    }
-
     public void drive(PositionLoad.Sender sender) throws InterruptedException {
         PartTraffic traffic = Objects.requireNonNull(unsentTraffic, "a run can be driven only once");
         unsentTraffic = null;
         ExecutorService threads = Executors.newCachedThreadPool();
         List<Subscription> subscriptions = new ArrayList<>();
-        BenchMove moving = move;
-        List<Resender> resenders =
-                moving == null ? List.of(resender) : List.of(resender, moving.newResender(schedule, clock));
         try {
-            if (moving != null) {
-                var _ = start(threads, () -> {
-                    try {
-                        moving.run(plan, schedule, clock);
-                    } catch (ClientException e) {
-                        faults.add(() -> "the move failed: " + e.getMessage());
-                    }
-                });
-            }
             Future<?> load = start(
                     threads,
                     () -> new PositionLoad(
@@ -149,26 +124,24 @@ public final class Bench {
                                     new PositionObserver())
                             .run(traffic::next, plan.firstTick(), plan.lastTick()));
             var _ = start(threads, () -> clock.follow(client, this::noteServersDown));
-            for (int i = 0; i < Resender.AT_ONCE * resenders.size(); i++) {
-                var _ = start(threads, resenders.get(i % resenders.size())::work);
+            for (int i = 0; i < Resender.AT_ONCE; i++) {
+                var _ = start(threads, resender::work);
             }
             NavigableMap<Long, List<Query>> unstarted = plan.byFirstTick();
             start(unstarted.headMap(plan.firstTick(), true));
             plan.feeds()
                     .forEach(feed -> subscriptions.add(
-                            subscriber().subscribeToFeed(feed, plan.firstTick(), plan.lastTick(), this::received)));
+                            client.subscribeToFeed(feed, plan.firstTick(), plan.lastTick(), this::received)));
             for (Query query : plan.streamed()) {
-                subscriptions.add(subscriber()
-                        .subscribeToQuery(query.id(), ledger.firstTickOf(query), query.untilTick(), this::received));
+                subscriptions.add(client.subscribeToQuery(
+                        query.id(), ledger.firstTickOf(query), query.untilTick(), this::received));
             }
             accompany(load, unstarted, threads);
             load.get();
             awaitLastResults(subscriptions);
             subscriptions.forEach(Subscription::close);
             bookkeeper.submit(() -> {}).get();
-            for (Resender each : resenders) {
-                each.awaitAll(LAST_RESULTS_PATIENCE);
-            }
+            resender.awaitAll(LAST_RESULTS_PATIENCE);
             costs.awaitTick(plan.lastTick(), Duration.ofSeconds(3));
             long[] due = ledger.close();
             for (int i = 0; i < due.length; i++) {
@@ -240,9 +213,7 @@ public final class Bench {
     }
 
     private void start(Map<Long, List<Query>> due) throws InterruptedException {
-        subscriber()
-                .addQueries(due.values().stream().flatMap(List::stream).toList())
-                .forEach(ledger::acknowledged);
+        client.addQueries(due.values().stream().flatMap(List::stream).toList()).forEach(ledger::acknowledged);
         due.clear();
     }
 
@@ -309,29 +280,13 @@ public final class Bench {
         // The parts of a run see different disturbances, and have to check the same results.
         List<Disturbance> disturbances =
                 workload.part().isWhole() ? Disturbance.among(plan.firstTick(), tallies) : List.of();
-        BenchMove moved = move;
-        LongPredicate cameFromOld = tick -> moved == null || moved.cameFromOld(tick);
         List<Result> chosen = samples.choose(
-                tick -> cameFromOld.test(tick)
-                        ? tick >= firstKnowableTick && !sent.isInDoubt(tick - 2L * window, tick)
-                        : Objects.requireNonNull(moved).isKnowableOnNew(tick),
-                disturbances);
-        List<Result> ofOld = chosen.stream()
-                .filter(result -> cameFromOld.test(result.tick()))
-                .toList();
-        if (!ofOld.isEmpty()) {
-            new SampleCheck(plan, graph, window, faults).run(ofOld, workload.newTraffic(graph), sent);
+                tick -> tick >= firstKnowableTick && !sent.isInDoubt(tick - 2L * window, tick), disturbances);
+        if (!chosen.isEmpty()) {
+            new SampleCheck(plan, graph, window, faults).run(chosen, workload.newTraffic(graph), sent);
         }
-        List<String> lines = new ArrayList<>();
-        if (moved != null) {
-            List<Result> ofNew = chosen.stream()
-                    .filter(result -> !cameFromOld.test(result.tick()))
-                    .toList();
-            lines.add(moved.check(ofNew, plan, () -> workload.newTraffic(graph), faults));
-        }
-        lines.addAll(report().verdict(
-                        sent.describeDoubts(), chosen.size(), Samples.describe(chosen, plan, disturbances), faults));
-        return lines;
+        return report().verdict(
+                        sent.describeDoubts(), chosen.size(), Samples.describe(chosen, plan, disturbances), faults);
     }
 
     /** Whether no answer was wrong, missing, repeated or out of order. Stale ones are no fault. */
@@ -343,9 +298,6 @@ public final class Bench {
         @Override
         public void generated(PositionBatch tick) {
             sent.generated(tick);
-            if (move != null) {
-                move.generated(tick);
-            }
         }
 
         @Override
@@ -356,12 +308,10 @@ public final class Bench {
         @Override
         public void settled(
                 PositionBatch batch, int from, PositionLoad.Departure departure, Receipt receipt, long micros) {
-            Receipt own = move == null ? receipt : move.settled(batch, from, receipt);
-            sent.settled(from, own);
-            resender.add(batch, from, own);
+            sent.settled(from, receipt);
+            resender.add(batch, from, receipt);
             if (departure.dueInTime()) {
-                tally(receipt.tick())
-                        .acknowledged(move == null ? receipt : move.excusingClosedRoads(batch, receipt), micros);
+                tally(receipt.tick()).acknowledged(receipt, micros);
             }
         }
     }
