@@ -154,8 +154,17 @@ public final class Region {
         return new Owners(cover, queryOwners.apply(view.map()), view.epoch());
     }
 
-    /** Puts its own queries on the agenda, but for those whose results for this tick are known from an earlier search. */
+    /** Puts its own queries on the agenda, for a log that has lost nothing. */
     public TickSearch search(QuerySet wanted, List<Result> known, Agenda agenda, Workers workers) {
+        return search(wanted, known, true, agenda, workers);
+    }
+
+    /**
+     * Puts its own queries on the agenda, but for those whose results for this tick are known from an earlier search.
+     *
+     * @param logIsWhole whether the shards have every position that the tick needs. That is the same for each region that has read them.
+     */
+    public TickSearch search(QuerySet wanted, List<Result> known, boolean logIsWhole, Agenda agenda, Workers workers) {
         RegionView now = Objects.requireNonNull(held);
         queries.update(wanted, now.tick());
         RegionView next = coming != null && coming.tick() == now.tick() + 1 ? coming : null;
@@ -170,7 +179,8 @@ public final class Region {
                 Objects.requireNonNull(owners),
                 next == null ? null : comingOwners,
                 server,
-                now.tick());
+                now.tick(),
+                logIsWhole);
         TickSearch search =
                 new TickSearch(here, agenda, queries.ownedUnder(Objects.requireNonNull(owners), now.tick(), workers));
         search.begin(known);

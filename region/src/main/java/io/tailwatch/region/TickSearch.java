@@ -36,6 +36,7 @@ public final class TickSearch {
      * The region's parts, which hold one tick.
      *
      * @param next the next tick's owners, if they are others
+     * @param whole whether the region has every position that the tick needs
      */
     record Scope(
             Engine engine,
@@ -44,7 +45,8 @@ public final class TickSearch {
             Owners owners,
             @Nullable Owners next,
             int server,
-            long tick) {}
+            long tick,
+            boolean whole) {}
 
     /** A message costs as much as twenty probes, so a region gets few. But ordinary queries never wait for costly ones. */
     private record Destination(int server, boolean costly) {}
@@ -68,9 +70,11 @@ public final class TickSearch {
         results = new AtomicReferenceArray<>(ranks.length);
     }
 
-    /** Puts every query on the agenda, but for those whose results are known. */
+    /** Puts every query on the agenda, but for those whose exact results are known. */
     void begin(List<Result> known) {
-        Map<Long, Result> byQuery = known.stream().collect(Collectors.toMap(Result::query, result -> result));
+        Map<Long, Result> byQuery = known.stream()
+                .filter(result -> result.status() == Status.EXACT)
+                .collect(Collectors.toMap(Result::query, result -> result));
         for (int index = 0; index < ranks.length && !known.isEmpty(); index++) {
             results.set(index, byQuery.get(queries.get(index).query.id()));
         }
@@ -132,7 +136,12 @@ public final class TickSearch {
         return IntStream.range(0, ranks.length).allMatch(index -> results.get(index) != null);
     }
 
-    /** The exact results so far. */
+    /** Whether its own region has every position that the tick needs. If not, no result is exact. */
+    public boolean isWhole() {
+        return here.whole;
+    }
+
+    /** The results so far: exact ones, and best efforts. */
     public List<Result> results() {
         return IntStream.range(0, ranks.length)
                 .mapToObj(results::get)
@@ -269,7 +278,7 @@ public final class TickSearch {
                 new Result(
                         local.query.id(),
                         here.tick,
-                        Status.EXACT,
+                        here.whole ? Status.EXACT : Status.INCOMPLETE,
                         silentTicks,
                         best.vehicles(),
                         best.scoresDm(),

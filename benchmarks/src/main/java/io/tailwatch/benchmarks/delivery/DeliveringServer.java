@@ -90,7 +90,7 @@ final class DeliveringServer {
     }
 
     void finish(long tick, List<Result> results) {
-        platform.workers(Priority.LIVE).execute(() -> store.add(new RegionView(tick, 0, map), results, true));
+        platform.workers(Priority.LIVE).execute(() -> store.add(new RegionView(tick, 0, map), results, true, true));
     }
 
     private static Peers timed(Network network, StepTimes steps) {

@@ -180,7 +180,9 @@ class DeliveryTest {
         gateway.pass(400);
         gateway.down.add(2);
         gateway.pass(40);
-        gateway.stores.get(1).add(new RegionView(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true);
+        gateway.stores
+                .get(1)
+                .add(new RegionView(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true, true);
         gateway.pass(5);
         assertThat(feed.statuses()).isEqualTo("eee");
     }
@@ -190,9 +192,9 @@ class DeliveryTest {
         begin(1);
         Client client = gateway.single(2, START + 1);
         gateway.tick(START + 1, 0, 1);
-        gateway.stores.get(2).add(new RegionView(START + 1, 0, MAP), List.of(), true);
+        gateway.stores.get(2).add(new RegionView(START + 1, 0, MAP), List.of(), true, true);
         gateway.tick(START + 2, 0, 1);
-        gateway.stores.get(2).add(new RegionView(START + 2, 0, MAP.renumbered(2)), List.of(), true);
+        gateway.stores.get(2).add(new RegionView(START + 2, 0, MAP.renumbered(2)), List.of(), true, true);
         gateway.pass(1000);
         assertThat(client.statuses()).isEqualTo("ni");
     }
@@ -202,7 +204,7 @@ class DeliveryTest {
         begin(1);
         Client client = gateway.single(2, START + 1);
         gateway.tick(START + 1, 0, 1);
-        gateway.stores.get(2).add(new RegionView(START + 1, 1, MAP), List.of(), true);
+        gateway.stores.get(2).add(new RegionView(START + 1, 1, MAP), List.of(), true, true);
         gateway.pass(1000);
         assertThat(client.statuses()).isEqualTo("i");
     }
@@ -304,7 +306,9 @@ class DeliveryTest {
         gateway.tick(START + 1, 1, 2);
         gateway.silent.addAll(List.of(1, 2));
         gateway.pass(700);
-        gateway.stores.get(0).add(new RegionView(START + 1, 0, MAP), List.of(Result.incomplete(0, START + 1)), true);
+        gateway.stores
+                .get(0)
+                .add(new RegionView(START + 1, 0, MAP), List.of(Result.incomplete(0, START + 1)), true, true);
         gateway.pass(300);
         assertEndsAsItsLeaseDoes(client);
     }
@@ -388,7 +392,9 @@ class DeliveryTest {
     void aResumePrefersAnySearchsResultToOneThatWasGivenUp() {
         begin(1);
         giveUp(START + 1, START + 1);
-        gateway.stores.get(0).add(new RegionView(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true);
+        gateway.stores
+                .get(0)
+                .add(new RegionView(START + 1, 0, MAP.renumbered(2)), gateway.results(2, START + 1), true, true);
         gateway.run(START + 2, START + 2);
         Client resumed = gateway.single(2, START + 1);
         gateway.pass(30);
@@ -409,7 +415,7 @@ class DeliveryTest {
     private void giveUp(long from, long to) {
         for (long tick = from; tick <= to; tick++) {
             gateway.tick(tick, 0, 1);
-            gateway.stores.get(2).add(new RegionView(tick, 0, MAP), List.of(Result.incomplete(2, tick)), true);
+            gateway.stores.get(2).add(new RegionView(tick, 0, MAP), List.of(Result.incomplete(2, tick)), true, true);
             gateway.pass(5);
         }
     }

@@ -141,7 +141,7 @@ class KeptResultsTest {
     }
 
     private static void addNothing(ResultStore store, long tick) {
-        store.add(new RegionView(tick, 0, SteppedGateway.MAP), List.of(), false);
+        store.add(new RegionView(tick, 0, SteppedGateway.MAP), List.of(), false, true);
     }
 
     private Scratch.Copy copyOf(byte[] bytes) {

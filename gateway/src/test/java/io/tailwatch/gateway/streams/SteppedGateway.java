@@ -205,7 +205,7 @@ final class SteppedGateway {
 
     void publish(long tick, int... regions) {
         for (int region : regions) {
-            stores.get(region).add(new RegionView(tick, 0, MAP), results(region, tick), true);
+            stores.get(region).add(new RegionView(tick, 0, MAP), results(region, tick), true, true);
         }
     }
 

@@ -55,6 +55,11 @@ public final class ResultCodec {
         return STATUSES[records[statusAt(records, start)]];
     }
 
+    /** Whether the record comes from a search, and so knows its rider. */
+    public static boolean hasRider(byte[] records, int start) {
+        return records[statusAt(records, start) + 1] != 0;
+    }
+
     /** Makes it the record of {@link Result#late}. */
     @SuppressWarnings("EnumOrdinal")
     static void markLate(byte[] records, int start) {

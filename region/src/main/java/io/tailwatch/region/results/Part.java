@@ -16,11 +16,13 @@ final class Part {
      * @param search a number that no other search has
      * @param count how many parts the search has
      * @param coverage holds for all of those together
+     * @param whole whether the region had every position, so that a rider whom it did not find is not there
      */
-    record Label(long tick, int origin, long search, int index, int count, Coverage coverage) {
+    record Label(long tick, int origin, long search, int index, int count, Coverage coverage, boolean whole) {
         ByteWriter write(ByteWriter out) {
             out.signed(tick).unsigned(origin).signed(search).unsigned(index).unsigned(count);
-            return out.unsigned(coverage.map).signed(coverage.epoch).unsigned(coverage.regions);
+            out.unsigned(coverage.map).signed(coverage.epoch).unsigned(coverage.regions);
+            return out.unsigned(whole ? 1 : 0);
         }
 
         static Label read(ByteReader in) {
@@ -30,7 +32,8 @@ final class Part {
                     in.signed(),
                     in.unsignedInt(),
                     in.unsignedInt(),
-                    new Coverage(in.unsigned(), in.signed(), in.unsignedInt()));
+                    new Coverage(in.unsigned(), in.signed(), in.unsignedInt()),
+                    in.unsignedInt() == 1);
         }
     }
 

@@ -211,7 +211,7 @@ public final class ResultCollector implements ResultSource {
          * off still holds its lease, and must not say that of a result which the others have delivered.
          */
         private void endIfDone() {
-            if (ticks.stream().allMatch(tick -> tick.isFull() && !tick.hasGivenUp())) {
+            if (ticks.stream().allMatch(this::isGoodEnough)) {
                 end();
                 return;
             }
@@ -241,6 +241,11 @@ public final class ResultCollector implements ResultSource {
                 polls.values().forEach(poll -> poll.exhausted = false);
                 restsUntilMillis = now + REWIND_PAUSE_MILLIS;
             }
+        }
+
+        /** A best effort is final, unless there is time to look for a later search of its tick that lacked nothing. */
+        private boolean isGoodEnough(TickResults tick) {
+            return tick.isCertain() || ((live || schedule.manual()) && tick.isFull() && !tick.hasGivenUp());
         }
 
         /** Those who have said all that they have also said where their next results begin. */

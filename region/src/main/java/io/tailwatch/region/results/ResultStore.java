@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 
 /** Recent results of this server's region, and copies of another's, for the gateways that ask. Any thread may call. */
 public final class ResultStore {
@@ -51,6 +52,9 @@ public final class ResultStore {
         }
     }
 
+    /** @param until the tick after its last */
+    private record Silence(long until, LongPredicate isWhole) {}
+
     private final Platform platform;
     private final int self;
     private final Loop loop;
@@ -58,8 +62,8 @@ public final class ResultStore {
     private final ResultCopies copies;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
-    /** From each silence's first tick to the one after its last. */
-    private final TreeMap<Long, Long> silences = new TreeMap<>();
+    /** By their first ticks. */
+    private final TreeMap<Long, Silence> silences = new TreeMap<>();
 
     private long expectedTick = NO_TICK;
 
@@ -85,8 +89,9 @@ public final class ResultStore {
      * Packs a search's results, with the help of other workers, and keeps them.
      *
      * @param complete whether every query whose rider the region owns is in this list, if only as incomplete
+     * @param whole whether the region had every position that the tick needs
      */
-    public void add(RegionView searched, List<Result> results, boolean complete) {
+    public void add(RegionView searched, List<Result> results, boolean complete, boolean whole) {
         RegionMap map = searched.map();
         Coverage coverage =
                 complete ? new Coverage(map.number(), searched.epoch(), map.servers().length) : Coverage.NONE;
@@ -97,7 +102,8 @@ public final class ResultStore {
                 Priority.LIVE,
                 count,
                 i -> parts[i] = copies.pack(
-                        new Part.Label(searched.tick(), self, search, i, count, coverage), shareOf(results, i, count)));
+                        new Part.Label(searched.tick(), self, search, i, count, coverage, whole),
+                        shareOf(results, i, count)));
         loop.execute(() -> {
             List.of(parts).forEach(copies::keepNew);
             expectedTick = expectedTick == searched.tick() ? NO_TICK : expectedTick;
@@ -116,10 +122,10 @@ public final class ResultStore {
         return share;
     }
 
-    /** No vehicle is live anywhere from one tick until before another. */
-    public void addSilence(long from, long until) {
+    /** The log has no live vehicle from one tick until before another. Only for a whole tick does that mean that there is none. */
+    public void addSilence(long from, long until, LongPredicate isWhole) {
         loop.execute(() -> {
-            silences.put(from, until);
+            silences.put(from, new Silence(until, isWhole));
             if (silences.size() > KEPT_SILENCES) {
                 silences.pollFirstEntry();
             }
@@ -181,10 +187,17 @@ public final class ResultStore {
         List<Part> parts = new ArrayList<>();
         for (long tick = request.fromTick(); tick < request.fromTick() + request.ticks(); tick++) {
             parts.addAll(archive.at(tick));
-            Map.Entry<Long, Long> silence = silences.floorEntry(tick);
-            if (silence != null && tick < silence.getValue()) {
+            Map.Entry<Long, Silence> silence = silences.floorEntry(tick);
+            if (silence != null && tick < silence.getValue().until) {
                 // Every region finds a silence for itself, so it needs no copy.
-                var label = new Part.Label(tick, self, 0, 0, 1, Coverage.SILENCE);
+                var label = new Part.Label(
+                        tick,
+                        self,
+                        0,
+                        0,
+                        1,
+                        Coverage.SILENCE,
+                        silence.getValue().isWhole.test(tick));
                 parts.add(new Part(label, PackedResults.of(new byte[0], List.of()), ~Part.NO_TWIN));
             }
         }
@@ -193,8 +206,8 @@ public final class ResultStore {
 
     /** The first tick from this one on for which it has anything, or is about to. */
     private long nextHeldTick(long tick) {
-        Map.Entry<Long, Long> before = silences.floorEntry(tick);
-        long silent = before != null && tick < before.getValue()
+        Map.Entry<Long, Silence> before = silences.floorEntry(tick);
+        long silent = before != null && tick < before.getValue().until
                 ? tick
                 : Objects.requireNonNullElse(silences.ceilingKey(tick), Long.MAX_VALUE);
         return Math.min(

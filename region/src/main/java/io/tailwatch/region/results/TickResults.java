@@ -25,9 +25,12 @@ public final class TickResults {
     private final BitSet answered = new BitSet();
     private final Map<Long, BitSet> partsBySearch = new HashMap<>();
     private final Map<Part.Coverage, BitSet> completeRegions = new HashMap<>();
+    private final Map<Part.Coverage, BitSet> wholeRegions = new HashMap<>();
     private int answeredCount;
+    private int recordCount;
     private int givenUpCount;
     private boolean everyRegionComplete;
+    private boolean everyRegionWhole;
     private boolean ended;
 
     public TickResults(long tick, WantedQueries queries) {
@@ -54,27 +57,40 @@ public final class TickResults {
         BitSet parts = partsBySearch.computeIfAbsent(part.search(), _ -> new BitSet());
         parts.set(part.index());
         if (parts.cardinality() == part.count()) {
-            BitSet regions = completeRegions.computeIfAbsent(part.coverage(), _ -> new BitSet());
-            regions.set(part.origin());
-            everyRegionComplete |= regions.cardinality() == part.coverage().regions();
+            everyRegionComplete |= isLastOf(completeRegions, part);
+            everyRegionWhole |= part.whole() && isLastOf(wholeRegions, part);
         }
     }
 
-    /** Takes a {@link ResultCodec} record. One that a region gave up yields to any other. */
+    private static boolean isLastOf(Map<Part.Coverage, BitSet> heard, Part.Label part) {
+        BitSet regions = heard.computeIfAbsent(part.coverage(), _ -> new BitSet());
+        regions.set(part.origin());
+        return regions.cardinality() == part.coverage().regions();
+    }
+
+    /** Takes a {@link ResultCodec} record. One that a region gave up yields to a best effort, and that to an exact one. */
     public void add(byte[] array, int start, int length) {
         int place = queries.placeOf(new ByteReader(array, start).unsigned());
         if (place == WantedQueries.NO_PLACE || answered.get(place)) {
             return;
         }
-        givenUpCount -= arrays[place] == null ? 0 : 1;
+        boolean certain = ResultCodec.statusOf(array, start) != Status.INCOMPLETE;
+        boolean givenUp = !certain && !ResultCodec.hasRider(array, start);
+        if (arrays[place] == null) {
+            recordCount++;
+        } else if (givenUp) {
+            return;
+        } else if (!ResultCodec.hasRider(arrays[place], starts[place])) {
+            givenUpCount--;
+        }
         arrays[place] = array;
         starts[place] = start;
         lengths[place] = (char) length;
-        if (ResultCodec.statusOf(array, start) == Status.INCOMPLETE) {
-            givenUpCount++;
-        } else {
+        if (certain) {
             answered.set(place);
             answeredCount++;
+        } else if (givenUp) {
+            givenUpCount++;
         }
     }
 
@@ -86,9 +102,14 @@ public final class TickResults {
         return ended;
     }
 
-    /** Whether every query has been answered or given up, or is known to have no rider. */
+    /** Whether every query has been answered or given up, or has a rider that no region holds. */
     boolean isFull() {
-        return everyRegionComplete || answeredCount + givenUpCount == queries.size();
+        return everyRegionComplete || recordCount == queries.size();
+    }
+
+    /** Whether no other search can have anything better for any query. */
+    boolean isCertain() {
+        return answeredCount == (everyRegionWhole ? recordCount : queries.size());
     }
 
     boolean hasGivenUp() {
@@ -114,8 +135,8 @@ public final class TickResults {
 
     /**
      * Copies these queries' records as they are now. Once they are final, any thread may. Under one map and epoch every
-     * live path has exactly one owner. So if all of a map's regions have answered for all of their riders, a query
-     * without a result has no live rider.
+     * live path has exactly one owner. So if all of a map's regions have answered for all of their riders, and lacked no
+     * position, a query without a result has no live rider.
      */
     public PackedEvent pack(int[] places, long deadlineMillis, List<Long> started) {
         int size = 0;
@@ -138,6 +159,6 @@ public final class TickResults {
 
     private Result missing(int place) {
         long id = queries.idAt(place);
-        return everyRegionComplete ? Result.noPath(id, tick) : Result.incomplete(id, tick);
+        return everyRegionWhole ? Result.noPath(id, tick) : Result.incomplete(id, tick);
     }
 }

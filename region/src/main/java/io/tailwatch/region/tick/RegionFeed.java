@@ -82,8 +82,14 @@ final class RegionFeed {
         return rollCall.isDone();
     }
 
+    /** A shard's new generation knows nothing of the paths that the last one gave. */
     boolean canReach(long tick) {
-        return region == null || region.canReach(tick);
+        RegionView held = region == null ? null : region.held();
+        return region == null
+                || held == null
+                || (region.canReach(tick)
+                        && parts.control().clusterState().generations().lines().values().stream()
+                                .allMatch(line -> line.at(tick).equals(line.at(held.tick()))));
     }
 
     void dropRegion() {

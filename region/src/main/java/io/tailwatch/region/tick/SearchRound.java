@@ -50,7 +50,9 @@ final class SearchRound {
         if (!begun && !concluded && parts.control().closed() >= task.tick()) {
             begun = true;
             QuerySet queries = parts.control().querySetAt(task.tick());
-            jobs.start(_ -> region.search(queries, known, agenda, jobs.workers()), this::began);
+            // This view is no older than the one that routed the reads, and has fixed the tick.
+            boolean logIsWhole = parts.wholeTicks().test(task.tick());
+            jobs.start(_ -> region.search(queries, known, logIsWhole, agenda, jobs.workers()), this::began);
         }
         for (int steps = agenda.size(); steps > 0 && jobs.hasRoom(); steps--) {
             jobs.start(
@@ -76,7 +78,7 @@ final class SearchRound {
     }
 
     /**
-     * Stores the results so far, once, and gives the exact ones. With {@code givesUp} the others are stored as incomplete. Without, they
+     * Stores the results so far, once, and gives them. With {@code givesUp} the others are stored as incomplete. Without, they
      * stay open for a recovery. It takes no matching thread, since all of those may be in long searches.
      */
     void conclude(boolean givesUp, Consumer<List<Result>> then) {
@@ -85,9 +87,9 @@ final class SearchRound {
             jobs.startUrgent(
                     () -> {
                         boolean complete = givesUp || found.complete();
-                        List<Result> exact = found.results();
-                        parts.results().add(task, givesUp ? found.giveUp() : exact, complete);
-                        return exact;
+                        List<Result> results = found.results();
+                        parts.results().add(task, givesUp ? found.giveUp() : results, complete, found.isWhole());
+                        return results;
                     },
                     then);
             found.takeNotices().forEach((server, probes) -> {

@@ -45,7 +45,7 @@ final class Silences {
             long until = failure != null ? tick : firsts.stream().reduce(closed, Math::min);
             nextSurvey = until > tick ? until : until + window;
             if (until > tick) {
-                parts.results().addSilence(tick, until);
+                parts.results().addSilence(tick, until, parts.wholeTicks());
                 silentFrom = tick;
                 silentUntil = until;
                 onSilence.run();

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class TickDriver {
     private static final Logger LOG = LoggerFactory.getLogger(TickDriver.class);
 
-    /** A tick's exact results here. They stand under any map, so a recovery searches only for the rest. */
+    /** A tick's results here. The exact ones stand under any map, so a recovery searches only for the rest. */
     private record Found(long tick, List<Result> results) {}
 
     private final TickParts parts;

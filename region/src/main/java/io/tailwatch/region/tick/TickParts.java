@@ -1,6 +1,7 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ControlView;
+import io.tailwatch.log.Lease;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
@@ -14,6 +15,7 @@ import io.tailwatch.transport.Peers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -33,6 +35,12 @@ public record TickParts(
 
     Window window() {
         return new Window(config.window());
+    }
+
+    /** The ticks for which, by the control log as it is known now, the shards have every position that a path can need. */
+    LongPredicate wholeTicks() {
+        Lease lease = control.clusterState().lease();
+        return tick -> lease.isWhole(tick - 2L * config.window() + 2, tick);
     }
 
     /** Asks every shard, and gives the replies in their order. Cancelling it cancels the questions. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tailwatch.consensus.SoleVoter;
+import io.tailwatch.control.Command;
 import io.tailwatch.log.DiskWatch;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.model.PositionBatch;
@@ -26,12 +27,14 @@ import io.tailwatch.simulator.Traffic;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Origin;
 import io.tailwatch.transport.SteppedNetwork;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -66,9 +69,16 @@ final class SteppedCores {
     }
 
     SteppedCores(int servers, Schedule schedule, long seed, long heapBytes) {
+        this(servers, schedule, seed, heapBytes, OptionalLong.empty());
+    }
+
+    /** @param knownFrom for a cluster that succeeds another, and lacks the positions before that tick */
+    SteppedCores(int servers, Schedule schedule, long seed, long heapBytes, OptionalLong knownFrom) {
         time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
         network = new SteppedNetwork(time, servers);
-        ClusterConfig config = new ClusterConfig(1, "test", network.members, SHARDS, WINDOW, schedule, "cost");
+        Origin origin = knownFrom.isPresent() ? new Origin("first", "first", List.of()) : null;
+        var config = new ClusterConfig(
+                ClusterConfig.FORMAT, "test", network.members, SHARDS, WINDOW, schedule, "cost", origin);
         ShardedLog.Storage storage =
                 new ShardedLog.Storage(() -> new DiskWatch.Disk(1L << 40, 1L << 40), _ -> Scratch.NONE);
 
@@ -96,6 +106,10 @@ final class SteppedCores {
                 .mapToObj(id -> Query.of(id, riders[id], 10))
                 .toList();
         time.advance(Duration.ofMillis(500));
+        knownFrom.ifPresent(tick -> {
+            var _ = gateway.control().submit(new Command.TakeOver(tick, tick, 0, 0, true));
+            time.advance(Duration.ofMillis(200));
+        });
         var added = gateway.queries()
                 .version()
                 .thenCompose(version -> gateway.queries().add(queries, version));
@@ -140,6 +154,26 @@ final class SteppedCores {
         WantedQueries wanted = new WantedQueries(queries.size());
         queries.forEach(query -> wanted.add(query.id()));
         return new TickResults(tick, wanted);
+    }
+
+    /** What becomes of a query whose rider no region holds. */
+    TickResults followUnseenRider(long tick) {
+        WantedQueries wanted = new WantedQueries(1);
+        wanted.add(QUERIES);
+        TickResults gathering = new TickResults(tick, wanted);
+        collector.collect(List.of(gathering), () -> {});
+        return gathering;
+    }
+
+    /** The results, which must be final. */
+    static List<Result> resultsOf(TickResults gathering) {
+        int[] places = IntStream.range(0, gathering.queries().length).toArray();
+        assertThat(gathering.areFinal(places)).isTrue();
+        return gathering.pack(places, 0, List.of()).decoded().results();
+    }
+
+    Result answer(long query, long tick) {
+        return oracle.answer(queries.get((int) query), tick);
     }
 
     /** How many of the results are certain. Each of those must be the oracle's. */
