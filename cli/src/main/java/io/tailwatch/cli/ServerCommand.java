@@ -7,6 +7,7 @@ import io.tailwatch.server.ServerOptions;
 import io.tailwatch.tools.ServerProcess;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -53,6 +54,9 @@ final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+        // The JDK would go on giving a replaced server's old address for 30 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         var log = new QueuedOutput(System.err);
         Thread.setDefaultUncaughtExceptionHandler((thread, bug) -> stopForBug(thread, bug, log));
         PrivateFiles.fromNowOn();

@@ -28,9 +28,13 @@ record Run(int exitCode, String out, String err) {
     }
 
     /** Starts a command as a process of its own, whose output has its errors too. */
-    static Process start(Path folder, String command) throws IOException {
+    static Process start(Path folder, String command, String... jvmOptions) throws IOException {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Stream<String> jvm = Stream.of(java, "-cp", System.getProperty("java.class.path"), Main.class.getName());
+        Stream<String> jvm = Stream.of(
+                        Stream.of(java, "-cp", System.getProperty("java.class.path")),
+                        Stream.of(jvmOptions),
+                        Stream.of(Main.class.getName()))
+                .flatMap(part -> part);
         return new ProcessBuilder(Stream.concat(jvm, words(folder, command)).toList())
                 .redirectErrorStream(true)
                 .start();

@@ -36,7 +36,8 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
             wanted.write(dataDir);
         }
         try {
-            PrivateFiles.restrict(dataDir, name -> name.matches("raft|scratch|new-cluster|(stamp|members\\.json).*"));
+            PrivateFiles.restrict(
+                    dataDir, name -> name.matches("raft|lock|scratch|new-cluster|(stamp|members\\.json).*"));
         } catch (IOException e) {
             throw new BadInputException("cannot make the data folder " + dataDir + " private: " + e, e);
         }

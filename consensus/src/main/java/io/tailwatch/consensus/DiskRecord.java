@@ -100,7 +100,7 @@ final class DiskRecord {
         copied = page != null && !page.birth().equals(birth(file));
         if (page == null) {
             disk = new SecureRandom().nextLong();
-            if (Files.exists(file) || ReplicaFolder.anyIn(folder)) {
+            if (Files.exists(file) || !ReplicaFolder.allIn(folder).isEmpty()) {
                 LOG.warn("{} is missing or damaged, so nothing on this disk is trusted until it has caught up", file);
                 founding = Map.of();
             }

@@ -39,8 +39,8 @@ final class ReplicaFolder {
         replaced = parent.resolve("replaced-" + PREFIX + group);
     }
 
-    static boolean anyIn(Path parent) throws IOException {
-        return !list(parent, PREFIX + "*").isEmpty();
+    static List<Path> allIn(Path parent) throws IOException {
+        return list(parent, PREFIX + "*");
     }
 
     /** The folders of {@link #setAside}. */

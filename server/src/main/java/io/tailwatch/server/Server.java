@@ -2,6 +2,7 @@ package io.tailwatch.server;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tailwatch.consensus.DataLock;
 import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.consensus.RatisGroups;
 import io.tailwatch.control.ControlView;
@@ -59,7 +60,9 @@ public final class Server implements AutoCloseable {
     public static Server start(ServerOptions options) {
         Server server = new Server();
         try {
-            server.assemble(Identity.read(options), options);
+            Identity identity = Identity.read(options);
+            server.own(DataLock.forServer(options.data()));
+            server.assemble(identity, options);
         } catch (RuntimeException failure) {
             server.close();
             throw failure;
@@ -179,6 +182,7 @@ public final class Server implements AutoCloseable {
         if (!closed) {
             LOG.error("The control group has gone on without changes that this server had seen. It starts afresh");
             closeParts();
+            own(DataLock.forServer(options.data()));
             setAside(core().control().view(), options.data());
             assemble(Identity.read(options), options);
         }
