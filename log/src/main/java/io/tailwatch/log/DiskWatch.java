@@ -21,7 +21,6 @@ public final class DiskWatch {
     }
 
     private static final String SUBJECT = "room";
-    private static final String TIGHT = "tight";
     private static final int REPLICAS = 3;
 
     /** Several seconds of the heaviest load, and then seals for days. A small disk keeps a tenth instead. */
@@ -30,7 +29,6 @@ public final class DiskWatch {
     private final Shards shards;
     private final Supplier<Disk> disk;
     private volatile boolean isShort;
-    private boolean isTight;
 
     DiskWatch(Shards shards, Supplier<Disk> disk) {
         this.shards = shards;
@@ -48,36 +46,20 @@ public final class DiskWatch {
         boolean now = space.free() < (isShort ? 2 : 1) * space.reserve();
         if (now != isShort) {
             isShort = now;
-            announce(SUBJECT, now);
+            shards.liveness().announce(SUBJECT, new byte[] {(byte) (now ? 1 : 0)});
         }
-        boolean tight =
-                space.free() < Math.max(space.total() / 10, 4 * space.reserve()) + (isTight ? space.reserve() : 0);
-        if (tight != isTight) {
-            isTight = tight;
-            announce(TIGHT, tight);
-        }
-    }
-
-    /** Whether the disks of all the shard's replicas are far from short. */
-    boolean haveRoomToSpare(int shard) {
-        return shards.replicas(shard).stream().noneMatch(server -> says(server, TIGHT));
     }
 
     /** A short disk that the shard can do without is left to fill, and its replica then stops like a dead server's. */
-    boolean mustRefuse(int shard) {
-        List<Integer> replicas = shards.replicas(shard);
-        long shortDisks =
-                replicas.stream().filter(server -> says(server, SUBJECT)).count();
+    boolean mustRefuse(int group) {
+        List<Integer> replicas = shards.replicas(group);
+        long shortDisks = replicas.stream().filter(this::saysItIsShort).count();
         return shortDisks > 0 && replicas.size() - shortDisks <= REPLICAS / 2;
     }
 
-    private void announce(String subject, boolean isSo) {
-        shards.liveness().announce(subject, new byte[] {(byte) (isSo ? 1 : 0)});
-    }
-
-    private boolean says(int server, String subject) {
+    private boolean saysItIsShort(int server) {
         return shards.liveness()
-                .announced(server, subject)
+                .announced(server, SUBJECT)
                 .filter(said -> said[0] == 1)
                 .isPresent();
     }

@@ -2,9 +2,12 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.Outcome;
 import io.tailwatch.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -20,19 +23,17 @@ final class Forwarder {
 
     private final LogParts parts;
     private final Splitter splitter;
-    private final List<LeaderCalls> leaders;
+    private final ByGroup<LeaderCalls> leaders;
 
     // Requests share their messages' fate, so those for closed ticks travel apart. So do those that a seal waits for.
     private final Holding timely;
     private final Holding closing;
     private final Holding late;
 
-    Forwarder(LogParts parts) {
+    Forwarder(LogParts parts, ByGroup<LeaderCalls> leaders) {
         this.parts = parts;
         splitter = new Splitter(parts.shards());
-        leaders = IntStream.range(0, parts.shards().count())
-                .mapToObj(shard -> new LeaderCalls(shard, parts))
-                .toList();
+        this.leaders = leaders;
         timely = new Holding(true);
         closing = new Holding(true);
         late = new Holding(false);
@@ -94,14 +95,31 @@ final class Forwarder {
         private void send(long sender, List<Held> round) {
             List<Save> saves = round.stream().map(Held::save).toList();
             List<List<PackedPositions>> batches = splitter.split(saves);
-            var delivered = Futures.all(IntStream.range(0, leaders.size())
-                    .mapToObj(shard -> leaders.get(shard).deliver(sender, batches.get(shard), isTimely))
+            var delivered = Futures.all(IntStream.range(0, batches.size())
+                    .mapToObj(shard -> deliver(shard, sender, batches.get(shard)))
                     .toList());
             parts.loop().then(delivered, ofBatches -> {
                 List<Outcomes> outcomes = splitter.join(saves, batches, ofBatches);
                 IntStream.range(0, round.size())
                         .forEach(i -> round.get(i).outcomes.complete(outcomes.get(i)));
             });
+        }
+
+        /** The batches are in order of tick, so those of one generation lie together. */
+        private CompletableFuture<List<Outcomes>> deliver(int shard, long sender, List<PackedPositions> batches) {
+            Map<Integer, List<PackedPositions>> byGroup = new LinkedHashMap<>();
+            ShardLine line = parts.shards().generations().of(shard);
+            batches.forEach(
+                    batch -> byGroup.computeIfAbsent(Shards.groupAt(shard, line, batch.tick()), _ -> new ArrayList<>())
+                            .add(batch));
+            var outcomes = new ArrayList<CompletableFuture<List<Outcomes>>>();
+            byGroup.forEach((group, own) -> outcomes.add(
+                    group == Shards.FORGOTTEN
+                            ? CompletableFuture.completedFuture(
+                                    Collections.nCopies(own.size(), Outcomes.all(Outcome.EXPIRED.code())))
+                            : leaders.get(group).deliver(sender, own, isTimely)));
+            return Futures.all(outcomes)
+                    .thenApply(all -> all.stream().flatMap(List::stream).toList());
         }
     }
 }

@@ -1,9 +1,13 @@
 package io.tailwatch.log;
 
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.Run;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Every shard's line. Immutable.
@@ -19,6 +23,36 @@ public record Generations(Map<Integer, ShardLine> lines) {
 
     public ShardLine of(int shard) {
         return lines.getOrDefault(shard, ShardLine.FIRST);
+    }
+
+    public int newestGroup(int shard) {
+        return Groups.of(shard, of(shard).newest().number());
+    }
+
+    /** Of every generation that is kept. */
+    IntStream groups(int shards) {
+        return IntStream.range(0, shards)
+                .flatMap(shard -> of(shard).generations().stream().mapToInt(kept -> Groups.of(shard, kept.number())));
+    }
+
+    /** Of every generation that is kept. */
+    public Map<Integer, List<Run>> foundersByGroup(int shards) {
+        Map<Integer, List<Run>> founders = new TreeMap<>();
+        for (int shard = 0; shard < shards; shard++) {
+            for (Generation kept : of(shard).generations()) {
+                founders.put(Groups.of(shard, kept.number()), kept.founders());
+            }
+        }
+        return founders;
+    }
+
+    boolean hasSuccessor(int group) {
+        return group < newestGroup(Groups.shardOf(group));
+    }
+
+    boolean hasForgotten(int group) {
+        return Groups.generationOf(group)
+                < of(Groups.shardOf(group)).generations().getFirst().number();
     }
 
     public Generations changing(int shard, UnaryOperator<ShardLine> step) {

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
- * A gateway's calls to whoever leads one shard. They are repeated through an election, but every request has positions
+ * A gateway's calls to whoever leads one group. They are repeated through an election, but every request has positions
  * for every shard, so nothing waits for one that is down. Thread-safe, so that a reply wakes no loop.
  */
 final class LeaderCalls {
@@ -24,7 +24,7 @@ final class LeaderCalls {
     /** For a leader that is up, with a slow disk. */
     private static final Duration TIMEOUT = Rounds.PATIENCE.multipliedBy(2);
 
-    private final int shard;
+    private final int group;
     private final Shards shards;
     private final LogParts parts;
 
@@ -34,17 +34,14 @@ final class LeaderCalls {
     private long failingSince;
     private long attemptedAt;
 
-    LeaderCalls(int shard, LogParts parts) {
-        this.shard = shard;
+    LeaderCalls(int group, LogParts parts) {
+        this.group = group;
         this.parts = parts;
         shards = parts.shards();
     }
 
     /** Gives all that can be learnt of each batch for now. */
     CompletableFuture<List<Outcomes>> deliver(long sender, List<PackedPositions> batches, boolean timely) {
-        if (batches.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
-        }
         var delivery = new Delivery(sender, batches, timely);
         delivery.attempt(IntStream.range(0, batches.size()).boxed().toList(), 0);
         return delivery.done;
@@ -64,14 +61,14 @@ final class LeaderCalls {
      * not worth its bytes for what is late already, which after a fault is most.
      */
     private int likelyLeader(int tries, boolean timely) {
-        int known = shards.leader(shard);
-        List<Integer> replicas = known == Shards.NOBODY && timely ? shards.replicas(shard) : List.of(known);
+        int known = shards.leader(group);
+        List<Integer> replicas = known == Shards.NOBODY && timely ? shards.replicas(group) : List.of(known);
         return replicas.isEmpty() ? Shards.NOBODY : replicas.get(tries % replicas.size());
     }
 
     /** One call, which ends in outcomes whatever happens. */
     private CompletableFuture<List<Outcomes>> call(int leader, SaveRequest request) {
-        if (leader == Shards.NOBODY || !shards.canCommit(shard)) {
+        if (leader == Shards.NOBODY || !shards.canCommit(group)) {
             return CompletableFuture.completedFuture(request.all(Outcomes.NOT_PROPOSED));
         }
         var copied = new AtomicBoolean();
@@ -90,9 +87,9 @@ final class LeaderCalls {
     /** A paused or cut-off server breaks no connection, so its silence is the only sign. A slow one may have lost the lead. */
     private void checkAfter(Duration pause, int leader, SaveRequest request, CompletableFuture<List<Outcomes>> reply) {
         Loop.Timer check = parts.loop().after(pause, () -> {
-            int known = shards.leader(shard);
+            int known = shards.leader(group);
             boolean replaced = known != leader && known != Shards.NOBODY;
-            if (shards.liveness().isUp(leader) && shards.canCommit(shard) && !replaced) {
+            if (shards.liveness().isUp(leader) && shards.canCommit(group) && !replaced) {
                 parts.peers().suspect(leader);
                 checkAfter(Rounds.POLL, leader, request, reply);
             } else {
@@ -120,7 +117,7 @@ final class LeaderCalls {
 
         void attempt(List<Integer> indexes, int tries) {
             var request = new SaveRequest(
-                    shard,
+                    group,
                     sender,
                     parts.clock().toldClosed(),
                     timely,
@@ -133,7 +130,7 @@ final class LeaderCalls {
                         again.add(indexes.get(i));
                     }
                 }
-                if (shouldRepeat(!again.isEmpty(), startedAt) && shards.canCommit(shard)) {
+                if (shouldRepeat(!again.isEmpty(), startedAt) && shards.canCommit(group)) {
                     Duration pause = outcomes.stream().anyMatch(Outcomes::isBusy) ? Rounds.LONGEST : Rounds.POLL;
                     parts.loop().after(pause, () -> attempt(again, tries + 1));
                 } else {

@@ -1,5 +1,7 @@
 package io.tailwatch.log;
 
+import io.tailwatch.consensus.Groups;
+
 /**
  * What one view of the control log lets the shards take. A leader accepts or seals a tick only within it, so the control
  * log can give all later ticks to a new generation, or to another cluster, without a word from the old one.
@@ -11,14 +13,20 @@ public record Lease(long fixedThrough, Generations generations, Tenure tenure) {
     /** Of a server that has no view yet. */
     public static final Lease NONE = new Lease(-1 - TICKS, Generations.FIRST, Tenure.SUCCESSOR);
 
-    /** Wall clock: the last tick that the generation may accept or seal. */
-    public long lastTick(int shard, int generation) {
-        ShardLine line = generations.of(shard);
-        long end = Math.min(fixedThrough + TICKS, tenure.lastTick());
-        return line.generations().stream()
-                .filter(later -> later.number() > generation)
-                .mapToLong(later -> later.firstTick() - 1)
-                .reduce(Math.min(end, line.leaseEnd()), Math::min);
+    /** Wall clock: the last tick that a shard's group may accept or seal; -1 if this view does not have its generation. */
+    public long lastTick(int group) {
+        long ofTheCluster = Math.min(fixedThrough + TICKS, tenure.lastTick());
+        return Math.min(ofTheCluster, generations.of(Groups.shardOf(group)).lastTickOf(Groups.generationOf(group)));
+    }
+
+    /** Wall clock: whether the tick is the group's own, and within its lease. */
+    public boolean lets(int group, long tick) {
+        return tick <= lastTick(group)
+                && generations
+                        .of(Groups.shardOf(group))
+                        .at(tick)
+                        .filter(generation -> generation.number() == Groups.generationOf(group))
+                        .isPresent();
     }
 
     /**

@@ -7,22 +7,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards' machines on this server. Thread-safe. */
 final class LocalReplicas {
-    private final Map<Integer, ShardMachine> byShard = new ConcurrentHashMap<>();
+    private final Map<Integer, ShardMachine> byGroup = new ConcurrentHashMap<>();
 
-    void put(int shard, ShardMachine machine) {
-        byShard.put(shard, machine);
+    void put(int group, ShardMachine machine) {
+        byGroup.put(group, machine);
     }
 
-    /** Null if this server holds no replica of the shard. */
+    /** Null if this server holds no replica of the group. */
     @Nullable
-    ShardMachine get(int shard) {
-        ShardMachine machine = byShard.get(shard);
+    ShardMachine get(int group) {
+        ShardMachine machine = byGroup.get(group);
         return machine == null || machine.isClosed() ? null : machine;
     }
 
     /** Also lets go of the machines that have been closed. */
     Collection<ShardMachine> open() {
-        byShard.values().removeIf(ShardMachine::isClosed);
-        return byShard.values();
+        byGroup.values().removeIf(ShardMachine::isClosed);
+        return byGroup.values();
     }
 }

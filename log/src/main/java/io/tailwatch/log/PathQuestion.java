@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.handoff.PathServer;
@@ -7,9 +8,12 @@ import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Priority;
 import java.util.List;
 
-/** Something that any replica of the shard can answer once it has sealed the tick. */
+/** Something that any replica of the tick's generation can answer once it has sealed the tick. */
 record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     private static final Kind[] KINDS = Kind.values();
+
+    /** The first byte of the positions of a tick that was leapt over. */
+    private static final int LEAPT = 2;
 
     /** Ordinals are part of the wire format. */
     enum Kind {
@@ -37,7 +41,7 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     static PositionLog.TickPositions positionsIn(byte[] body) {
         List<PackedPositions> batches = PackedPositions.readAll(new ByteReader(body, 1));
         int count = PackedPositions.countOf(batches);
-        var all = new PositionLog.TickPositions(new long[count], new long[count]);
+        var all = new PositionLog.TickPositions(new long[count], new long[count], body[0] == LEAPT);
         PackedPositions.unpackAll(batches, all.vehicles(), all.points());
         return all;
     }
@@ -47,15 +51,15 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         return kind == Kind.POSITIONS ? Priority.BACKGROUND : Priority.LIVE;
     }
 
-    static PathQuestion read(byte[] bytes) {
-        var in = new ByteReader(bytes);
-        return new PathQuestion(in.unsignedInt(), in.signed(), KINDS[in.unsignedInt()], in.block());
+    /** After the group that is asked. */
+    static PathQuestion read(int group, ByteReader in) {
+        return new PathQuestion(Groups.shardOf(group), in.signed(), KINDS[in.unsignedInt()], in.block());
     }
 
     @SuppressWarnings("EnumOrdinal")
-    byte[] write() {
+    byte[] writeFor(int group) {
         return new ByteWriter(request.length + 16)
-                .unsigned(shard)
+                .unsigned(group)
                 .signed(tick)
                 .unsigned(kind.ordinal())
                 .block(request)
@@ -117,7 +121,8 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
                         .unsigned(machine.table().firstNotSilent(new ByteReader(request).unsigned()))
                         .toArray();
             case POSITIONS -> {
-                var out = new ByteWriter(13 * machine.table().vehicleCount()).unsigned(1);
+                var out = new ByteWriter(13 * machine.table().vehicleCount())
+                        .unsigned(machine.leaptOver(tick) ? LEAPT : 1);
                 machine.table()
                         .export(
                                 tick,

@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
@@ -21,11 +22,13 @@ final class PathReader {
     private static final Duration TIMEOUT = PathService.LONGEST_HOLD.multipliedBy(4);
 
     private final Shards shards;
+    private final Absence absence;
     private final Peers peers;
     private final Loop loop;
     private final List<Read> reads = new ArrayList<>();
 
-    PathReader(Shards shards, Peers peers, Loop loop) {
+    PathReader(Shards shards, Absence absence, Peers peers, Loop loop) {
+        this.absence = absence;
         this.shards = shards;
         this.peers = peers;
         this.loop = loop;
@@ -33,7 +36,15 @@ final class PathReader {
 
     /** From any thread. */
     CompletableFuture<byte[]> read(PathQuestion question) {
-        var read = new Read(question.shard(), question.priority() == Priority.LIVE, question.write());
+        return start(new Read(question, true));
+    }
+
+    /** Like {@link #read}, but fails once the tick has closed, its group is absent and no replica has sealed it. */
+    CompletableFuture<byte[]> readUnlessAway(PathQuestion question) {
+        return start(new Read(question, false));
+    }
+
+    private CompletableFuture<byte[]> start(Read read) {
         loop.execute(() -> {
             reads.add(read);
             read.advance(true);
@@ -41,12 +52,14 @@ final class PathReader {
         return read.result;
     }
 
-    /** On the loop every few milliseconds, to notice servers that went down and leaders that changed. */
+    /** On the loop every few milliseconds, to notice servers that went down, and leaders and generations that changed. */
     void tend() {
         reads.removeIf(read -> read.result.isDone());
         reads.forEach(read -> read.advance(true));
         // All shards answer at about the same time, so the last few are overdue.
-        List<Read> live = reads.stream().filter(read -> read.live).toList();
+        List<Read> live = reads.stream()
+                .filter(read -> read.question.priority() == Priority.LIVE)
+                .toList();
         if (live.size() <= Math.ceilDiv(shards.count(), 4)) {
             live.forEach(read -> read.asked.forEach(peers::suspect));
         }
@@ -54,25 +67,37 @@ final class PathReader {
 
     /** Calls are never withdrawn: any replica's answer is right, so the first to come will do. */
     private final class Read {
-        private final int shard;
-        private final boolean live;
-        private final byte[] request;
+        private final PathQuestion question;
+        private final boolean waits;
         private final CompletableFuture<byte[]> result = new CompletableFuture<>();
         private final Set<Integer> asked = new TreeSet<>();
         private final Set<Integer> declined = new TreeSet<>();
 
-        Read(int shard, boolean live, byte[] request) {
-            this.live = live;
-            this.shard = shard;
-            this.request = request;
+        private int group = Shards.FORGOTTEN;
+
+        Read(PathQuestion question, boolean waits) {
+            this.question = question;
+            this.waits = waits;
         }
 
         void advance(boolean mayStartOver) {
+            int owner = shards.groupAt(question.shard(), question.tick());
+            if (owner == Shards.FORGOTTEN) {
+                result.completeExceptionally(new PositionLog.ExpiredException(
+                        "tick " + question.tick() + " has left the log of shard " + question.shard()));
+                return;
+            }
+            if (owner != group) {
+                group = owner;
+                asked.clear();
+                declined.clear();
+            }
             int server = choose(mayStartOver);
             if (server != Shards.NOBODY) {
                 Futures.when(
-                        peers.callRepeatable(server, Topic.READ_PATHS, request, TIMEOUT),
+                        peers.callRepeatable(server, Topic.READ_PATHS, question.writeFor(owner), TIMEOUT),
                         (reply, failure) -> hear(
+                                owner,
                                 server,
                                 failure == null ? PathAnswer.read(reply) : PathAnswer.of(PathAnswer.Kind.ELSEWHERE)));
             }
@@ -83,19 +108,23 @@ final class PathReader {
             if (result.isDone()) {
                 return Shards.NOBODY;
             }
-            int leader = shards.leader(shard);
+            int leader = shards.leader(group);
             if (leader != Shards.NOBODY && !declined.contains(leader)) {
                 return asked.add(leader) ? leader : Shards.NOBODY;
             }
             if (asked.stream().anyMatch(shards.liveness()::isUp)) {
                 return Shards.NOBODY;
             }
-            for (int replica : shards.replicas(shard)) {
+            for (int replica : shards.replicas(group)) {
                 if (!declined.contains(replica) && asked.add(replica)) {
                     return replica;
                 }
             }
-            if (mayStartOver && !declined.isEmpty()) {
+            if (!waits
+                    && absence.isAbsent(group)
+                    && question.tick() <= shards.clock().closed()) {
+                result.completeExceptionally(new PositionLog.AwayException(Groups.name(group) + " has no leader"));
+            } else if (mayStartOver && !declined.isEmpty()) {
                 declined.clear();
                 return choose(false);
             }
@@ -103,7 +132,7 @@ final class PathReader {
         }
 
         /** On a network thread, so that an answer reaches its reader without waking the loop. */
-        private void hear(int server, PathAnswer answer) {
+        private void hear(int askedGroup, int server, PathAnswer answer) {
             switch (answer.kind()) {
                 case BODY -> result.complete(answer.body());
                 case EXPIRED ->
@@ -111,6 +140,9 @@ final class PathReader {
                             new PositionLog.ExpiredException(new String(answer.body(), StandardCharsets.UTF_8)));
                 case OPEN, ELSEWHERE ->
                     loop.execute(() -> {
+                        if (askedGroup != group) {
+                            return;
+                        }
                         asked.remove(server);
                         if (answer.kind() == PathAnswer.Kind.ELSEWHERE) {
                             declined.add(server);

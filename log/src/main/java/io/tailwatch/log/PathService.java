@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.paths.handoff.PathRoster;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
@@ -22,7 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A replica's side of reading paths. A read is <em>held</em> until its tick is sealed, is then
- * <em>ready</em> in the queue of its shard and priority, and is answered by that queue's one worker. A hundred regions'
+ * <em>ready</em> in the queue of its group and priority, and is answered by that queue's one worker. A hundred regions'
  * reads therefore cost one wake-up, and no worker ever waits for another.
  */
 final class PathService {
@@ -36,13 +37,15 @@ final class PathService {
     private static final int MAX_READS = 8192;
 
     private static final class Read {
+        final int group;
         final PathQuestion question;
         final ShardMachine machine;
         final CompletableFuture<byte[]> reply = new CompletableFuture<>();
         final long arrivedAt;
         long lastSeenOpenAt;
 
-        Read(PathQuestion question, ShardMachine machine, long now) {
+        Read(int group, PathQuestion question, ShardMachine machine, long now) {
+            this.group = group;
             this.question = question;
             this.machine = machine;
             arrivedAt = now;
@@ -58,7 +61,7 @@ final class PathService {
         }
     }
 
-    private record QueueKey(int shard, Priority priority) {}
+    private record QueueKey(int group, Priority priority) {}
 
     private static final class ReadQueue {
         final Priority priority;
@@ -71,6 +74,7 @@ final class PathService {
     }
 
     private final LocalReplicas replicas;
+    private final Absence absence;
     private final TickClock clock;
     private final Platform platform;
     private final Loop loop;
@@ -84,7 +88,8 @@ final class PathService {
     private final List<Read> held = new ArrayList<>();
     private final Map<QueueKey, ReadQueue> queues = new HashMap<>();
 
-    PathService(LocalReplicas replicas, TickClock clock, Platform platform, Loop loop) {
+    PathService(LocalReplicas replicas, Absence absence, TickClock clock, Platform platform, Loop loop) {
+        this.absence = absence;
         this.replicas = replicas;
         this.clock = clock;
         this.platform = platform;
@@ -96,8 +101,10 @@ final class PathService {
 
     /** From any thread. */
     CompletableFuture<byte[]> serve(byte[] bytes) {
-        PathQuestion question = PathQuestion.read(bytes);
-        ShardMachine machine = replicas.get(question.shard());
+        var in = new ByteReader(bytes);
+        int group = in.unsignedInt();
+        PathQuestion question = PathQuestion.read(group, in);
+        ShardMachine machine = replicas.get(group);
         AtomicInteger count = Objects.requireNonNull(unanswered.get(question.priority()));
         if (machine == null || count.get() >= MAX_READS) {
             return CompletableFuture.completedFuture(
@@ -109,7 +116,7 @@ final class PathService {
                             .write());
         }
         count.incrementAndGet();
-        var read = new Read(question, machine, platform.nanos());
+        var read = new Read(group, question, machine, platform.nanos());
         Futures.when(read.reply, (_, _) -> count.decrementAndGet());
         // Added before looking at the seal, so that a seal in between finds it.
         arrived.add(read);
@@ -153,11 +160,13 @@ final class PathService {
             read.lastSeenOpenAt = read.question.tick() > closed ? now : read.lastSeenOpenAt;
             if (read.isSealed()) {
                 Priority priority = read.question.priority();
-                ReadQueue queue = queues.computeIfAbsent(
-                        new QueueKey(read.question.shard(), priority), _ -> new ReadQueue(priority));
+                ReadQueue queue =
+                        queues.computeIfAbsent(new QueueKey(read.group, priority), _ -> new ReadQueue(priority));
                 queue.ready.add(read);
                 filled.add(queue);
-            } else if (read.machine.isClosed() || now - read.lastSeenOpenAt > OVERDUE.toNanos()) {
+            } else if (read.machine.isClosed()
+                    || now - read.lastSeenOpenAt > OVERDUE.toNanos()
+                    || isAway(read, closed)) {
                 read.refuse(PathAnswer.Kind.ELSEWHERE);
             } else if (now - read.arrivedAt > LONGEST_HOLD.toNanos()) {
                 read.refuse(PathAnswer.Kind.OPEN);
@@ -167,6 +176,13 @@ final class PathService {
             return true;
         });
         filled.forEach(this::work);
+    }
+
+    /** An export goes on to later ticks, so it must not wait at each one. */
+    private boolean isAway(Read read, long closed) {
+        return read.question.kind() == PathQuestion.Kind.POSITIONS
+                && read.question.tick() <= closed
+                && absence.isAbsent(read.group);
     }
 
     long cpuNanos() {

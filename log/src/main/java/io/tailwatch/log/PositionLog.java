@@ -1,6 +1,7 @@
 package io.tailwatch.log;
 
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /** The whole cluster's log, from any server. Futures may complete on a network thread. */
@@ -11,8 +12,16 @@ public interface PositionLog {
     /** A saved position. */
     record Saved(long tick, long point) {}
 
-    /** Positions of one tick, in no particular order. */
-    record TickPositions(long[] vehicles, long[] points) {}
+    /**
+     * Positions of one tick, in no particular order.
+     *
+     * @param leapt whether the shard was not running at the tick's close, and sealed it later along with others
+     */
+    record TickPositions(long[] vehicles, long[] points, boolean leapt) {
+        public TickPositions(long[] vehicles, long[] points) {
+            this(vehicles, points, false);
+        }
+    }
 
     /** Too much is waiting to be saved, or the disk is full. Nothing of the request was saved. */
     final class OverloadedException extends RuntimeException {
@@ -31,6 +40,13 @@ public interface PositionLog {
     /** The positions that a tick's paths are made from have left the log. */
     final class ExpiredException extends RuntimeException {
         public ExpiredException(String message) {
+            super(message);
+        }
+    }
+
+    /** The generation that has the tick cannot be read now. It may come back. */
+    final class AwayException extends RuntimeException {
+        public AwayException(String message) {
             super(message);
         }
     }
@@ -54,12 +70,25 @@ public interface PositionLog {
         return false;
     }
 
+    /**
+     * Whether the generation that has the shard's tick has been without a leader for longer than an election takes, or is
+     * forgotten. Never on the manual clock. Cheap.
+     */
+    default boolean isAbsent(int shard, long tick) {
+        return false;
+    }
+
+    /** The server that leads the shard's newest generation, if one that is up is known to. */
+    default OptionalInt leaderOf(int shard) {
+        return OptionalInt.empty();
+    }
+
     /** A vehicle's saved positions in the window, oldest first, with every one acknowledged before the call. */
     CompletableFuture<List<Saved>> recent(long vehicle);
 
     /**
      * Answers a region's request for paths from any replica that has sealed the tick, waiting for the seal and moving
-     * between replicas as needed until the future is cancelled. Fails only with {@link ExpiredException}.
+     * between replicas and generations until the future is cancelled. Fails only with {@link ExpiredException}.
      */
     CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request);
 
@@ -74,6 +103,11 @@ public interface PositionLog {
      * that tick to be in the log, and yields to live work.
      */
     CompletableFuture<TickPositions> readTick(int shard, long tick);
+
+    /** Like {@link #readTick}, but fails with {@link AwayException} rather than wait for a closed tick of an absent shard. */
+    default CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
+        return readTick(shard, tick);
+    }
 
     /** CPU nanoseconds that this server has spent answering {@link #readPaths}. */
     long readCpuNanos();

@@ -1,11 +1,13 @@
 package io.tailwatch.log;
 
+import io.tailwatch.consensus.Groups;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +25,12 @@ public final class ReplicaRoom {
 
     private final long heapBytes;
     private final LongSupplier nanos;
+    private final IntPredicate hasSuccessor;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private final Map<Integer, Long> lackedAt = new ConcurrentSkipListMap<>();
 
-    ReplicaRoom(long heapBytes, LongSupplier nanos) {
+    ReplicaRoom(long heapBytes, LongSupplier nanos, IntPredicate hasSuccessor) {
+        this.hasSuccessor = hasSuccessor;
         this.heapBytes = heapBytes;
         this.nanos = nanos;
     }
@@ -36,17 +40,17 @@ public final class ReplicaRoom {
         return Math.max(heapBytes / 4, heapBytes / 3 * 2 - BUFFER_BYTES);
     }
 
-    /** It takes the place of the shard's earlier one, whose replica may have failed to open and never been closed. */
-    synchronized Share newShare(int shard) {
-        var share = new Share(shard);
-        shares.put(shard, share);
+    /** It takes the place of the group's earlier one, whose replica may have failed to open and never been closed. */
+    synchronized Share newShare(int group) {
+        var share = new Share(group);
+        shares.put(group, share);
         return share;
     }
 
     Stream<String> problems() {
         return lackedAt.keySet().stream()
-                .filter(this::hasLacked)
-                .map(shard -> "shard " + shard + " is not served here, since " + lack()
+                .filter(group -> hasLacked(group) && !hasSuccessor.test(group))
+                .map(group -> Groups.name(group) + " is not served here, since " + lack()
                         + ": raise -Xmx in TAILWATCH_JAVA_OPTS. Its files are kept");
     }
 
@@ -54,8 +58,8 @@ public final class ReplicaRoom {
         return "its saved positions need more memory than a heap of " + (heapBytes >> 20) + " MB leaves them";
     }
 
-    private boolean hasLacked(int shard) {
-        Long at = lackedAt.get(shard);
+    private boolean hasLacked(int group) {
+        Long at = lackedAt.get(group);
         return at != null && nanos.getAsLong() - at < LACK_NANOS;
     }
 
@@ -73,6 +77,14 @@ public final class ReplicaRoom {
         return true;
     }
 
+    /** A generation that has been succeeded serves only the past, so it gives way first. */
+    private boolean holdsWithoutThePast(long most) {
+        inUse().filter(share -> share.taken > 0 && hasSuccessor.test(share.group))
+                .toList()
+                .forEach(Share::refuse);
+        return holds(most);
+    }
+
     private Stream<Share> inUse() {
         return shares.values().stream().filter(share -> share.refusal == null);
     }
@@ -83,12 +95,12 @@ public final class ReplicaRoom {
 
     /** One replica's part. */
     final class Share {
-        private final int shard;
+        private final int group;
         private long taken;
         private volatile @Nullable OutOfMemoryError refusal;
 
-        private Share(int shard) {
-            this.shard = shard;
+        private Share(int group) {
+            this.group = group;
         }
 
         /** Says whether it may hold so much. One that is being tried again stops short, and pushes out no other. */
@@ -96,14 +108,19 @@ public final class ReplicaRoom {
             synchronized (ReplicaRoom.this) {
                 boolean grows = wanted > taken;
                 taken = wanted;
-                long most = bytesIn(heapBytes);
-                if (grows
-                        && refusal == null
-                        && !(hasLacked(shard) ? holds(most - most / 8) : holds(most) || pushOutTheLargestFor(this))) {
+                if (grows && refusal == null && !findsRoom()) {
                     refuse();
                 }
                 return refusal == null;
             }
+        }
+
+        private boolean findsRoom() {
+            long most = bytesIn(heapBytes);
+            if (hasLacked(group)) {
+                return holds(most - most / 8);
+            }
+            return holds(most) || holdsWithoutThePast(most) || (refusal == null && pushOutTheLargestFor(this));
         }
 
         /** Once it has lacked room, for good. Of this class, so that its files are not blamed. Only the JVM's own ends the process. */
@@ -112,7 +129,7 @@ public final class ReplicaRoom {
         }
 
         private void refuse() {
-            lackedAt.put(shard, nanos.getAsLong());
+            lackedAt.put(group, nanos.getAsLong());
             refusal = new OutOfMemoryError(lack());
         }
     }

@@ -12,7 +12,7 @@ import java.util.List;
  * @param toldClosed see {@link TickClock#toldClosed}
  * @param timely whether the positions reached their gateway before their ticks closed
  */
-record SaveRequest(int shard, long sender, long toldClosed, boolean timely, List<PackedPositions> batches) {
+record SaveRequest(int group, long sender, long toldClosed, boolean timely, List<PackedPositions> batches) {
     static SaveRequest read(byte[] bytes) {
         var in = new ByteReader(bytes);
         return new SaveRequest(
@@ -26,7 +26,7 @@ record SaveRequest(int shard, long sender, long toldClosed, boolean timely, List
     byte[] write() {
         return PackedPositions.writeAll(
                 new ByteWriter(16)
-                        .unsigned(shard)
+                        .unsigned(group)
                         .signed(sender)
                         .signed(toldClosed)
                         .unsigned(timely ? 1 : 0),

@@ -11,11 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * What this server has under way for one shard while it leads it. On its loop only, unless a method says otherwise.
+ * What this server has under way for one generation of a shard while it leads it. On its loop only, unless a method says otherwise.
  *
  * <p>Positions for an open tick go into an entry. Those for a closed tick never do: they are looked up once the seal is
  * applied, on another thread and from a budget of their own. So however many are sent again after a fault, they take
  * nothing from the disks, the followers or the open ticks.
+ *
+ * <p>On the wall clock it accepts and seals only what its {@link Lease} lets it.
  *
  * <p>A leader that has not been listening puts off its seal for a moment. After an election gateways are holding positions
  * that came in time, and after a stall such positions lie in its sockets.
@@ -27,12 +29,11 @@ final class ShardLeader {
     /** Publishing alone is worth an entry once it lets this many ticks go. */
     private static final long RELEASE_TICKS = 8;
 
-    private final int shard;
+    private final int group;
     private final LogParts parts;
     private final ShardAdmission admission;
     private final OpenTickLimit openTicks;
     private final DiskWatch disks;
-    private final Holdback holdback;
     private final ConflictRation conflicts;
     private final Rounds rounds;
     private final Gathering<Offer> offers;
@@ -51,20 +52,18 @@ final class ShardLeader {
     private CompletableFuture<?> newestSeal = CompletableFuture.completedFuture(null);
 
     ShardLeader(
-            int shard,
+            int group,
             LogParts parts,
             VehicleRoom room,
             long secondsKept,
             DiskWatch disks,
-            Holdback holdback,
             BytesInFlight entries,
             BytesInFlight lookups) {
         this.entries = entries;
         this.lookups = lookups;
         openTicks = new OpenTickLimit(room, parts.clock());
         this.disks = disks;
-        this.holdback = holdback;
-        this.shard = shard;
+        this.group = group;
         this.parts = parts;
         admission = new ShardAdmission(room, secondsKept, parts::nanos);
         conflicts = new ConflictRation(parts::nanos, this::isInLog);
@@ -93,7 +92,8 @@ final class ShardLeader {
     }
 
     /** Proposes a seal if one is owed, and says whether the replica here still lacks it. */
-    boolean tendSeal(long closed) {
+    boolean tendSeal(long closedByTheClock) {
+        long closed = sealable(closedByTheClock, parts.clock().lease());
         if (owesSeal(closed)) {
             decide();
         }
@@ -115,36 +115,39 @@ final class ShardLeader {
     private void prove() {
         List<CompletableFuture<ShardMachine>> waiting = readers.take();
         decide();
-        ShardMachine machine = parts.replicas().get(shard);
+        ShardMachine machine = parts.replicas().get(group);
         Futures.when(
-                commit(new Entry(sealed, false, holdback.published(shard), List.of())),
+                commit(new Entry(sealed, false, parts.clock().published(), List.of())),
                 (_, failure) -> waiting.forEach(reader -> {
                     if (failure == null && machine != null) {
                         reader.complete(machine);
                     } else {
                         reader.completeExceptionally(
-                                new IllegalStateException("shard " + shard + " cannot be read here now"));
+                                new IllegalStateException(Groups.name(group) + " cannot be read here now"));
                     }
                 }));
     }
 
     /** Makes an entry of what has been offered, with the seal if that is owed. */
     private void decide() {
+        Lease lease = parts.clock().lease();
         // The time is read first: if the majority holds after that, the reading was the majority's.
-        long closed = parts.clock().closed();
+        long closed = sealable(parts.clock().closed(), lease);
         boolean sealing = owesSeal(closed);
         List<Offer> offered = offers.take();
-        ShardMachine machine = parts.replicas().get(shard);
+        ShardMachine machine = parts.replicas().get(group);
         if (machine == null || !leading) {
             offered.forEach(offer -> offer.outcomes.complete(Outcomes.NOT_PROPOSED));
             return;
         }
         PositionTable table = machine.table();
-        boolean noDisk = disks.mustRefuse(shard);
+        boolean noDisk = disks.mustRefuse(group);
         var tooLate = new ArrayList<Offer>();
         for (Offer offer : offered) {
             long tick = offer.batch.tick();
-            if (tick <= Math.max(sealed, table.sealed()) || (!offer.timely && tick <= closed)) {
+            if (!parts.clock().manual() && !lease.lets(group, tick)) {
+                offer.outcomes.complete(Outcomes.NOT_PROPOSED);
+            } else if (tick <= Math.max(sealed, table.sealed()) || (!offer.timely && tick <= closed)) {
                 tooLate.add(offer);
             } else if (noDisk) {
                 offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
@@ -163,14 +166,19 @@ final class ShardLeader {
         }
     }
 
+    /** A seal past the lease would show a region an empty tick, whose positions a successor may have. */
+    private long sealable(long closed, Lease lease) {
+        return parts.clock().manual() ? closed : Math.min(closed, lease.lastTick(group));
+    }
+
     /** Past the budget, senders keep the rest and try again. */
     private void spend(BytesInFlight budget, Offer offer, Supplier<CompletableFuture<Outcomes>> work) {
-        if (!budget.take(shard, offer.batch.bytes())) {
+        if (!budget.take(group, offer.batch.bytes())) {
             offer.outcomes.complete(Outcomes.all(Overload.BUSY.code()));
             return;
         }
         Futures.when(work.get(), (decided, failure) -> {
-            budget.giveBack(shard, offer.batch.bytes());
+            budget.giveBack(group, offer.batch.bytes());
             boolean refused = failure != null && Failures.cause(failure) instanceof Groups.NotProposedException;
             offer.outcomes.complete(failure == null ? decided : refused ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN);
         });
@@ -193,7 +201,7 @@ final class ShardLeader {
     }
 
     private void propose(long sealThrough, PositionTable table) {
-        pending.commit(sealThrough, holdback.published(shard), table, this::commit);
+        pending.commit(sealThrough, parts.clock().published(), table, this::commit);
         pending = new PendingEntry();
     }
 
@@ -202,8 +210,8 @@ final class ShardLeader {
         if (!leading) {
             return CompletableFuture.failedFuture(new Groups.NotProposedException("not the leader, or no majority"));
         }
-        CompletableFuture<byte[]> reply = Futures.after(
-                parts.shards().groups().propose(Shards.group(shard), entry.write()), parts.loop(), (_, failure) -> {
+        CompletableFuture<byte[]> reply =
+                Futures.after(parts.shards().groups().propose(group, entry.write()), parts.loop(), (_, failure) -> {
                     if (failure != null) {
                         sealed = -1;
                         published = -1;
@@ -229,12 +237,12 @@ final class ShardLeader {
     }
 
     private boolean isInLog(long vehicle) {
-        ShardMachine machine = parts.replicas().get(shard);
+        ShardMachine machine = parts.replicas().get(group);
         return machine == null || machine.table().holds(vehicle);
     }
 
     private boolean awaitsSeal(long closed) {
-        ShardMachine machine = parts.replicas().get(shard);
+        ShardMachine machine = parts.replicas().get(group);
         return machine != null && machine.table().sealed() < closed;
     }
 
@@ -251,7 +259,7 @@ final class ShardLeader {
         return leading
                 && !parts.liveness().mayBeAhead()
                 && parts.nanos() - sealFromNanos >= 0
-                && ((awaitsSeal(closed) && sealed < closed) || holdback.published(shard) - RELEASE_TICKS >= published);
+                && ((awaitsSeal(closed) && sealed < closed) || parts.clock().published() - RELEASE_TICKS >= published);
     }
 
     private void putOffSeal(Duration wait) {
@@ -260,6 +268,6 @@ final class ShardLeader {
     }
 
     private boolean leads() {
-        return parts.liveness().hasMajority() && parts.shards().groups().leads(Shards.group(shard));
+        return parts.liveness().hasMajority() && parts.shards().groups().leads(group);
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.tailwatch.consensus.Run;
 import java.util.List;
 import java.util.Optional;
@@ -20,16 +21,35 @@ public record ShardLine(List<Generation> generations, long leaseEnd) {
         return generations.getLast();
     }
 
-    /** Empty if that generation has been forgotten. */
+    /** Empty if that generation has been forgotten. Tick -1, which stands for none yet, counts as the first. */
     public Optional<Generation> at(long tick) {
-        return generations.reversed().stream()
-                .filter(generation -> generation.firstTick() <= tick)
-                .findFirst();
+        for (Generation generation : generations.reversed()) {
+            if (generation.firstTick() <= Math.max(0, tick)) {
+                return Optional.of(generation);
+            }
+        }
+        return Optional.empty();
+    }
+
+    @JsonIgnore
+    public boolean isSuspended() {
+        return leaseEnd != EXTENDED;
+    }
+
+    /** The most that this line lets a generation take; -1 if it does not have that one. */
+    long lastTickOf(int generation) {
+        int index = generation - generations.getFirst().number();
+        if (index < 0 || index >= generations.size()) {
+            return -1;
+        }
+        return index + 1 == generations.size()
+                ? leaseEnd
+                : generations.get(index + 1).firstTick() - 1;
     }
 
     /** Stops extending the lease. No view has yet shown a later end, since the fixed tick never falls. */
     public ShardLine suspending(int generation, long fixedThrough) {
-        return generation == newest().number() && leaseEnd == EXTENDED
+        return generation == newest().number() && !isSuspended()
                 ? new ShardLine(generations, fixedThrough + Lease.TICKS)
                 : this;
     }
@@ -40,7 +60,7 @@ public record ShardLine(List<Generation> generations, long leaseEnd) {
 
     /** The successor begins where no view, however old, lets its predecessor go on. The proof needs no clock. */
     public ShardLine renewing(int generation, List<Run> founders, long fixedThrough) {
-        if (generation != newest().number() || leaseEnd == EXTENDED) {
+        if (generation != newest().number() || !isSuspended()) {
             return this;
         }
         // A generation that was named early may be suspended before its own first tick.

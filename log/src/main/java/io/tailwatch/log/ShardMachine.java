@@ -18,10 +18,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of a shard. Its checkpoint holds no positions: it marks the log just before the first entry of any span
- * of ticks that is still kept, and the entries after the mark rebuild the table.
+ * of ticks that is still kept, and the entries after the mark rebuild the table. A generation is never asked for ticks before its first, so
+ * it need not know which that is.
  */
 final class ShardMachine implements Machine {
     /** A place in the log, and how far the shard was sealed there. */
@@ -59,6 +62,10 @@ final class ShardMachine implements Machine {
     private final Retention retention;
     private final Runnable onSeal;
     private final NavigableMap<Long, Mark> markOfSpan = new TreeMap<>();
+    /** The first tick of each run that one entry sealed, by its last. */
+    private final NavigableMap<Long, Long> leaps = new ConcurrentSkipListMap<>();
+
+    private final boolean manual;
     private final List<Stray> strays = new ArrayList<>();
     /** The entry being applied lies at its end. */
     private byte[] entryBytes = {};
@@ -83,6 +90,7 @@ final class ShardMachine implements Machine {
         newPathServer = () ->
                 new PathServer(table, window, plane, (count, task) -> platform.forEach(Priority.LIVE, count, task));
         retention = new Retention(config);
+        manual = config.schedule().manual();
         this.onSeal = onSeal;
         this.scratch = scratch;
     }
@@ -94,6 +102,12 @@ final class ShardMachine implements Machine {
     PathServer paths() {
         sealsSinceRead.set(0);
         return Objects.requireNonNull(serving.updateAndGet(paths -> paths == null ? newPathServer.get() : paths));
+    }
+
+    /** Whether the shard was not running when this sealed tick closed, and so may have turned its positions away. */
+    boolean leaptOver(long tick) {
+        Map.Entry<Long, Long> leap = leaps.ceilingEntry(tick);
+        return leap != null && leap.getValue() <= tick;
     }
 
     /** Nothing may be served from it any more. */
@@ -113,6 +127,10 @@ final class ShardMachine implements Machine {
         table.offload();
         Entry entry = read(bytes);
         var before = new Mark(applied, table.sealed());
+        if (!manual && entry.sealThrough() > before.sealed() + 1) {
+            leaps.put(entry.sealThrough(), before.sealed() + 1);
+            markOfSpan.putIfAbsent(TickSpans.startOf(entry.sealThrough()), before);
+        }
         if (!entry.sealsLast()) {
             seal(entry.sealThrough());
         }
@@ -244,6 +262,7 @@ final class ShardMachine implements Machine {
         long keepFrom = retention.keepFrom();
         if (keepFrom > table.retainedFrom()) {
             table.dropBefore(keepFrom);
+            leaps.headMap(keepFrom).clear();
             markOfSpan.headMap(TickSpans.startOf(keepFrom)).clear();
             if (strays.removeIf(stray -> stray.batch().tick() < keepFrom)) {
                 strayBytes = strays.stream()

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -33,11 +34,11 @@ import java.util.stream.Stream;
  */
 public final class ShardedLog implements PositionLog {
     /** What the log needs of the disk, besides its Raft groups. */
-    public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfShard) {
+    public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfGroup) {
         public static Storage in(Path dataDir, Executor writeBack) {
             return new Storage(
                     () -> DiskWatch.Disk.of(dataDir),
-                    shard -> new ScratchFiles(dataDir.resolve("scratch").resolve("shard-" + shard), writeBack));
+                    group -> new ScratchFiles(dataDir.resolve("scratch").resolve("group-" + group), writeBack));
         }
     }
 
@@ -54,7 +55,7 @@ public final class ShardedLog implements PositionLog {
     private final Storage storage;
     private final ReplicaRoom heap;
     private final LocalReplicas replicas = new LocalReplicas();
-    /** Each shard's newest, or the first that was found damaged. */
+    /** Each group's newest, or the first that was found damaged. */
     private final Map<Integer, Scratch> scratches = new ConcurrentHashMap<>();
 
     private final Shards shards;
@@ -63,9 +64,10 @@ public final class ShardedLog implements PositionLog {
     private final Loop answers;
 
     private final DiskWatch disks;
-    private final Holdback holdback;
+    private final Absence absence;
+    private final ByGroup<LeaderCalls> calls;
     private final Forwarder forwarder;
-    private final List<ShardLeader> leaders;
+    private final ByGroup<ShardLeader> leaders;
     private final VehicleReads vehicleReads;
     private final PathReader reader;
     private final PathService service;
@@ -86,44 +88,47 @@ public final class ShardedLog implements PositionLog {
         this.config = config;
         this.storage = storage;
         plane = roads.plane();
-        heap = new ReplicaRoom(platform.heapBytes(), platform::nanos);
-        shards = new Shards(config.shards(), groups, liveness);
+        shards = new Shards(config.shards(), groups, liveness, clock);
+        heap = new ReplicaRoom(
+                platform.heapBytes(),
+                platform::nanos,
+                group -> shards.generations().hasSuccessor(group));
         Loop loop = platform.newLoop("log");
         parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newDiskLoop("log-refusals"));
         answers = platform.newLoop("log-answers");
         disks = new DiskWatch(shards, storage.disk());
-        holdback = new Holdback(parts, room, disks);
-        forwarder = new Forwarder(parts);
-        var entries = new BytesInFlight(config.shards(), platform.heapBytes());
-        var lookups = new BytesInFlight(config.shards(), platform.heapBytes());
-        leaders = IntStream.range(0, config.shards())
-                .mapToObj(shard -> new ShardLeader(
-                        shard, parts, room, Retention.secondsKept(config), disks, holdback, entries, lookups))
-                .toList();
+        absence = new Absence(shards, platform::nanos);
+        calls = new ByGroup<>(group -> new LeaderCalls(group, parts));
+        forwarder = new Forwarder(parts, calls);
+        var entries = new BytesInFlight(platform.heapBytes());
+        var lookups = new BytesInFlight(platform.heapBytes());
+        leaders = new ByGroup<>(
+                group -> new ShardLeader(group, parts, room, Retention.secondsKept(config), disks, entries, lookups));
         vehicleReads = new VehicleReads(parts, leaders, config.window());
-        reader = new PathReader(shards, peers, loop);
-        service = new PathService(replicas, clock, platform, loop);
+        reader = new PathReader(shards, absence, peers, loop);
+        service = new PathService(replicas, absence, clock, platform, loop);
     }
 
-    /** A fresh replica of the shard, which is group {@code shard + 1}. It takes the place of any earlier one. */
-    public Machine newMachine(int shard) {
-        Scratch scratch = storage.scratchOfShard().apply(shard);
-        scratches.merge(shard, scratch, (before, _) -> before.damage().isPresent() ? before : scratch);
-        var machine = new ShardMachine(config, plane, scratch, heap.newShare(shard), parts.platform(), service::sealed);
-        replicas.put(shard, machine);
+    /** A fresh replica of one generation of a shard. It takes the place of any earlier one. */
+    public Machine newMachine(int group) {
+        Scratch scratch = storage.scratchOfGroup().apply(group);
+        scratches.merge(group, scratch, (before, _) -> before.damage().isPresent() ? before : scratch);
+        var machine = new ShardMachine(config, plane, scratch, heap.newShare(group), parts.platform(), service::sealed);
+        replicas.put(group, machine);
         return machine;
     }
 
     public void start() {
         parts.peers().serve(Topic.SAVE_POSITIONS, (_, message) -> {
             SaveRequest request = SaveRequest.read(message);
-            return leaders.get(request.shard()).offer(request).thenApply(Outcomes::writeAll);
+            return leaders.get(request.group()).offer(request).thenApply(Outcomes::writeAll);
         });
         parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
         parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var standby = new Standby(parts);
         parts.loop().every(TEND_READS, () -> {
+            absence.review();
             service.review();
             reader.tend();
             standby.tend();
@@ -137,10 +142,13 @@ public final class ShardedLog implements PositionLog {
         nextSeals.cancel();
 
         long closed = parts.clock().closed();
-        holdback.review(closed);
+        Generations generations = shards.generations();
+        leaders.dropForgotten(generations);
+        calls.dropForgotten(generations);
+        scratches.keySet().removeIf(generations::hasForgotten);
         boolean waiting = false;
-        for (ShardLeader leader : leaders) {
-            waiting |= leader.tendSeal(closed);
+        for (int group : generations.groups(shards.count()).toArray()) {
+            waiting |= leaders.get(group).tendSeal(closed);
         }
         long pause = Math.clamp(
                 parts.clock().millisUntilCloseOf(closed + 1), 0, (waiting ? Rounds.POLL : IDLE_POLL).toMillis());
@@ -162,10 +170,24 @@ public final class ShardedLog implements PositionLog {
 
     @Override
     public boolean isStarting() {
-        if (starting && IntStream.range(0, shards.count()).anyMatch(shard -> shards.leader(shard) != Shards.NOBODY)) {
+        if (starting
+                && IntStream.range(0, shards.count())
+                        .anyMatch(shard -> leaderOf(shard).isPresent())) {
             starting = false;
         }
         return starting;
+    }
+
+    @Override
+    public boolean isAbsent(int shard, long tick) {
+        int group = shards.groupAt(shard, tick);
+        return group == Shards.FORGOTTEN || absence.isAbsent(group);
+    }
+
+    @Override
+    public OptionalInt leaderOf(int shard) {
+        int leader = shards.leader(shards.generations().newestGroup(shard));
+        return leader == Shards.NOBODY ? OptionalInt.empty() : OptionalInt.of(leader);
     }
 
     @Override
@@ -180,12 +202,17 @@ public final class ShardedLog implements PositionLog {
 
     @Override
     public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
-        return ask(PathQuestion.firstNotSilent(shard, from, closed), PathQuestion::tickIn);
+        return ask(PathQuestion.firstNotSilent(shard, from, closed), reader::read, PathQuestion::tickIn);
     }
 
     @Override
     public CompletableFuture<TickPositions> readTick(int shard, long tick) {
-        return ask(PathQuestion.positions(shard, tick), PathQuestion::positionsIn);
+        return ask(PathQuestion.positions(shard, tick), reader::read, PathQuestion::positionsIn);
+    }
+
+    @Override
+    public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
+        return ask(PathQuestion.positions(shard, tick), reader::readUnlessAway, PathQuestion::positionsIn);
     }
 
     /** Counts a closed tick's paths. It waits and fails like {@link #readPaths}. */
@@ -200,8 +227,11 @@ public final class ShardedLog implements PositionLog {
     }
 
     /** Cancelling the decoded answer ends the read. */
-    private <T> CompletableFuture<T> ask(PathQuestion question, Function<byte[], T> decode) {
-        CompletableFuture<byte[]> read = reader.read(question);
+    private <T> CompletableFuture<T> ask(
+            PathQuestion question,
+            Function<PathQuestion, CompletableFuture<byte[]>> start,
+            Function<byte[], T> decode) {
+        CompletableFuture<byte[]> read = start.apply(question);
         CompletableFuture<T> decoded =
                 read.thenApplyAsync(decode, parts.platform().workers(question.priority()));
         Futures.when(decoded, (_, _) -> read.cancel(false));
@@ -215,7 +245,7 @@ public final class ShardedLog implements PositionLog {
 
     /** The newest tick that this server's replica has sealed; -1 if none, or if it has no replica of the shard. */
     public long sealedThrough(int shard) {
-        ShardMachine machine = replicas.get(shard);
+        ShardMachine machine = replicas.get(shards.generations().newestGroup(shard));
         return machine == null ? -1 : machine.table().sealed();
     }
 
@@ -230,7 +260,8 @@ public final class ShardedLog implements PositionLog {
     /** What an operator should know about positions that are being refused, and about the disk. */
     public List<String> problems() {
         Stream<String> leaderless = IntStream.range(0, shards.count())
-                .filter(shard -> shards.liveness().hasMajority() && shards.leader(shard) == Shards.NOBODY)
+                .filter(shard ->
+                        shards.liveness().hasMajority() && leaderOf(shard).isEmpty())
                 .mapToObj(shard -> "shard " + shard + " has no leader, so its vehicles' positions are refused");
         return Stream.of(
                         heap.problems(), leaderless, scratches.values().stream().flatMap(Scratch::problems))

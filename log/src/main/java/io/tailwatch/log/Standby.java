@@ -32,13 +32,14 @@ final class Standby {
     /** Every few milliseconds. */
     void tend() {
         for (int shard = 0; shard < practised.length && !busy && !parts.clock().manual(); shard++) {
-            ShardMachine machine = parts.replicas().get(shard);
+            int group = currentGroup(shard);
+            ShardMachine machine = parts.replicas().get(group);
             long sealed = machine == null ? -1 : machine.table().sealed();
             if (machine == null || sealed <= practised[shard]) {
                 continue;
             }
-            boolean leads = leads(shard);
-            if (leads ? isInPause(sealed) : mayLeadSoon(shard, sealed)) {
+            boolean leads = leads(group);
+            if (leads ? isInPause(sealed) : mayLeadSoon(group, sealed)) {
                 practised[shard] = sealed;
                 busy = true;
                 // A leader's next reads wait for this, so it must not starve.
@@ -60,7 +61,7 @@ final class Standby {
     }
 
     /** Keying takes cores from any search, so it waits until none is left. But none can start while a shard has no seal. */
-    private boolean mayLeadSoon(int shard, long sealed) {
+    private boolean mayLeadSoon(int group, long sealed) {
         TickClock clock = parts.clock();
         Shards shards = parts.shards();
         long closed = clock.closed();
@@ -68,18 +69,24 @@ final class Standby {
         if (sealed < closed - 1) {
             return false;
         }
-        int leader = shards.leader(shard);
+        int leader = shards.leader(group);
         long sinceClose = clock.millisSinceClose(closed);
         if (leader == Shards.NOBODY || sealed < closed) {
             return leader == Shards.NOBODY || sinceClose > clock.schedule().tickMillis() / OVERDUE_DIVISOR;
         }
         return sinceClose >= clock.schedule().searchMillis()
                 && (Drain.of(shards.liveness(), leader).givesUp(Drain.Work.LEADS)
-                        || IntStream.range(0, shards.count()).noneMatch(this::leads));
+                        || IntStream.range(0, shards.count())
+                                .map(this::currentGroup)
+                                .noneMatch(this::leads));
     }
 
-    private boolean leads(int shard) {
-        return parts.shards().groups().leads(Shards.group(shard));
+    private int currentGroup(int shard) {
+        return parts.shards().groupAt(shard, parts.clock().closed());
+    }
+
+    private boolean leads(int group) {
+        return parts.shards().groups().leads(group);
     }
 
     private static void practise(ShardMachine machine, long tick, boolean leads) {

@@ -92,7 +92,7 @@ final class LogCluster implements AutoCloseable {
 
     int leader(int shard) {
         return running.keySet().stream()
-                .filter(id -> server(id).groups().leads(Shards.group(shard)))
+                .filter(id -> server(id).groups().leads(Groups.of(shard, 0)))
                 .findAny()
                 .orElse(Shards.NOBODY);
     }
@@ -108,7 +108,7 @@ final class LogCluster implements AutoCloseable {
                 () -> IntStream.range(0, config.shards())
                         .allMatch(shard -> running.values().stream()
                                 .allMatch(server -> server.groups()
-                                        .leader(Shards.group(shard))
+                                        .leader(Groups.of(shard, 0))
                                         .equals(OptionalInt.of(leader(shard))))));
     }
 
@@ -117,6 +117,7 @@ final class LogCluster implements AutoCloseable {
         Network network = networks.start(seenBy.apply(id, config), self);
         var groups = new RatisGroups(config, networks.dataDir(id), networks.dataDir(id), network);
         var clock = new TickClock(config.schedule(), network.liveness());
+        clock.grant(SimulatedLog.ENDLESS);
         var free = new AtomicLong(DISK_BYTES);
         var log = new ShardedLog(
                 config,
@@ -130,7 +131,7 @@ final class LogCluster implements AutoCloseable {
                 new ShardedLog.Storage(
                         () -> new DiskWatch.Disk(free.get(), DISK_BYTES),
                         _ -> new ScratchFiles(_ -> {}, () -> openScratch(id))));
-        groups.start(group -> group == Groups.CONTROL ? new Idle() : log.newMachine(group - 1));
+        groups.start(group -> group == Groups.CONTROL ? new Idle() : log.newMachine(group));
         log.start();
         running.put(id, new Server(network.liveness(), groups, log, clock, free));
     }

@@ -152,7 +152,8 @@ class SavingFaultsTest {
         cluster.advance(6000);
 
         assertThat(pool.slowestMillis).isLessThan(150);
-        var shards = new Shards(10, cluster.servers.getFirst(), cluster.servers.getFirst());
+        var shards =
+                new Shards(10, cluster.servers.getFirst(), cluster.servers.getFirst(), cluster.servers.get(0).clock);
         for (Sender.Sent sent : pool.sent) {
             assertThat(Town.outcomes(sent.outcomes().resultNow()))
                     .isEqualTo(LongStream.of(sent.vehicles())

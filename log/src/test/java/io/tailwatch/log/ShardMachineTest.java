@@ -3,6 +3,7 @@ package io.tailwatch.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine.Checkpoint;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
@@ -253,9 +254,9 @@ class ShardMachineTest {
 
     @Test
     void aReplicaWithoutRoomServesAndForgetsNothingAndLeavesTheRoomToTheOthers() {
-        var room = new ReplicaRoom(4 << 20, () -> 0);
-        ShardMachine small = machine(config(Schedule.MANUAL), room.newShare(0));
-        ShardMachine large = machine(config(Schedule.MANUAL), room.newShare(1));
+        var room = new ReplicaRoom(4 << 20, () -> 0, _ -> false);
+        ShardMachine small = machine(config(Schedule.MANUAL), room.newShare(Groups.of(0, 0)));
+        ShardMachine large = machine(config(Schedule.MANUAL), room.newShare(Groups.of(1, 0)));
         long[] vehicles = LongStream.range(0, 10_000).toArray();
         LongFunction<Entry> open = tick ->
                 new Entry(-1, false, -1, List.of(PackedPositions.pack(tick, vehicles, new long[10_000], 10_000)));
@@ -275,9 +276,9 @@ class ShardMachineTest {
 
     @Test
     void theReplicaThatFillsTheRoomIsClosedAndNotTheSmallOneThatGrowsNext() {
-        var room = new ReplicaRoom(4 << 20, () -> 0);
-        ShardMachine small = machine(config(Schedule.MANUAL), room.newShare(0));
-        ShardMachine large = machine(config(Schedule.MANUAL), room.newShare(1));
+        var room = new ReplicaRoom(4 << 20, () -> 0, _ -> false);
+        ShardMachine small = machine(config(Schedule.MANUAL), room.newShare(Groups.of(0, 0)));
+        ShardMachine large = machine(config(Schedule.MANUAL), room.newShare(Groups.of(1, 0)));
         for (long tick = 0; large.table().heapBytes() < ReplicaRoom.bytesIn(4 << 20) - 10_000; tick++) {
             save(large, -1, tick);
         }
@@ -296,7 +297,8 @@ class ShardMachineTest {
         for (long tick = START; tick < START + 100; tick++) {
             save(original, -1, tick);
         }
-        ShardMachine restored = machine(config(Schedule.MANUAL), new ReplicaRoom(20_000, () -> 0).newShare(0));
+        ShardMachine restored = machine(
+                config(Schedule.MANUAL), new ReplicaRoom(20_000, () -> 0, _ -> false).newShare(Groups.of(0, 0)));
 
         restored.restore(original.checkpoint().orElseThrow());
 
@@ -394,7 +396,7 @@ class ShardMachineTest {
     }
 
     private static ShardMachine machine(ClusterConfig config) {
-        return machine(config, new ReplicaRoom(1L << 30, () -> 0).newShare(0));
+        return machine(config, new ReplicaRoom(1L << 30, () -> 0, _ -> false).newShare(Groups.of(0, 0)));
     }
 
     private static ShardMachine machine(ClusterConfig config, ReplicaRoom.Share room) {

@@ -12,6 +12,7 @@ import static io.tailwatch.transport.LocalNetworks.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.PositionLog.Saved;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
@@ -168,10 +169,10 @@ class ShardedLogTest {
                     "all replicas",
                     () -> cluster.server(leader)
                                     .groups()
-                                    .replicas(Shards.group(0))
+                                    .replicas(Groups.of(0, 0))
                                     .size()
                             == 3);
-            List<Integer> followers = cluster.server(leader).groups().replicas(Shards.group(0)).stream()
+            List<Integer> followers = cluster.server(leader).groups().replicas(Groups.of(0, 0)).stream()
                     .filter(server -> server != leader)
                     .toList();
             ShardedLog log = cluster.log(leader);
@@ -205,7 +206,7 @@ class ShardedLogTest {
                     () -> IntStream.range(0, 5)
                             .allMatch(id -> cluster.server(id).groups().ready()));
             List<Integer> lost =
-                    cluster.server(0).groups().replicas(Shards.group(0)).subList(0, 2);
+                    cluster.server(0).groups().replicas(Groups.of(0, 0)).subList(0, 2);
             lost.forEach(cluster::stop);
 
             for (int id = 0; id < 5; id++) {
@@ -235,7 +236,7 @@ class ShardedLogTest {
                     "three replicas",
                     () -> cluster.server(left)
                                     .groups()
-                                    .replicas(Shards.group(0))
+                                    .replicas(Groups.of(0, 0))
                                     .size()
                             == 3);
             relays.cut(left, (left + 1) % 3);

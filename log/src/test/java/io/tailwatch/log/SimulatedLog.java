@@ -45,6 +45,7 @@ final class SimulatedLog {
     }
 
     static final long FIRST_TICK = 1000;
+    static final Lease ENDLESS = new Lease(Long.MAX_VALUE / 2, Generations.FIRST, Tenure.FOUNDER);
     static final Duration NOTICED_AFTER = Duration.ofMillis(350);
     private static final Duration ELECTED_AFTER = Duration.ofMillis(420);
     private static final byte[] GARBAGE = {-1};
@@ -164,6 +165,7 @@ final class SimulatedLog {
             this.id = id;
             int count = config.members().size();
             clock = new TickClock(config.schedule(), this);
+            clock.grant(ENDLESS);
             log = new ShardedLog(
                     config,
                     Town.ROADS,
@@ -177,7 +179,7 @@ final class SimulatedLog {
                             () -> new DiskWatch.Disk(freeBytes, LogCluster.DISK_BYTES), _ -> Scratch.NONE));
             IntStream.range(0, config.shards())
                     .filter(shard -> shard % count == id || (shard + 1) % count == id)
-                    .forEach(shard -> machines.put(shard, log.newMachine(shard)));
+                    .forEach(shard -> machines.put(shard, log.newMachine(Groups.of(shard, 0))));
         }
 
         @Override
@@ -209,7 +211,7 @@ final class SimulatedLog {
             }
             beforeCopy.run();
             return call(to, topic, request, timeout).thenCompose(_ -> {
-                withoutLeader.add(SaveRequest.read(request).shard());
+                withoutLeader.add(SaveRequest.read(request).group() - 1);
                 return call(to, topic, request, timeout);
             });
         }

@@ -2,6 +2,7 @@ package io.tailwatch.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
@@ -41,7 +42,7 @@ class StraysTest {
         assertThat(checkpoint().state()).hasSize(once);
 
         save(101);
-        var restored = (ShardMachine) cluster.log(0).newMachine(0);
+        var restored = (ShardMachine) cluster.log(0).newMachine(Groups.of(0, 0));
         restored.restore(checkpoint());
         assertThat(restored.table().vehicleCount()).isEqualTo(101);
     }

@@ -96,6 +96,7 @@ public final class Core implements Admin {
         TickClock clock = new TickClock(config.schedule(), liveness);
         homecoming = new Homecoming(peers.self(), clock, platform::nanos);
         view.onChange(() -> clock.grant(view.clusterState().lease()));
+        view.onChange(() -> groups.host(view.clusterState().generations().foundersByGroup(config.shards())));
         view.onChange(() -> clock.advance(view.closed(), view.published()));
         view.onChange(() -> clock.nameFirst(view.clusterState().firstNamed()));
         var room = new VehicleRoom(memory::shardVehicles, view::isRider, memory::refusedAVehicle);
@@ -151,7 +152,7 @@ public final class Core implements Admin {
     }
 
     public void start() {
-        groups.start(group -> group == Groups.CONTROL ? control.newMachine() : log.newMachine(group - 1));
+        groups.start(group -> group == Groups.CONTROL ? control.newMachine() : log.newMachine(group));
         control.start();
         log.start();
         steering.start();

@@ -4,8 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.log.Generations;
+import io.tailwatch.log.Lease;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.ShardedLog;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.Outcome;
@@ -158,6 +161,8 @@ public final class LogBenchmark implements Callable<Integer> {
             Network network = networks.get(member.id());
             Path data = loopback.dataOf(member);
             var groups = new RatisGroups(config, data, data, network);
+            var clock = new TickClock(config.schedule(), network.liveness());
+            clock.grant(new Lease(Long.MAX_VALUE / 2, Generations.FIRST, Tenure.FOUNDER));
             var log = new ShardedLog(
                     config,
                     roads,
@@ -165,10 +170,10 @@ public final class LogBenchmark implements Callable<Integer> {
                     counting(Peers.class, network, "callRepeatable", calls),
                     network.liveness(),
                     counting(Groups.class, groups, "propose", entries),
-                    new TickClock(config.schedule(), network.liveness()),
+                    clock,
                     VehicleRoom.UNLIMITED,
                     ShardedLog.Storage.in(data, Thread::startVirtualThread));
-            groups.start(group -> log.newMachine(group == Groups.CONTROL ? shards : group - 1));
+            groups.start(group -> log.newMachine(group == Groups.CONTROL ? Groups.of(shards, 0) : group));
             log.start();
             logs.add(log);
         }

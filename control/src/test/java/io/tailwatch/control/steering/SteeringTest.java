@@ -69,18 +69,6 @@ class SteeringTest {
     }
 
     @Test
-    @ExpectedToFail(value = "ticks that are held back outlive their queries", withExceptions = AssertionError.class)
-    void endedQueriesAreKeptAsLongAsTheTicksThatAnAbsentShardHoldsBack() {
-        cluster.advance(3000);
-        int kept = cluster.proposed.stream()
-                .filter(Command.KeepEnded.class::isInstance)
-                .mapToInt(command -> ((Command.KeepEnded) command).ticks())
-                .max()
-                .orElseThrow();
-        assertThat(kept).isGreaterThanOrEqualTo(600);
-    }
-
-    @Test
     void aFollowerDecidesNothing() {
         cluster.groups.leads = false;
         cluster.advance(3000);

@@ -1,0 +1,23 @@
+package io.tailwatch.log;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+
+/** One part for each group, from its first use until its generation is forgotten. Thread-safe. */
+final class ByGroup<T> {
+    private final Map<Integer, T> parts = new ConcurrentHashMap<>();
+    private final IntFunction<T> create;
+
+    ByGroup(IntFunction<T> create) {
+        this.create = create;
+    }
+
+    T get(int group) {
+        return parts.computeIfAbsent(group, create::apply);
+    }
+
+    void dropForgotten(Generations generations) {
+        parts.keySet().removeIf(generations::hasForgotten);
+    }
+}
