@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +64,7 @@ final class DiskCheck {
     Hello hello(int asker) {
         listen();
         Map<Integer, Long> seen = new HashMap<>();
-        IntStream.range(0, local.groups())
+        Stream.concat(IntStream.range(0, local.groups()).boxed(), diskRecord.groups().stream())
                 .filter(group -> diskRecord.seen(asker, group) > 0)
                 .forEach(group -> seen.put(group, diskRecord.seen(asker, group)));
         return new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, seen);
@@ -203,7 +204,7 @@ final class DiskCheck {
                         + " were added. To go on alone, and perhaps lose saved data, create "
                         + local.acceptedLoss().file());
             }
-            IntStream.range(0, local.groups()).forEach(group -> diskRecord.doubt(group, Doubt.OLD_COPY));
+            diskRecord.groups().forEach(group -> diskRecord.doubt(group, Doubt.OLD_COPY));
             diskRecord.save();
             founder.forgetGrowth();
         }
@@ -273,7 +274,7 @@ final class DiskCheck {
     /** Only where this disk has caught up does it outdate another, so a start on a wrong mount condemns nothing. */
     private void announce() {
         var out = new ByteWriter(32).unsigned(diskRecord.counter());
-        IntStream.range(0, local.groups())
+        diskRecord.groups().stream()
                 .filter(group -> diskRecord.mark(group).doubt() == Doubt.NONE)
                 .forEach(out::unsigned);
         local.liveness().mention(SUBJECT, out.toArray());

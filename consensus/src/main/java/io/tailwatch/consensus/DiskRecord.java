@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -178,6 +181,18 @@ final class DiskRecord {
 
     Mark mark(int group) {
         return marks.getOrDefault(group, Mark.LOST);
+    }
+
+    /** Every group that this disk has a mark for, or has seen on another. */
+    Set<Integer> groups() {
+        return Stream.concat(Stream.of(marks), seenIn.values().stream())
+                .flatMap(byGroup -> byGroup.keySet().stream())
+                .collect(Collectors.toSet());
+    }
+
+    void forgetGroups(Predicate<Integer> gone) {
+        Stream.concat(Stream.of(marks, restarts), seenIn.values().stream())
+                .forEach(byGroup -> byGroup.keySet().removeIf(gone));
     }
 
     void setMark(int group, Mark mark) {

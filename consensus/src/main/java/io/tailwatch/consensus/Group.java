@@ -4,6 +4,7 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -24,6 +25,12 @@ final class Group {
 
     private static final int HURRY_FOR_MILLIS = 3_000;
 
+    /** A log that is read for so long without an entry applied will not bring its group back. */
+    private static final int STUCK_REPLAY_MILLIS = 30_000;
+
+    /** Time for the election that follows a replay. */
+    private static final int AFTER_REPLAY_MILLIS = 3_000;
+
     private final ScheduledExecutorService timer;
 
     private Future<?> hurry = CompletableFuture.completedFuture(null);
@@ -40,7 +47,11 @@ final class Group {
     private final AtomicBoolean tending = new AtomicBoolean();
     private volatile boolean elsewhere;
     private volatile boolean closed;
+    private volatile boolean hadFiles;
     private @Nullable Replica tended;
+    private LogPlace applied = LogPlace.NONE;
+    private long appliedAt = LocalServer.millis();
+    private long replaysUntil = LocalServer.millis();
 
     Group(
             LocalServer local,
@@ -48,7 +59,7 @@ final class Group {
             ReplicaKeeper keeper,
             LeaderDirectory directory,
             TargetPlacement placement,
-            AtomicBoolean feeding,
+            Feeding feeding,
             ScheduledExecutorService timer) {
         this.timer = timer;
         this.local = local;
@@ -113,11 +124,38 @@ final class Group {
         }
     }
 
+    /** See {@link HostedGroups#isReplaying}. Asked often, from one thread. Never waits. */
+    boolean isReplaying() {
+        long now = LocalServer.millis();
+        if (!keeper.applied().equals(applied)) {
+            applied = keeper.applied();
+            appliedAt = now;
+        }
+        Replica replica = keeper.replica();
+        boolean reads = replica == null
+                ? hadFiles && !keeper.isEmpty() && keeper.trouble().isEmpty()
+                : keeper.gate().hasFence() && replica.isReplaying();
+        if (reads && now - appliedAt < STUCK_REPLAY_MILLIS) {
+            replaysUntil = now + AFTER_REPLAY_MILLIS;
+        }
+        return now < replaysUntil;
+    }
+
+    /** See {@link ReplicaKeeper#begin}. It must be the group's first task. */
+    void begin(List<Integer> voters) {
+        attempt(() -> keeper.begin(voters));
+    }
+
     /** See {@link ReplicaKeeper#preload}. */
     void preload() {
+        hadFiles = true;
+        attempt(keeper::preload);
+    }
+
+    private void attempt(RatisGroups.Chore chore) {
         var _ = submit(() -> failures.watch(() -> {
             try {
-                keeper.preload();
+                chore.run();
             } catch (IOException e) {
                 failures.note(e);
             }
@@ -145,6 +183,7 @@ final class Group {
                 () -> {
                     try {
                         thread.close();
+                        mover.forgetStepUnlessLeading(null);
                         keeper.noteProgress();
                         keeper.close();
                     } catch (IOException e) {

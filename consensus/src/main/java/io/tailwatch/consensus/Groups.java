@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * The cluster's replicated groups, as one server sees them: the control group, and one for each generation of each shard.
@@ -58,6 +59,17 @@ public interface Groups {
 
     /** Whether this server leads the group and has applied all that earlier leaders committed. */
     boolean leads(int group);
+
+    /** The group of the shard's newest generation. */
+    default int newestOf(int shard) {
+        return of(shard, 0);
+    }
+
+    /** The control group and each shard's newest. No other counts for readiness, problems, draining or retiring. */
+    default IntStream current(int shards) {
+        return IntStream.concat(
+                IntStream.of(CONTROL), IntStream.range(0, shards).map(this::newestOf));
+    }
 
     /** The best guess at a group's leader, known on every server. */
     OptionalInt leader(int group);

@@ -33,6 +33,11 @@ public interface HostedGroups extends Groups {
         return OptionalLong.empty();
     }
 
+    /** Up to three runs for the shard's next generation, first those on the servers where its replicas belong. */
+    default List<Run> foundersFor(int shard) {
+        return List.of();
+    }
+
     /** Whether servers that are up are still reading logs which could bring the group back. Never waits. */
     default boolean isReplaying(int group) {
         return false;
@@ -52,7 +57,7 @@ public interface HostedGroups extends Groups {
         return false;
     }
 
-    /** False once every group's leader has said that the server is not one of its voters. */
+    /** False once every current group's leader has said that the server is not one of its voters. */
     boolean holdsReplicas(int server);
 
     /** While the group has fewer working replicas than it should: the servers that ought to have one, and do not. */

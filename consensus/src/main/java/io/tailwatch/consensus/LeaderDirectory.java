@@ -12,9 +12,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,13 +47,32 @@ final class LeaderDirectory {
     private final Set<Integer> caughtUp = ConcurrentHashMap.newKeySet();
 
     /** The voters of each group until its leader is heard. */
-    private final List<List<Integer>> assumed;
+    private final Map<Integer, List<Integer>> assumed = new ConcurrentHashMap<>();
 
+    private volatile KeptGroups kept;
     private @Nullable List<Claim> own;
 
     LeaderDirectory(ClusterConfig config, Liveness liveness) {
         this.liveness = liveness;
-        assumed = new CopyOnWriteArrayList<>(TargetPlacement.founding(config));
+        kept = KeptGroups.atFounding(config.shards());
+        List<List<Integer>> founding = TargetPlacement.founding(config);
+        kept.current().forEach(group -> assumed.put(group, founding.get(group)));
+    }
+
+    KeptGroups kept() {
+        return kept;
+    }
+
+    /** See {@link HostedGroups#host}. */
+    void keep(Map<Integer, List<Run>> foundersByGroup, Run self) {
+        foundersByGroup.forEach((group, founders) -> {
+            assumed.putIfAbsent(group, founders.stream().map(Run::server).toList());
+            if (founders.contains(self)) {
+                caughtUp.add(group);
+            }
+        });
+        kept = kept.after(foundersByGroup.keySet());
+        Stream.of(groups.keySet(), assumed.keySet(), caughtUp).forEach(known -> known.removeIf(kept::isForgotten));
     }
 
     OptionalInt leader(int group) {
@@ -68,7 +85,7 @@ final class LeaderDirectory {
     /** This server's own replica knows better than the founders' placement, however the cluster has changed. */
     void assumeVoters(int group, List<Integer> voters) {
         if (!groups.containsKey(group)) {
-            assumed.set(group, voters);
+            assumed.put(group, voters);
         }
     }
 
@@ -79,7 +96,9 @@ final class LeaderDirectory {
 
     List<Integer> replicas(int group) {
         Heard heard = groups.get(group);
-        return heard == null ? assumed.get(group) : heard.claim().ready();
+        return heard == null
+                ? assumed.getOrDefault(group, List.of())
+                : heard.claim().ready();
     }
 
     boolean hasQuorum(int group) {
@@ -104,19 +123,22 @@ final class LeaderDirectory {
 
     List<Integer> voters(int group) {
         Heard heard = groups.get(group);
-        return heard == null ? assumed.get(group) : heard.claim().voters();
+        return heard == null
+                ? assumed.getOrDefault(group, List.of())
+                : heard.claim().voters();
     }
 
     /** See {@link HostedGroups#ready}. */
     boolean isReady(int self) {
-        for (int group = 0; group < assumed.size(); group++) {
+        List<Integer> current = kept.current();
+        for (int group : current) {
             // A replica that comes here later catches up before it votes.
             if (leader(group).isPresent()
                     && (replicas(group).contains(self) || !voters(group).contains(self))) {
                 caughtUp.add(group);
             }
         }
-        return IntStream.range(0, assumed.size())
+        return current.stream()
                 .noneMatch(group -> voters(group).contains(self) && !caughtUp.contains(group) && hasQuorum(group));
     }
 
@@ -143,13 +165,13 @@ final class LeaderDirectory {
     }
 
     long shardsLedBy(int server) {
-        return IntStream.range(1, assumed.size())
-                .filter(group -> leader(group).equals(OptionalInt.of(server)))
+        return kept.current().stream()
+                .filter(group -> group != Groups.CONTROL && leader(group).equals(OptionalInt.of(server)))
                 .count();
     }
 
     long joining(int server) {
-        return groups.keySet().stream()
+        return kept.current().stream()
                 .filter(group -> leader(group).isPresent() && isJoining(group, server))
                 .count();
     }
@@ -222,13 +244,16 @@ final class LeaderDirectory {
 
     private void logNew(List<Claim> claims) {
         claims.stream()
-                .filter(claim -> claim.term() > term(claim.group()))
+                .filter(claim -> claim.term() > term(claim.group()) && !kept.isForgotten(claim.group()))
                 .forEach(claim -> LOG.info("This server leads {}", Groups.name(claim.group())));
     }
 
     private void take(int server, Claim[] claims) {
         Set<Integer> claimed = new HashSet<>();
         for (Claim claim : claims) {
+            if (kept.isForgotten(claim.group())) {
+                continue;
+            }
             claimed.add(claim.group());
             if (claim.term() > term(claim.group())) {
                 LOG.debug("Server {} leads {} in term {}", server, Groups.name(claim.group()), claim.term());

@@ -53,6 +53,7 @@ record LocalServer(
         return solitude.lasts() && !countsOnlyItself();
     }
 
+    /** How many the cluster is founded with. */
     int groups() {
         return config.shards() + 1;
     }

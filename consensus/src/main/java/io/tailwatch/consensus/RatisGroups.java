@@ -16,11 +16,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -29,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,18 +55,23 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private final LocalServer local;
     private final Peers peers;
     private final Path folder;
-    private final List<ReplicaFolder> folders;
+    private final Set<Integer> foundAtStart;
+    private final Runs runs;
+    private final Feeding feeding = new Feeding();
     private final DiskCheck diskCheck;
     private final LeaderDirectory directory;
     private final TargetPlacement placement;
     /** A thread for each chore that waits for the disk. */
-    private final ScheduledExecutorService chores = threads(2, "groups-disk-");
+    private final ScheduledExecutorService chores = threads(3, "groups-disk-");
 
     /** Must never wait. */
     private final ScheduledExecutorService poker = threads(1, "groups-poke-");
 
     private final Map<String, String> failingChores = new ConcurrentHashMap<>();
-    private volatile List<Group> groups = List.of();
+    private final Map<Integer, Group> groups = new ConcurrentSkipListMap<>();
+    private volatile @Nullable IntFunction<Machine> newMachine;
+    private volatile Map<Integer, List<Run>> named = Map.of();
+    private Map<Integer, List<Run>> hosted = Map.of();
     private final AtomicBoolean pokeDue = new AtomicBoolean();
     private final AtomicBoolean recordDue = new AtomicBoolean();
     private volatile List<Path> lost;
@@ -81,6 +90,9 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     RatisGroups(ClusterConfig config, Path dataDir, Path configFolder, Peers peers, Network network, Tuning tuning) {
+        if (config.shards() > MAX_SHARDS) {
+            throw new BadInputException("a cluster has at most " + MAX_SHARDS + " shards, not " + config.shards());
+        }
         this.peers = peers;
         Liveness liveness = network.liveness();
         folder = dataDir.resolve(FOLDER);
@@ -99,12 +111,13 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                     tuning,
                     this::pokeSoon);
             lost = ReplicaFolder.setAsideIn(folder);
+            foundAtStart = ReplicaFolder.groupsIn(folder);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use " + folder + ": " + e, e);
         }
-        folders = IntStream.range(0, local.groups())
-                .mapToObj(group -> new ReplicaFolder(folder, config.clusterId(), group))
-                .toList();
+        runs = new Runs(network.self(), liveness);
+        List<ReplicaFolder> folders =
+                IntStream.range(0, local.groups()).mapToObj(this::folderOf).toList();
         diskCheck = new DiskCheck(
                 local, new Founder(new FoundingRecord(configFolder, config.clusterId()), dataDir), folders);
         placement = new TargetPlacement(config, liveness, tuning.replaceAfter());
@@ -121,18 +134,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public void start(IntFunction<Machine> newMachine) {
-        AtomicBoolean feeding = new AtomicBoolean();
-        groups = IntStream.range(0, local.groups())
-                .mapToObj(number -> {
-                    ReplicaKeeper keeper = new ReplicaKeeper(
-                            local,
-                            number,
-                            folders.get(number),
-                            new Takeover(number, local.liveness(), directory),
-                            newMachine);
-                    return new Group(local, number, keeper, directory, placement, feeding, poker);
-                })
-                .toList();
+        this.newMachine = newMachine;
+        Stream.concat(directory.kept().current().stream(), foundAtStart.stream())
+                .filter(number -> number == Groups.CONTROL
+                        || Groups.shardOf(number) < local.config().shards())
+                .forEach(number -> groups.computeIfAbsent(number, this::newGroup));
         peers.serve(Topic.REPLICAS, this::handle);
         peers.serve(Topic.REPLICA_SEEDS, this::handle);
         repeat(poker, "tend the groups", POKE_MILLIS, this::poke);
@@ -142,10 +148,41 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         local.liveness().onAnnouncement(Drain.SUBJECT, this::pokeSoon);
         // Reading the logs overlaps the wait for other servers.
         if (local.diskRecord().founding() != null) {
-            groups.forEach(Group::preload);
+            foundAtStart.stream().map(groups::get).filter(Objects::nonNull).forEach(Group::preload);
         }
         chores.execute(this::enter);
         repeat(chores, "save checkpoints", local.tuning().checkpointEvery().toMillis(), this::checkpoint);
+        repeat(chores, "delete a forgotten generation", RECORD_MILLIS, this::deleteForgotten);
+    }
+
+    @Override
+    public void host(Map<Integer, List<Run>> foundersByGroup) {
+        if (!foundersByGroup.equals(named)) {
+            named = Map.copyOf(foundersByGroup);
+            if (newMachine != null) {
+                pokeSoon();
+            }
+        }
+    }
+
+    @Override
+    public int newestOf(int shard) {
+        return directory.kept().newestOf(shard);
+    }
+
+    @Override
+    public OptionalLong runOf(int server) {
+        return runs.idOf(server);
+    }
+
+    @Override
+    public List<Run> foundersFor(int shard) {
+        return placement.foundersFor(shard, runs::idOf);
+    }
+
+    @Override
+    public boolean isReplaying(int group) {
+        return runs.anyReplays(group);
     }
 
     @Override
@@ -156,7 +193,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public long diskWaitMillis() {
         long longest = local.diskRecord().syncWaitMillis();
-        for (Group group : groups) {
+        for (Group group : groups.values()) {
             Replica replica = group.keeper().replica();
             longest = Math.max(longest, replica == null ? 0 : replica.flushWaitMillis());
         }
@@ -176,12 +213,12 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public boolean diskFails() {
         return failingChores.containsKey("write to " + folder)
-                || groups.stream().anyMatch(group -> group.keeper().diskFails());
+                || groups.values().stream().anyMatch(group -> group.keeper().diskFails());
     }
 
     @Override
     public boolean holdsReplicas(int server) {
-        return IntStream.range(0, local.groups()).anyMatch(group -> directory.involves(group, server));
+        return directory.kept().current().stream().anyMatch(group -> directory.involves(group, server));
     }
 
     /** The entry, of at most 4 MiB, is not copied and must not be changed afterwards. */
@@ -241,14 +278,16 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public LogPlace applied(int group) {
-        return groups.isEmpty() ? LogPlace.NONE : keeper(group).applied();
+        return keeperOf(group).map(ReplicaKeeper::applied).orElse(LogPlace.NONE);
     }
 
     @Override
     public boolean wasUndone(int group, LogPlace place) {
         TermIndex entry = TermIndex.valueOf(place.term(), place.index());
         return local.diskRecord().restarts(group).stream().anyMatch(restart -> restart.undid(entry))
-                || (!groups.isEmpty() && keeper(group).worksWithoutLeapTo(place.term()));
+                || keeperOf(group)
+                        .filter(keeper -> keeper.worksWithoutLeapTo(place.term()))
+                        .isPresent();
     }
 
     @Override
@@ -276,8 +315,12 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         local.history().founding().problem().ifPresent(problems::add);
         lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files
                 + ". Results since then may be wrong; move the folder away to end this report"));
-        groups.forEach(group -> group.problem().ifPresent(problems::add));
-        IntStream.range(0, local.groups())
+        List<Integer> current = directory.kept().current();
+        current.stream()
+                .map(groups::get)
+                .filter(Objects::nonNull)
+                .forEach(group -> group.problem().ifPresent(problems::add));
+        current.stream()
                 .filter(directory::isStalled)
                 .forEach(group -> problems.add(Groups.name(group)
                         + " takes no entry: its leader cannot get one onto a majority of its disks"));
@@ -291,7 +334,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         }
         poker.close();
         chores.close();
-        groups.stream().map(Group::close).toList().forEach(CompletableFuture::join);
+        groups.values().stream().map(Group::close).toList().forEach(CompletableFuture::join);
         if (diskCheck.admitted()) {
             attempt("write to " + folder, diskCheck::advance);
         }
@@ -299,11 +342,59 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Nullable
     Replica replica(int group) {
-        return groups.isEmpty() ? null : keeper(group).replica();
+        return keeperOf(group).map(ReplicaKeeper::replica).orElse(null);
     }
 
     ReplicaKeeper keeper(int group) {
-        return groups.get(group).keeper();
+        return keeperOf(group).orElseThrow();
+    }
+
+    private Optional<ReplicaKeeper> keeperOf(int group) {
+        return Optional.ofNullable(groups.get(group)).map(Group::keeper);
+    }
+
+    private ReplicaFolder folderOf(int group) {
+        return new ReplicaFolder(folder, local.config().clusterId(), group);
+    }
+
+    private Group newGroup(int number) {
+        var takeover = new Takeover(number, local.liveness(), directory);
+        var keeper = new ReplicaKeeper(local, number, folderOf(number), takeover, Objects.requireNonNull(newMachine));
+        return new Group(local, number, keeper, directory, placement, feeding, poker);
+    }
+
+    /** A group is made once in a run, and is begun before any request can reach it. */
+    private void hostNamed() {
+        Map<Integer, List<Run>> now = named;
+        if (now.equals(hosted)) {
+            return;
+        }
+        hosted = now;
+        directory.keep(now, runs.own());
+        now.forEach((number, founders) -> {
+            if (!directory.kept().isForgotten(number) && !groups.containsKey(number)) {
+                Group group = newGroup(number);
+                if (founders.contains(runs.own())) {
+                    group.begin(founders.stream().map(Run::server).toList());
+                }
+                groups.put(number, group);
+            }
+        });
+    }
+
+    private void deleteForgotten() throws IOException {
+        KeptGroups kept = directory.kept();
+        for (Map.Entry<Integer, Group> group : groups.entrySet()) {
+            if (kept.isForgotten(group.getKey())) {
+                group.getValue().close().exceptionally(_ -> null).join();
+                ReplicaFolder files = folderOf(group.getKey());
+                files.delete();
+                files.deleteReplaced();
+                groups.remove(group.getKey());
+                failingChores.remove(checkpointOf(group.getKey()));
+            }
+        }
+        local.diskRecord().forgetGroups(kept::isForgotten);
     }
 
     private CompletableFuture<byte[]> handle(int caller, byte[] request) {
@@ -312,8 +403,12 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         }
         // A server that a restore has left out may have later terms. It may only ask.
         boolean heeded = local.isMember(caller) || Messenger.kind(request) == Messenger.Kind.STATUS;
-        return heeded && diskCheck.admitted() && !local.solitude().lasts()
-                ? groups.get(Messenger.group(request)).handle(request)
+        Group group = groups.get(Messenger.group(request));
+        return group != null
+                        && heeded
+                        && diskCheck.admitted()
+                        && !local.solitude().lasts()
+                ? group.handle(request)
                 : CompletableFuture.completedFuture(Messenger.REFUSED);
     }
 
@@ -326,7 +421,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         long brokenAt = local.listBrokenAtMillis();
         if (brokenAt > listBrokenAtMillis) {
             listBrokenAtMillis = brokenAt;
-            groups.forEach(Group::dropFenceIfLeftOut);
+            groups.values().forEach(Group::dropFenceIfLeftOut);
             directory.forgetLeadersUnless(local::countsMostOf);
         }
     }
@@ -334,7 +429,10 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private void poke() {
         local.history().refresh();
         leaveLostHistory();
-        var claims = groups.stream().flatMap(group -> group.claim().stream()).toList();
+        hostNamed();
+        var claims = groups.values().stream()
+                .flatMap(group -> group.claim().stream())
+                .toList();
         if (!local.isMember(local.self())) {
             directory.forget();
         } else if (local.solitude().lasts()) {
@@ -344,8 +442,14 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         }
         if (takesPart()) {
             placement.refresh(LocalServer.millis());
-            groups.forEach(Group::poke);
+            groups.values().forEach(Group::poke);
         }
+        List<Integer> replaying = groups.entrySet().stream()
+                .filter(group -> group.getValue().isReplaying()
+                        && directory.leader(group.getKey()).isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
+        runs.announce(takesPart() && !diskFails(), replaying);
     }
 
     private void pokeSoon() {
@@ -376,7 +480,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private void setAsideFork() throws IOException {
-        for (Group group : groups) {
+        for (Group group : groups.values()) {
             group.setAsideFork();
         }
         lost = ReplicaFolder.setAsideIn(folder);
@@ -389,10 +493,14 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private void checkpoint() {
-        for (int group = 0; group < groups.size(); group++) {
+        for (int group : groups.keySet()) {
             Replica replica = replica(group);
-            attempt("save a checkpoint of " + Groups.name(group), replica == null ? () -> {} : replica::checkpoint);
+            attempt(checkpointOf(group), replica == null ? () -> {} : replica::checkpoint);
         }
+    }
+
+    private static String checkpointOf(int group) {
+        return "save a checkpoint of " + Groups.name(group);
     }
 
     private void repeat(ScheduledExecutorService on, String what, long everyMillis, Chore chore) {

@@ -10,7 +10,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's files: our checkpoint, and beside it the folder in which Ratis keeps its log and its vote. */
@@ -46,6 +48,15 @@ final class ReplicaFolder {
     /** The folders of {@link #setAside}. */
     static List<Path> setAsideIn(Path parent) throws IOException {
         return list(parent, LOST_PREFIX + "*");
+    }
+
+    /** The groups that have any files there, but for those that were set aside. */
+    static Set<Integer> groupsIn(Path parent) throws IOException {
+        return list(parent, "{,new-,replaced-}" + PREFIX + "*").stream()
+                .map(files -> String.valueOf(files.getFileName()).replaceFirst(".*?" + PREFIX, ""))
+                .filter(number -> number.matches("\\d{1,9}"))
+                .map(Integer::valueOf)
+                .collect(Collectors.toSet());
     }
 
     Path root() {

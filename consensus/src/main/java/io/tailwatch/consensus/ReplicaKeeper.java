@@ -210,6 +210,19 @@ final class ReplicaKeeper {
         }
     }
 
+    /**
+     * Begins a new generation empty. Only a run that the control log names may, and only as it first hears of the group: it
+     * has then promised nothing, and needs nobody's proof.
+     */
+    void begin(List<Integer> voters) throws IOException {
+        Snapshot founding = Snapshot.founding(voters);
+        folder.install(founding, false);
+        local.diskRecord().setMark(group, DiskRecord.Mark.FOUNDED);
+        local.diskRecord().save();
+        open();
+        gate.setFence(new Fence(founding.at().getTerm(), founding.at(), Fence.Leeway.NONE));
+    }
+
     /** Applies what this disk knows to be committed, without waiting for a leader. Only a fence vouches for the disk. */
     void replay(Replica open) {
         if (gate.hasFence()) {

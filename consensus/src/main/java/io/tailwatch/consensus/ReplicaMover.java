@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.jspecify.annotations.Nullable;
@@ -28,18 +27,14 @@ final class ReplicaMover {
     private final int group;
     private final TargetPlacement placement;
     private final LeaderDirectory directory;
-    /** Shared by this server's groups, so that it feeds one new replica at a time. */
-    private final AtomicBoolean feeding;
-
-    private final AtomicBoolean feeds = new AtomicBoolean();
+    private final Feeding feeding;
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> step = CompletableFuture.completedFuture(null);
     private volatile List<Integer> joining = List.of();
     private volatile long retryAt = LocalServer.millis();
     private long majorityAt = LocalServer.millis();
 
-    ReplicaMover(
-            LocalServer local, int group, TargetPlacement placement, LeaderDirectory directory, AtomicBoolean feeding) {
+    ReplicaMover(LocalServer local, int group, TargetPlacement placement, LeaderDirectory directory, Feeding feeding) {
         this.local = local;
         this.group = group;
         this.placement = placement;
@@ -81,7 +76,7 @@ final class ReplicaMover {
         }
         if (!joining.isEmpty() && replica.voters().containsAll(joining)) {
             // The change may wait long for its commit, which must not hold up this server's other groups.
-            endFeeding();
+            feeding.end(group);
         }
         if (!replica.leads() || !step.isDone() || now < retryAt || !replica.votersSettled()) {
             return;
@@ -116,6 +111,7 @@ final class ReplicaMover {
         Optional<Integer> surplus = surplus(wanted, voters, ready);
         // The control group's leader has no more work than its followers, so it stays wherever it is elected.
         boolean misplaced = group != Groups.CONTROL
+                && !directory.kept().isSucceeded(group)
                 && successor.equals(OptionalInt.of(wanted.getFirst()))
                 && placement.wantsLeadMoved(directory.shardsLedBy(local.self()), wanted.getFirst());
         boolean leaving = surplus.equals(Optional.of(local.self()));
@@ -186,26 +182,19 @@ final class ReplicaMover {
     private void add(Replica replica, List<Integer> voters, int server) throws IOException {
         if (directory.areMostlyStrangers(voters)
                 || directory.joining(server) >= MAX_JOINING_ONE_SERVER
-                || !feeding.compareAndSet(false, true)) {
+                || !feeding.tryToBegin(group, directory.kept())) {
             return;
         }
         LOG.info("Adding server {} to {}", server, Groups.name(group));
         joining = List.of(server);
-        feeds.set(true);
         try {
             begin(replica.setVoters(
                     Stream.concat(voters.stream(), Stream.of(server)).toList()));
         } finally {
             step = Futures.after(step, (_, _) -> {
                 joining = List.of();
-                endFeeding();
+                feeding.end(group);
             });
-        }
-    }
-
-    private void endFeeding() {
-        if (feeds.getAndSet(false)) {
-            feeding.set(false);
         }
     }
 

@@ -12,7 +12,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** The {@link Placement} for the servers that are available now. */
@@ -56,9 +58,33 @@ final class TargetPlacement {
         return !withoutRegion.contains(to) && leads > Collections.max(wanted.values());
     }
 
-    /** The servers that should hold the group, with its leader first. */
+    /** The servers that should hold the group, with its leader first. All generations of a shard have the same. */
     List<Integer> of(int group) {
-        return groups.get(group);
+        return groups.get(group == Groups.CONTROL ? 0 : 1 + Groups.shardOf(group));
+    }
+
+    /** See {@link HostedGroups#foundersFor}. Servers that stand in come from other zones if they can, and differ by shard. */
+    List<Run> foundersFor(int shard, IntFunction<OptionalLong> runOf) {
+        List<Integer> wanted = of(Groups.of(shard, 0));
+        List<Run> able = new ArrayList<>();
+        for (Member member : liveness.members()) {
+            runOf.apply(member.id()).ifPresent(id -> able.add(new Run(member.id(), id)));
+        }
+        Collections.rotate(able, -shard);
+        Zones zones = Zones.of(liveness.members());
+        List<Run> founders = new ArrayList<>();
+        while (founders.size() < Placement.SHARD_REPLICAS && !able.isEmpty()) {
+            Set<String> taken =
+                    founders.stream().map(run -> zones.nameOf(run.server())).collect(Collectors.toSet());
+            Run next = Collections.min(
+                    able,
+                    Comparator.<Run, Boolean>comparing(run -> !wanted.contains(run.server()))
+                            .thenComparing(run -> !countsOn(run.server()))
+                            .thenComparing(run -> taken.contains(zones.nameOf(run.server()))));
+            able.remove(next);
+            founders.add(next);
+        }
+        return List.copyOf(founders);
     }
 
     /** Whether the placement takes the server for available, as it does for a while after it has gone down. */

@@ -238,6 +238,21 @@ final class TestCluster implements AutoCloseable {
         running.put(server, groups);
     }
 
+    /** Tells these servers which groups the control log keeps. */
+    void host(Map<Integer, List<Run>> foundersByGroup, int... servers) {
+        Arrays.stream(servers).forEach(server -> get(server).host(foundersByGroup));
+    }
+
+    List<Run> runsOf(int... servers) {
+        await(
+                "the servers' runs",
+                () -> Arrays.stream(servers)
+                        .allMatch(server -> get(server).runOf(server).isPresent()));
+        return Arrays.stream(servers)
+                .mapToObj(server -> new Run(server, get(server).runOf(server).orElseThrow()))
+                .toList();
+    }
+
     void add() {
         members.add(LocalNetworks.member(members.size()));
         running.keySet()

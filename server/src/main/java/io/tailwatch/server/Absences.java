@@ -21,7 +21,7 @@ final class Absences {
     private static final Duration REPORTED_AFTER = Duration.ofSeconds(10);
 
     private final int self;
-    private final int groupCount;
+    private final int shards;
     private final Liveness liveness;
     private final HostedGroups groups;
     private final LongSupplier nanos;
@@ -33,7 +33,7 @@ final class Absences {
 
     Absences(int self, int shards, Liveness liveness, HostedGroups groups, LongSupplier nanos) {
         this.self = self;
-        this.groupCount = shards + 1;
+        this.shards = shards;
         this.liveness = liveness;
         this.groups = groups;
         this.nanos = nanos;
@@ -76,7 +76,7 @@ final class Absences {
         if (groups.leader(Groups.CONTROL).isEmpty()) {
             found.put(Groups.name(Groups.CONTROL), "has no leader, so streams pause");
         }
-        for (int group = 0; group < groupCount; group++) {
+        for (int group : groups.current(shards).toArray()) {
             List<Integer> absent = groups.absentFrom(group);
             if (!absent.isEmpty()) {
                 found.putIfAbsent(

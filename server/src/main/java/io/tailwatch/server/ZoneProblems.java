@@ -7,7 +7,6 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Why a cluster that has zones would not survive the loss of one just now. */
 final class ZoneProblems {
@@ -18,7 +17,7 @@ final class ZoneProblems {
         Zones zones = Zones.of(liveness.members());
         return !zones.equals(Zones.NONE)
                 && keepsItsMajority(zones, liveness)
-                && IntStream.rangeClosed(0, shards)
+                && groups.current(shards)
                         .allMatch(group -> groups.leader(group).isPresent()
                                 && !groups.hasVotersToMove(group)
                                 && survivesAnyLoss(zones, groups.voters(group), groups.replicas(group)));
@@ -44,7 +43,7 @@ final class ZoneProblems {
         if (zones.equals(Zones.NONE)) {
             return Optional.empty();
         }
-        long exposed = IntStream.rangeClosed(0, shards)
+        long exposed = groups.current(shards)
                 .mapToObj(groups::replicas)
                 .filter(voters -> !voters.isEmpty() && !zones.leaveAMajority(voters))
                 .count();

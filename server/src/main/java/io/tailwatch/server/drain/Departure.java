@@ -12,7 +12,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** A server that has been told to stop, from then until nothing depends on it. It keeps its replicas, to come back to. */
 final class Departure {
@@ -62,7 +61,7 @@ final class Departure {
 
     /** On the manual clock a lost region costs nothing but time, and no tick may come in which to move it. */
     private boolean isNeeded() {
-        return IntStream.rangeClosed(0, parts.shards()).anyMatch(this::isNeededBy)
+        return parts.groups().current(parts.shards()).anyMatch(this::isNeededBy)
                 || (!parts.clock().manual()
                         && parts.clusterState()
                                 .get()
