@@ -7,6 +7,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Origin;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,7 +48,10 @@ public record ClusterState(
 
     static ClusterState founding(ClusterConfig config) {
         var membership = new Membership(0, config.members(), Set.of(), Set.of());
-        Tenure tenure = config.origin() == null ? Tenure.FOUNDER : Tenure.SUCCESSOR;
+        Origin origin = config.origin();
+        Tenure tenure = origin == null
+                ? Tenure.FOUNDER
+                : origin.urls().isEmpty() ? Tenure.SUCCESSOR : Tenure.standbyOf(origin.predecessor(), origin.urls());
         return new ClusterState(-1, -1, -1, List.of(), null, membership, Generations.FIRST, tenure);
     }
 

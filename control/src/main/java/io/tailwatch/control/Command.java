@@ -39,6 +39,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Suspend.class),
     @JsonSubTypes.Type(Command.Resume.class),
     @JsonSubTypes.Type(Command.Renew.class),
+    @JsonSubTypes.Type(Command.Limit.class),
+    @JsonSubTypes.Type(Command.Confirm.class),
+    @JsonSubTypes.Type(Command.Follow.class),
+    @JsonSubTypes.Type(Command.Copied.class),
     @JsonSubTypes.Type(Command.TakeOver.class)
 })
 public sealed interface Command {
@@ -150,9 +154,27 @@ public sealed interface Command {
     /** Names the successor of a suspended generation. */
     record Renew(int shard, int generation, List<Run> founders) implements Command {}
 
+    /** Offers all ticks from this one on to a standby. The entry that fixes the tick before it hands over, or drops it. */
+    record Limit(long tick, String successor, List<String> urls) implements Command {}
+
+    /** The standby is whole, and the limit is near. */
+    record Confirm(long tick, String successor) implements Command {}
+
+    /** Makes a cluster that has handed over at that tick its successor's standby. The successor must have taken over. */
+    record Follow(long tick, String successor) implements Command {}
+
+    /**
+     * A standby has the queries of all ticks up to this one, and their positions from {@code knownFrom} on. That fixes
+     * and closes them.
+     *
+     * @param lead of the source's versions over the time, which a forced takeover must pass
+     */
+    record Copied(String source, long tick, long knownFrom, boolean alike, long lead) implements Command {}
+
     /**
      * Makes a cluster that follows the owner of all ticks from the first on.
      *
+     * @param knownFrom a standby that has been handed over to keeps its own
      * @param pastVersion the newest that the predecessor is known to have given
      * @param lead of the predecessor's versions over the time
      * @param mayLackChanges as after a restore; a change that names any earlier version is then turned away

@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;
@@ -105,6 +106,11 @@ public interface QueryBook {
     /** Changes when the cluster is founded, is restored or accepts a loss. Empty while that is not known. */
     default String history() {
         return "";
+    }
+
+    /** Which ticks, and whose queries, are this cluster's. */
+    default Tenure tenure() {
+        return Tenure.FOUNDER;
     }
 
     /** The newest tick whose set of queries can no longer change, or -1. */

@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
@@ -202,6 +203,11 @@ public final class ReplicatedQueryBook implements QueryBook {
     @Override
     public long forgottenThrough() {
         return view.state().queries().forgottenThrough();
+    }
+
+    @Override
+    public Tenure tenure() {
+        return view.clusterState().tenure();
     }
 
     @Override

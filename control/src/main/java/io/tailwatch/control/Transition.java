@@ -111,6 +111,11 @@ final class Transition {
             case Command.Resume(int shard, int generation) -> change(shard, line -> line.resuming(generation));
             case Command.Renew(int shard, int generation, var founders) ->
                 change(shard, line -> line.renewing(generation, founders, clusterState.fixedThrough()));
+            case Command.Limit(long tick, String successor, var urls) ->
+                change(tenure().limiting(tick, successor, urls, clusterState.fixedThrough()));
+            case Command.Confirm(long tick, String successor) -> change(tenure().confirming(tick, successor));
+            case Command.Follow(long tick, String successor) -> change(tenure().following(successor, tick));
+            case Command.Copied copied -> note(copied);
             case Command.TakeOver order -> takeOver(order);
             case Command.AddMember(Member member) ->
                 clusterState = clusterState.with(clusterState.membership().adding(member));
@@ -139,7 +144,8 @@ final class Transition {
     /** Only the cluster's own ticks. */
     private void fix(long tick) {
         if (clusterState.tenure().role() == Tenure.Role.OWNING) {
-            fixThrough(Math.min(tick, clusterState.tenure().lastTick()));
+            change(tenure().reaching(tick));
+            fixThrough(Math.min(tick, tenure().lastTick()));
         }
     }
 
@@ -153,14 +159,35 @@ final class Transition {
         clusterState = clusterState.with(clusterState.generations().changing(shard, step));
     }
 
+    private Tenure tenure() {
+        return clusterState.tenure();
+    }
+
+    private void change(Tenure next) {
+        clusterState = clusterState.with(next);
+    }
+
+    private void note(Command.Copied copied) {
+        Tenure next = tenure().copying(copied.source(), copied.tick(), copied.knownFrom(), copied.alike());
+        if (!next.equals(tenure())) {
+            change(next);
+            lead = Math.max(lead, copied.lead());
+            fixThrough(copied.tick());
+        }
+    }
+
+    /** An order for a tick that is fixed is from an earlier time that this cluster followed. */
     private void takeOver(Command.TakeOver order) {
-        if (clusterState.tenure().role() != Tenure.Role.FOLLOWING) {
+        if (tenure().role() != Tenure.Role.FOLLOWING || order.firstTick() <= clusterState.fixedThrough()) {
             return;
         }
         version = Math.max(version + Math.max(0, order.lead() - lead), order.pastVersion() + 1);
         lead = Math.max(lead, order.lead());
         changes = order.mayLackChanges() ? RecentChanges.allForgottenAt(version) : changes;
-        clusterState = clusterState.with(new Tenure(Tenure.Role.OWNING, order.firstTick(), order.knownFrom(), null));
+        change(
+                order.mayLackChanges() || tenure().copy() == null
+                        ? tenure().replacing(order.firstTick(), order.knownFrom())
+                        : tenure().succeeding(order.firstTick()));
         fixThrough(order.firstTick() - 1);
     }
 

@@ -50,7 +50,7 @@ final class ConflictRation {
     /** What the sender may learn of the outcomes that the table gave. */
     Outcomes disclose(long sender, PackedPositions batch, Outcomes found) {
         long now = nanos.getAsLong();
-        boolean stranger = sender != PositionLog.TRUSTED;
+        boolean stranger = sender != PositionLog.TRUSTED && sender != PositionLog.COPIER;
         if (!found.any(ConflictRation::compares) && !(stranger && accounts.containsKey(sender))) {
             return found;
         }

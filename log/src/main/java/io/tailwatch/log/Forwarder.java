@@ -48,7 +48,8 @@ final class Forwarder {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
         long now = parts.liveness().nowMillis();
-        long sendBy = parts.rounds().sendByMillis(save.tick(), now);
+        // A copy is a whole shard's tick, and its close waits for it.
+        long sendBy = sender == PositionLog.COPIER ? now : parts.rounds().sendByMillis(save.tick(), now);
         Holding holding = save.tick() <= parts.clock().closed()
                 ? late
                 : sendBy < parts.rounds().endMillis(now) ? closing : timely;

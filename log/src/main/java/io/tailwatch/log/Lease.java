@@ -35,7 +35,7 @@ public record Lease(long fixedThrough, Generations generations, Tenure tenure) {
      */
     public boolean isWhole(long firstTick, long lastTick) {
         long from = Math.max(0, firstTick);
-        return tenure.knownFrom() <= from
+        return tenure.vouchesFor(from, lastTick)
                 && generations.lines().values().stream()
                         .allMatch(line -> line.at(lastTick)
                                 .filter(generation -> generation.firstTick() <= from)

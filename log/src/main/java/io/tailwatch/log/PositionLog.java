@@ -9,6 +9,9 @@ public interface PositionLog {
     /** Stands for every sender that may read vehicles' places anyway, as all may in a cluster without tokens. */
     long TRUSTED = 0;
 
+    /** A standby's own servers. They alone save in the ticks that are not their cluster's. Tokens get odd numbers. */
+    long COPIER = 2;
+
     /** A saved position. */
     record Saved(long tick, long point) {}
 

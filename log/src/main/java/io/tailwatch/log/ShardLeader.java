@@ -149,6 +149,8 @@ final class ShardLeader {
                 offer.outcomes.complete(Outcomes.NOT_PROPOSED);
             } else if (tick <= Math.max(sealed, table.sealed()) || (!offer.timely && tick <= closed)) {
                 tooLate.add(offer);
+            } else if (!parts.clock().manual() && lease.tenure().owns(tick) == (offer.sender == PositionLog.COPIER)) {
+                offer.outcomes.complete(Outcomes.NOT_PROPOSED);
             } else if (noDisk) {
                 offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
             } else {

@@ -7,7 +7,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Which ticks have closed, as one server sees it. On the wall clock that follows from the majority's time. On the manual clock a
+ * Which ticks have closed, as one server sees it. On the wall clock that follows from the majority's time, within the {@link Tenure}. On the manual clock a
  * client closes them, through the control group, and no tick has a time. Thread-safe.
  */
 public final class TickClock {
@@ -38,7 +38,11 @@ public final class TickClock {
 
     /** The newest tick that should be closed by now, or -1. Shard leaders seal up to it. */
     public long closed() {
-        return manual() ? closedByClient.get() : schedule.lastClosedAt(liveness.nowMillis());
+        return manual()
+                ? closedByClient.get()
+                : Math.min(
+                        schedule.lastClosedAt(liveness.nowMillis()),
+                        lease.tenure().lastToClose());
     }
 
     /** The newest tick whose results may have gone out, or -1. The log keeps what later and resumable results need. */
@@ -71,7 +75,13 @@ public final class TickClock {
     }
 
     public void grant(Lease newest) {
+        boolean copied = lease.tenure().copies()
+                && newest.tenure().lastToClose() > lease.tenure().lastToClose();
+        boolean unlimited = lease.tenure().limit() != null && newest.tenure().limit() == null;
         lease = newest;
+        if (copied || unlimited) {
+            listeners.forEach(Runnable::run);
+        }
     }
 
     /** Takes the tick that is the manual clock's current one until the first close, or -1. */
@@ -94,7 +104,7 @@ public final class TickClock {
     }
 
     long millisUntilCloseOf(long tick) {
-        return manual() ? NEVER : -millisSinceClose(tick);
+        return manual() || tick > lease.tenure().lastToClose() ? NEVER : -millisSinceClose(tick);
     }
 
     /** Whether the tick is further ahead than the wall clock would allow, whose current tick is up to two after the closed one. */

@@ -8,6 +8,7 @@ import io.tailwatch.control.MapPlan;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.log.Retention;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.Census;
@@ -170,6 +171,9 @@ public final class Steering {
      * election before regions need its queries.
      */
     private Optional<Command> nextTick(ClusterState state) {
+        if (state.tenure().role() != Tenure.Role.OWNING) {
+            return Optional.empty();
+        }
         if (!parts.clock.manual()) {
             long now = parts.clock.schedule().tickAt(parts.liveness.nowMillis());
             return state.fixedThrough() < now && !parts.liveness.mayBeAhead()

@@ -69,7 +69,7 @@ final class QueryRoutes {
 
     CompletableFuture<?> version() {
         Refusal.requireMajority(parts.liveness());
-        return book.version().thenApply(QueryJson.Version::new);
+        return book.version().whenComplete((_, _) -> requireOwnership()).thenApply(QueryJson.Version::new);
     }
 
     /** The first of the feed's queries that stand or are yet to start. */
@@ -87,7 +87,11 @@ final class QueryRoutes {
     /** Completes when this server knows of every change that any server has acknowledged. */
     CompletableFuture<Void> sync() {
         Refusal.requireMajority(parts.liveness());
-        return Refusal.unavailableIfFails(book.sync(), "read the queries");
+        return Refusal.unavailableIfFails(book.sync(), "read the queries").thenRun(this::requireOwnership);
+    }
+
+    void requireOwnership() {
+        Ownership.require(book.tenure());
     }
 
     static long id(RoutingContext request) {
