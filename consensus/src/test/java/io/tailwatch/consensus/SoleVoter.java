@@ -1,8 +1,11 @@
 package io.tailwatch.consensus;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -11,49 +14,69 @@ import java.util.stream.IntStream;
 
 /** Groups whose one voter is server 0, and which commit at once. */
 public final class SoleVoter implements HostedGroups {
+    /** Groups that have no leader, and no replica that answers. */
+    public final Set<Integer> leaderless;
+
     public boolean leads;
     private final int groups;
-    private List<Machine> machines = List.of();
+    private final Map<Integer, Machine> machines = new HashMap<>();
     private IntFunction<Machine> newMachine = _ -> {
         throw new IllegalStateException("not started");
     };
     private long index;
 
     public SoleVoter(int self, int groups) {
+        this(self, groups, new HashSet<>());
+    }
+
+    private SoleVoter(int self, int groups, Set<Integer> leaderless) {
         leads = self == 0;
         this.groups = leads ? groups : 0;
+        this.leaderless = leaderless;
+    }
+
+    /** The same groups, on another server. */
+    public SoleVoter seenFrom(int server) {
+        return new SoleVoter(server, groups, leaderless);
     }
 
     @Override
     public void start(IntFunction<Machine> newMachine) {
         this.newMachine = newMachine;
-        machines =
-                new ArrayList<>(IntStream.range(0, groups).mapToObj(newMachine).toList());
+        IntStream.range(0, groups).forEach(group -> machines.put(group, newMachine.apply(group)));
+    }
+
+    @Override
+    public void host(Map<Integer, List<Run>> foundersByGroup) {
+        if (groups > 0) {
+            foundersByGroup.keySet().forEach(group -> machines.computeIfAbsent(group, newMachine::apply));
+        }
     }
 
     /** The group goes on from an empty log, as when an operator accepts the loss of its disks. */
     public void loseAll(int group) {
-        machines.set(group, newMachine.apply(group)).close();
+        Objects.requireNonNull(machines.put(group, newMachine.apply(group))).close();
     }
 
     @Override
     public CompletableFuture<byte[]> propose(int group, byte[] entry) {
-        return CompletableFuture.completedFuture(machines.get(group).apply(++index, ByteBuffer.wrap(entry)));
+        return CompletableFuture.completedFuture(
+                Objects.requireNonNull(machines.get(group)).apply(++index, ByteBuffer.wrap(entry)));
     }
 
     @Override
     public boolean leads(int group) {
-        return leads;
+        return leads && !leaderless.contains(group);
     }
 
     @Override
     public OptionalInt leader(int group) {
-        return OptionalInt.of(0);
+        return leaderless.contains(group) ? OptionalInt.empty() : OptionalInt.of(0);
     }
 
     @Override
     public List<Integer> replicas(int group) {
-        return List.of(0);
+        return leaderless.contains(group) ? List.of() : List.of(0);
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
@@ -215,13 +216,19 @@ public final class ShardedLog implements PositionLog {
         return ask(PathQuestion.positions(shard, tick), reader::readUnlessAway, PathQuestion::positionsIn);
     }
 
-    /** Counts a closed tick's paths. It waits and fails like {@link #readPaths}. */
+    /** Counts a closed tick's paths, but for those of absent shards. It waits and fails like {@link #readPaths}. */
     public CompletableFuture<Census> census(long tick) {
         List<CompletableFuture<byte[]>> reads = IntStream.range(0, shards.count())
-                .mapToObj(shard -> reader.read(new PathQuestion(shard, tick, PathQuestion.Kind.CENSUS, new byte[0])))
+                .mapToObj(shard ->
+                        reader.readUnlessAway(new PathQuestion(shard, tick, PathQuestion.Kind.CENSUS, new byte[0])))
+                .toList();
+        List<CompletableFuture<byte[]>> counts = reads.stream()
+                .map(read -> read.exceptionallyCompose(failure -> Failures.cause(failure) instanceof AwayException
+                        ? CompletableFuture.completedFuture(new Census(List.of()).encode())
+                        : read))
                 .toList();
         CompletableFuture<Census> census =
-                Futures.all(reads).thenApplyAsync(Census::of, parts.platform().workers(Priority.LIVE));
+                Futures.all(counts).thenApplyAsync(Census::of, parts.platform().workers(Priority.LIVE));
         Futures.when(census, (_, _) -> reads.forEach(read -> read.cancel(false)));
         return census;
     }

@@ -17,6 +17,9 @@ public final class PendingMerge {
     Matches best = Matches.NONE;
     long remoteNanos;
 
+    /** Whether no region that has answered lacked a position. */
+    boolean whole = true;
+
     private int awaited;
 
     /** It waits for those servers, and for the search here. */
@@ -31,7 +34,8 @@ public final class PendingMerge {
     }
 
     /** Takes one region's matches, and says whether they were the last. */
-    synchronized boolean merge(Matches matches, long extraNanos) {
+    synchronized boolean merge(Matches matches, long extraNanos, boolean regionIsWhole) {
+        whole &= regionIsWhole;
         best = best.merge(matches, k);
         remoteNanos += extraNanos;
         return --awaited == 0;

@@ -19,7 +19,7 @@ public final class ProbeAnswer {
         long nanos;
     }
 
-    /** For each probe that was answered: its place in the batch, what it took beyond an ordinary one, and its matches. */
+    /** Whether the region has every shard, and then for each probe that was answered: its place in the batch, what it took beyond an ordinary one, and its matches. */
     public final CompletableFuture<byte[]> reply = new CompletableFuture<>();
 
     private final Watches watches;
@@ -32,7 +32,8 @@ public final class ProbeAnswer {
     private final ByteWriter found = new ByteWriter(256);
     private int answered;
 
-    ProbeAnswer(Watches watches, long tick, byte[] request, Agenda agenda) {
+    ProbeAnswer(Watches watches, long tick, boolean hasEveryShard, byte[] request, Agenda agenda) {
+        found.unsigned(hasEveryShard ? 1 : 0);
         this.watches = watches;
         this.tick = tick;
         this.request = request;

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -86,6 +87,11 @@ public final class Region {
         return held == null || (tick >= held.tick() && tick - held.tick() <= PathRoster.MOST_STEPS);
     }
 
+    /** See {@link PathRoster#heldTickOf}. */
+    public OptionalLong heldTickOf(int shard) {
+        return roster.heldTickOf(shard);
+    }
+
     /** Whether a load of that view would change nothing. */
     public boolean holds(RegionView want) {
         return held != null
@@ -109,6 +115,7 @@ public final class Region {
         return roster.request(shard, want);
     }
 
+    /** Any reply may be {@link PathRoster#LEFT_OUT}. No result that this region then has a part in is exact. */
     public void load(RegionView want, byte[][] replies, Workers workers) {
         boolean unfetched = !roster.hasFetched(want);
         roster.apply(want, replies, queries, loader(workers), workers);
@@ -180,7 +187,7 @@ public final class Region {
                 next == null ? null : comingOwners,
                 server,
                 now.tick(),
-                logIsWhole);
+                logIsWhole && roster.hasEveryShard());
         TickSearch search =
                 new TickSearch(here, agenda, queries.ownedUnder(Objects.requireNonNull(owners), now.tick(), workers));
         search.begin(known);
@@ -195,7 +202,7 @@ public final class Region {
 
     /** Puts a {@link ProbeBatch#request} on the agenda. Its region must hold the same tick under the same map. */
     public ProbeAnswer answer(byte[] request, Agenda agenda) {
-        return new ProbeAnswer(watches, Objects.requireNonNull(held).tick(), request, agenda);
+        return new ProbeAnswer(watches, Objects.requireNonNull(held).tick(), roster.hasEveryShard(), request, agenda);
     }
 
     /** Keeps some of {@link TickSearch#takeNotices}, of that tick, for the next {@link #prepare}. For any thread. */

@@ -118,10 +118,12 @@ public final class TickSearch {
     /** The queries that the reply leaves out get no result. */
     public void accept(ProbeBatch batch, byte[] reply) {
         agenda.addMerge(step(() -> {
-            for (ByteReader in = new ByteReader(reply); in.hasMore(); ) {
+            ByteReader in = new ByteReader(reply);
+            boolean whole = in.hasMore() && in.unsignedInt() == 1;
+            while (in.hasMore()) {
                 PendingMerge pending = batch.merges().get(in.unsignedInt());
                 long extraNanos = in.unsigned();
-                merge(pending, Matches.read(in), extraNanos);
+                merge(pending, Matches.read(in), extraNanos, whole);
             }
         }));
     }
@@ -200,10 +202,10 @@ public final class TickSearch {
         Matches foundHere = local.search(here.watches, here.tick, guessDm);
         PendingMerge pending = probe(index, foundHere.bar(k, guessDm));
         if (pending != null) {
-            merge(pending, foundHere, 0);
+            merge(pending, foundHere, 0, here.whole);
         } else if (foundHere.size() == k || guessDm == Watch.NO_LIMIT) {
             local.found(Watch.NO_LIMIT, 0);
-            finish(index, foundHere);
+            finish(index, foundHere, here.whole);
         } else {
             search(index, Watch.NO_LIMIT);
         }
@@ -252,22 +254,22 @@ public final class TickSearch {
         }
     }
 
-    private void merge(PendingMerge pending, Matches matches, long extraNanos) {
-        if (!pending.merge(matches, extraNanos)) {
+    private void merge(PendingMerge pending, Matches matches, long extraNanos, boolean whole) {
+        if (!pending.merge(matches, extraNanos, whole)) {
             return;
         }
         int index = pending.index;
         LocalQuery local = queries.get(index);
         if (pending.settled()) {
             local.found(pending.best.bar(local.query.k(), Watch.NO_LIMIT), pending.remoteNanos);
-            finish(index, pending.best);
+            finish(index, pending.best, pending.whole);
         } else {
             long raisedDm = local.raise(pending.limitDm);
             agenda.addSearch(ranks[index], step(() -> search(index, raisedDm)));
         }
     }
 
-    private void finish(int index, Matches best) {
+    private void finish(int index, Matches best, boolean whole) {
         LocalQuery local = queries.get(index);
         if (here.next != null && local.extraNanos > 0) {
             giveNotice(local, here.next, best.bar(local.query.k(), Watch.NO_LIMIT));
@@ -278,7 +280,7 @@ public final class TickSearch {
                 new Result(
                         local.query.id(),
                         here.tick,
-                        here.whole ? Status.EXACT : Status.INCOMPLETE,
+                        whole ? Status.EXACT : Status.INCOMPLETE,
                         silentTicks,
                         best.vehicles(),
                         best.scoresDm(),

@@ -7,6 +7,7 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.PathRoster;
 import io.tailwatch.paths.handoff.PathServer;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.paths.store.PositionTable;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
 /** Shards and regions in one thread, with messages passed by hand. */
@@ -31,6 +33,9 @@ final class SteppedCluster {
     private final Map<Integer, Region> regions = new TreeMap<>();
     private int probes;
 
+    /** By server and shard. */
+    BiPredicate<Integer, Integer> leavesOut = (_, _) -> false;
+
     SteppedCluster(RoadIndex roads, Window window) {
         this.roads = roads;
         this.window = window;
@@ -38,6 +43,10 @@ final class SteppedCluster {
             tables.add(new PositionTable(window));
             shards.add(new PathServer(tables.getLast(), window, roads.plane()));
         }
+    }
+
+    static int shardOf(long vehicle) {
+        return (int) (vehicle % SHARDS);
     }
 
     void storeAndSeal(PositionBatch batch) {
@@ -49,8 +58,7 @@ final class SteppedCluster {
         for (int i = 0; i < batch.size(); i++) {
             long vehicle = batch.vehicles()[i];
             long point = roads.graph().point(batch.edgeIds()[i], batch.offsetsDm()[i]);
-            tables.get((int) (vehicle % SHARDS))
-                    .store(batch.tick(), new long[] {vehicle}, new long[] {point}, 1, new byte[1]);
+            tables.get(shardOf(vehicle)).store(batch.tick(), new long[] {vehicle}, new long[] {point}, 1, new byte[1]);
         }
     }
 
@@ -67,7 +75,11 @@ final class SteppedCluster {
         for (int server : want.map().servers()) {
             Region region = regions.computeIfAbsent(server, _ -> new Region(roads, window, SHARDS, server));
             byte[][] replies = new byte[SHARDS][];
-            Arrays.setAll(replies, shard -> shards.get(shard).answer(region.request(shard, want)));
+            Arrays.setAll(
+                    replies,
+                    shard -> leavesOut.test(server, shard)
+                            ? PathRoster.LEFT_OUT
+                            : shards.get(shard).answer(region.request(shard, want)));
             region.load(want, replies, Workers.INLINE);
         }
     }

@@ -33,7 +33,7 @@ public record Census(List<Stretch> stretches) {
     }
 
     /** The first byte is not 0, which stands for a refusal. */
-    byte[] encode() {
+    public byte[] encode() {
         ByteWriter out = new ByteWriter(16 * stretches.size()).unsigned(1);
         stretches.forEach(each ->
                 out.unsigned(each.start.key()).unsigned(each.start.vehicle()).unsigned(each.paths));

@@ -2,6 +2,7 @@ package io.tailwatch.paths.handoff;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -16,7 +17,7 @@ public record PathCount(long arrivals, boolean withheld) {
     private static final int WITHHELD = 2;
 
     /** Of all these replies together. */
-    public static PathCount of(List<byte[]> replies) {
+    public static PathCount of(Collection<byte[]> replies) {
         List<PathCount> counts =
                 replies.stream().map(ByteReader::new).map(PathCount::read).toList();
         return new PathCount(

@@ -7,8 +7,10 @@ import io.tailwatch.paths.map.RegionView;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class PathRoster {
     /** One load goes at most this many ticks on. Their points take as many bytes as whole windows of 60. */
     public static final int MOST_STEPS = 20;
+
+    /** Stands for a shard's reply in a load that goes without it. Its paths are dropped, and its next request starts from nothing. */
+    public static final byte[] LEFT_OUT = {};
 
     /** A reply does not lead on from what is held. A shard that has lost part of its log sends such a one. */
     public static final class MisfitException extends RuntimeException {
@@ -40,12 +45,13 @@ public final class PathRoster {
     private final int server;
     private final ShardRoster[] shards;
 
-    /** By shard. None before the first load, and then all are of one tick. */
+    /** By shard. None for one that has not been loaded, or was left out of the last load. All are of one tick. */
     private final @Nullable Share[] held;
 
     /** By shard, the tick of the view that it was last asked for ahead of time. */
     private final long[] fetchedFor;
 
+    private OptionalLong heldTick = OptionalLong.empty();
     private long migrated;
     private volatile int mostArrivals = Integer.MAX_VALUE;
 
@@ -117,9 +123,37 @@ public final class PathRoster {
         if (replies.length != shards.length) {
             throw new IllegalArgumentException(replies.length + " replies for " + shards.length + " shards");
         }
-        int[] all = new int[shards.length];
-        Arrays.setAll(all, shard -> shard);
-        apply(all, shard -> loading(shard, want), shard -> replies[shard], sink, loader, workers);
+        int[] present = IntStream.range(0, shards.length)
+                .filter(shard -> replies[shard].length > 0)
+                .toArray();
+        TickLoader withoutTheRest = (tick, changes) -> loader.load(tick, () -> {
+            IntStream.range(0, shards.length)
+                    .filter(shard -> replies[shard].length == 0)
+                    .forEach(shard -> drop(shard, sink));
+            changes.run();
+        });
+        apply(
+                want.tick(),
+                present,
+                shard -> loading(shard, want),
+                shard -> replies[shard],
+                sink,
+                withoutTheRest,
+                workers);
+    }
+
+    private void drop(int shard, PathSink sink) {
+        shards[shard].removeAll(sink);
+        held[shard] = null;
+    }
+
+    /** Empty if it holds nothing of the shard, as it was left out or nothing has been loaded. */
+    public OptionalLong heldTickOf(int shard) {
+        return held[shard] == null ? OptionalLong.empty() : heldTick;
+    }
+
+    public boolean hasEveryShard() {
+        return Arrays.stream(held).allMatch(Objects::nonNull);
     }
 
     /** The same for a sink that need not be told where one tick ends and the next begins. */
@@ -136,6 +170,7 @@ public final class PathRoster {
                     .sorted()
                     .toArray();
             apply(
+                    heldTick.orElseThrow(),
                     asked,
                     shard -> fetching(shard, coming),
                     shard -> Objects.requireNonNull(replies.get(shard)),
@@ -147,6 +182,7 @@ public final class PathRoster {
     }
 
     private void apply(
+            long tick,
             int[] asked,
             IntFunction<PathRequest> requestOf,
             IntFunction<byte[]> replyOf,
@@ -165,16 +201,16 @@ public final class PathRoster {
                 throw misfit(asked[i], replies[i], requests[i]);
             }
         }
-        int loads = (int) Math.max(1, requests[0].steps());
+        int loads = (int) Math.max(1, tick - heldTick.orElse(tick));
         for (int load = 0; load < loads; load++) {
             int step = load;
             loader.load(
-                    requests[0].want().tick() - (loads - 1 - step),
-                    () -> change(asked, replies, step, step == loads - 1, sink, workers));
+                    tick - (loads - 1 - step), () -> change(asked, replies, step, step == loads - 1, sink, workers));
         }
         for (int i = 0; i < asked.length; i++) {
             held[asked[i]] = requests[i].want();
         }
+        heldTick = OptionalLong.of(tick);
     }
 
     /** Paths leave with the first step and arrive with the last, so no work is spent on them in between. */

@@ -56,6 +56,12 @@ final class ShardRoster {
         }
     }
 
+    void removeAll(PathSink sink) {
+        Arrays.stream(sinkSlots, 0, count).forEach(sink::remove);
+        count = 0;
+        idDigest = 0;
+    }
+
     void append(Steps steps, PathSink sink) {
         int[] slots = new int[Math.min(steps.count(), APPENDED_AT_ONCE)];
         long[] points = new long[slots.length];

@@ -6,7 +6,7 @@ import java.util.Set;
 public enum Phase {
     /** Between two ticks, or with nothing to do. */
     IDLE,
-    /** Waits for every shard's part of the tick. */
+    /** Waits for the tick from every shard that is not absent. */
     READING,
     LOADING,
     /** Searches for its own queries and answers probes. */

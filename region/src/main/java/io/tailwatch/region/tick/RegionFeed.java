@@ -1,32 +1,32 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.log.ShardLine;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.handoff.PathCount;
 import io.tailwatch.paths.handoff.PathRoster;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.Region;
 import io.tailwatch.runtime.Loop;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A server's region and the reads that feed it. All shards' replies are applied together or not at all, so the region always
- * holds one whole tick, and only if there is room for them. It is for the loop, while no job is changing the region.
+ * A server's region and the reads that feed it. The shards' replies are applied together or not at all, so the region always
+ * holds one tick, and only if there is room for them. An absent shard is left out. It is for the loop, while no job is changing the region.
  */
 final class RegionFeed {
     private static final Logger LOG = LoggerFactory.getLogger(RegionFeed.class);
 
-    private record Read(CompletableFuture<List<byte[]>> replies, BiConsumer<List<byte[]>, Workers> loader) {}
+    private record Read(long tick, ShardReads shards, BiConsumer<Map<Integer, byte[]>, Workers> loader) {}
 
     /** What the replies come to, beside the region's room. */
     enum Fit {
@@ -44,18 +44,18 @@ final class RegionFeed {
     private final TickParts parts;
     private final Loop loop;
     private final Runnable onReplies;
+    private final List<Integer> allShards;
     private @Nullable Region region;
     private @Nullable Read read;
     private volatile boolean misfit;
     /** Whether the last replies were too many. The next are then only counted at first. */
     private boolean crowded;
 
-    private @Nullable CompletableFuture<?> rollCall;
-
     RegionFeed(TickParts parts, Loop loop, Runnable onReplies) {
         this.parts = parts;
         this.loop = loop;
         this.onReplies = onReplies;
+        allShards = IntStream.range(0, parts.config().shards()).boxed().toList();
     }
 
     Region region() {
@@ -69,27 +69,8 @@ final class RegionFeed {
         return region;
     }
 
-    /**
-     * Whether every shard has been able to answer since this server started. After a restart of all they replay their logs first, and whole
-     * windows that were asked for meanwhile would be long out of date when the last came.
-     */
-    boolean shardsHaveStarted() {
-        if (rollCall == null) {
-            long closed = parts.clock().closed();
-            rollCall = parts.askShards(shard -> parts.log().firstNotSilent(shard, Math.max(0, closed), closed));
-            loop.when(rollCall, (_, _) -> onReplies.run());
-        }
-        return rollCall.isDone();
-    }
-
-    /** A shard's new generation knows nothing of the paths that the last one gave. */
     boolean canReach(long tick) {
-        RegionView held = region == null ? null : region.held();
-        return region == null
-                || held == null
-                || (region.canReach(tick)
-                        && parts.control().clusterState().generations().lines().values().stream()
-                                .allMatch(line -> line.at(tick).equals(line.at(held.tick()))));
+        return region == null || region.canReach(tick);
     }
 
     void dropRegion() {
@@ -116,11 +97,18 @@ final class RegionFeed {
         Region holder = region();
         holder.allowEachShard(arrivalsPerShard);
         if (holder.holds(want)) {
-            start(CompletableFuture.completedFuture(List.of()), (_, _) -> {});
+            start(want.tick(), List.of(), shard -> holder.request(shard, want), (_, _) -> {});
         } else {
             start(
-                    parts.askShards(shard -> parts.log().readPaths(shard, want.tick(), holder.request(shard, want))),
-                    (replies, workers) -> holder.load(want, replies.toArray(byte[][]::new), workers));
+                    want.tick(),
+                    allShards,
+                    shard -> holder.request(shard, want),
+                    (replies, workers) -> holder.load(
+                            want,
+                            allShards.stream()
+                                    .map(shard -> replies.getOrDefault(shard, PathRoster.LEFT_OUT))
+                                    .toArray(byte[][]::new),
+                            workers));
         }
     }
 
@@ -128,27 +116,33 @@ final class RegionFeed {
     void fetch(RegionView later, long heldTick) {
         Region holder = region();
         holder.allowEachShard(usualArrivals());
-        List<Map.Entry<Integer, byte[]>> requests =
-                List.copyOf(holder.fetchRequests(later).entrySet());
+        Map<Integer, byte[]> requests = holder.fetchRequests(later);
         start(
-                parts.askShards(
-                        IntStream.range(0, requests.size()),
-                        i -> parts.log()
-                                .readPaths(
-                                        requests.get(i).getKey(),
-                                        heldTick,
-                                        requests.get(i).getValue())),
-                (replies, workers) -> holder.fetch(
-                        later,
-                        IntStream.range(0, requests.size())
-                                .boxed()
-                                .collect(Collectors.toMap(i -> requests.get(i).getKey(), replies::get)),
-                        workers));
+                heldTick,
+                requests.keySet(),
+                shard -> Objects.requireNonNull(requests.get(shard)),
+                (replies, workers) -> holder.fetch(later, replies, workers));
     }
 
-    private void start(CompletableFuture<List<byte[]>> replies, BiConsumer<List<byte[]>, Workers> loader) {
-        read = new Read(replies, loader);
-        loop.when(replies, (_, _) -> onReplies.run());
+    private void start(
+            long tick,
+            Collection<Integer> shards,
+            IntFunction<byte[]> requestOf,
+            BiConsumer<Map<Integer, byte[]>, Workers> loader) {
+        cancel();
+        var reads = new ShardReads(
+                shards,
+                shard -> parts.log().readPaths(shard, tick, requestOf.apply(shard)),
+                shard -> parts.log().isAbsent(shard, tick) || hasNewGeneration(shard, tick),
+                () -> loop.execute(onReplies));
+        read = new Read(tick, reads, loader);
+    }
+
+    /** It knows nothing of the paths that the last one gave. So one load drops those, and the next reads it from nothing. */
+    private boolean hasNewGeneration(int shard, long tick) {
+        ShardLine line = parts.control().clusterState().generations().of(shard);
+        return region().heldTickOf(shard).stream()
+                .anyMatch(held -> !line.at(held).equals(line.at(tick)));
     }
 
     /** Whether a read or a fetch has begun, and has not been loaded or cancelled. */
@@ -156,13 +150,20 @@ final class RegionFeed {
         return read != null;
     }
 
+    /** Only a shard's reply or the clock can show that the tick has closed. */
     boolean hasReplies() {
-        return read != null && read.replies.state() == Future.State.SUCCESS;
+        if (read == null) {
+            return false;
+        }
+        read.shards.review();
+        return read.shards.haveReplied()
+                && (!read.shards.leaveAllOut() || parts.clock().closed() >= read.tick);
     }
 
     /** Call it once there are replies. Only those that fit may be loaded. */
     Fit weigh() {
-        PathCount count = PathCount.of(Objects.requireNonNull(read).replies.resultNow());
+        PathCount count =
+                PathCount.of(Objects.requireNonNull(read).shards.replies().values());
         crowded = region().slotsWith(count.arrivals()) > parts.pathRoom().getAsLong();
         if (crowded) {
             return region().slotsWith(0) == 0 ? Fit.TOO_MANY : Fit.TOO_MANY_FOR_THIS_REGION;
@@ -172,16 +173,17 @@ final class RegionFeed {
 
     /** Whether the region cannot go on from what it holds. A read fails only if the held or the wanted tick has left the log. */
     boolean isStranded() {
-        return misfit || (read != null && read.replies.isCompletedExceptionally());
+        return misfit || (read != null && read.shards.haveFailed());
     }
 
     /** What applies the replies, for a job that has the region to itself. */
     Consumer<Workers> takeLoad() {
         Read done = Objects.requireNonNull(read);
+        Map<Integer, byte[]> replies = done.shards.replies();
         read = null;
         return workers -> {
             try {
-                done.loader.accept(done.replies.resultNow(), workers);
+                done.loader.accept(replies, workers);
             } catch (PathRoster.MisfitException e) {
                 LOG.warn("Reading this server's region again: {}", e.getMessage());
                 misfit = true;
@@ -191,7 +193,7 @@ final class RegionFeed {
 
     void cancel() {
         if (read != null) {
-            read.replies.cancel(false);
+            read.shards.cancel();
             read = null;
         }
     }

@@ -175,7 +175,7 @@ public final class TickDriver {
     private Phase begin() {
         if (parts.control().clusterState().plans().isEmpty()
                 || !parts.liveness().hasMajority()
-                || !feed.shardsHaveStarted()) {
+                || parts.log().isStarting()) {
             return Phase.IDLE;
         }
         long tick = itinerary.tickAfter(loaded);
@@ -306,10 +306,11 @@ public final class TickDriver {
 
     /** The next tick does not wait for a fetch, and one that has no room is dropped. What is missing comes in a later pause, or with the tick that needs it. */
     private Phase awaitFetch(RegionView now) {
-        if (feed.hasReplies() && feed.weigh() == RegionFeed.Fit.FITS) {
+        boolean replied = feed.hasReplies();
+        if (replied && feed.weigh() == RegionFeed.Fit.FITS) {
             return plan(now, feed.takeLoad());
         }
-        if (feed.hasReplies() || isNextWaiting(now)) {
+        if (replied || isNextWaiting(now)) {
             feed.cancel();
             return plan(now, _ -> {});
         }

@@ -45,11 +45,8 @@ public record TickParts(
 
     /** Asks every shard, and gives the replies in their order. Cancelling it cancels the questions. */
     <T> CompletableFuture<List<T>> askShards(IntFunction<CompletableFuture<T>> question) {
-        return askShards(IntStream.range(0, config.shards()), question);
-    }
-
-    <T> CompletableFuture<List<T>> askShards(IntStream shards, IntFunction<CompletableFuture<T>> question) {
-        List<CompletableFuture<T>> asked = shards.mapToObj(question).toList();
+        List<CompletableFuture<T>> asked =
+                IntStream.range(0, config.shards()).mapToObj(question).toList();
         CompletableFuture<List<T>> all = Futures.all(asked);
         Futures.when(all, (_, _) -> asked.forEach(each -> each.cancel(false)));
         return all;

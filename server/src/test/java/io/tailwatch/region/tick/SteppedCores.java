@@ -3,9 +3,11 @@ package io.tailwatch.region.tick;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.SoleVoter;
 import io.tailwatch.control.Command;
 import io.tailwatch.log.DiskWatch;
+import io.tailwatch.log.ShardHash;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
@@ -56,6 +58,7 @@ final class SteppedCores {
 
     private final Traffic traffic;
     private final Oracle oracle = new Oracle(ROADS.graph(), WINDOW);
+    private final Oracle withoutShardZero = new Oracle(ROADS.graph(), WINDOW);
     private final List<Query> queries;
     private long reported;
 
@@ -89,7 +92,7 @@ final class SteppedCores {
                     platforms.getLast(),
                     end,
                     end,
-                    end.self() == 0 ? voter : new SoleVoter(end.self(), 0),
+                    end.self() == 0 ? voter : voter.seenFrom(end.self()),
                     config,
                     ROADS,
                     storage,
@@ -133,8 +136,21 @@ final class SteppedCores {
             Arrays.setAll(next.offsetsDm(), i -> i % ROADS.graph().lengthDm(0));
         }
         PositionBatch batch = new PositionBatch(tick, next.vehicles(), next.edgeIds(), next.offsetsDm());
-        oracle.add(batch);
-        return batch;
+        withoutShardZero.add(withoutShardZero(batch));
+        PositionBatch saved = voter.leaderless.contains(Groups.of(0, 0)) ? withoutShardZero(batch) : batch;
+        oracle.add(saved);
+        return saved;
+    }
+
+    private static PositionBatch withoutShardZero(PositionBatch batch) {
+        int[] kept = IntStream.range(0, batch.size())
+                .filter(i -> ShardHash.shardOf(batch.vehicles()[i], SHARDS) != 0)
+                .toArray();
+        return new PositionBatch(
+                batch.tick(),
+                Arrays.stream(kept).mapToLong(i -> batch.vehicles()[i]).toArray(),
+                Arrays.stream(kept).map(i -> batch.edgeIds()[i]).toArray(),
+                Arrays.stream(kept).map(i -> batch.offsetsDm()[i]).toArray());
     }
 
     void save(PositionBatch batch) {
@@ -174,6 +190,10 @@ final class SteppedCores {
 
     Result answer(long query, long tick) {
         return oracle.answer(queries.get((int) query), tick);
+    }
+
+    Result answerWithoutShardZero(long query, long tick) {
+        return withoutShardZero.answer(queries.get((int) query), tick);
     }
 
     /** How many of the results are certain. Each of those must be the oracle's. */

@@ -1,0 +1,130 @@
+package io.tailwatch.region.tick;
+
+import static io.tailwatch.region.tick.SteppedCores.QUERIES;
+import static io.tailwatch.region.tick.SteppedCores.WINDOW;
+import static io.tailwatch.region.tick.SteppedCores.resultsOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.control.Command;
+import io.tailwatch.log.Lease;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
+import io.tailwatch.region.results.TickResults;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.server.Core;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What riders get while shard 0, which has half of the vehicles, is absent. */
+class BestEffortTest {
+    private static final Schedule WALL = Schedule.WALL;
+    private static final int SHARD_ZERO = Groups.of(0, 0);
+
+    private final SteppedCores cores = new SteppedCores(4, WALL, 1);
+    private long tick = WALL.tickAt(cores.nowMillis());
+
+    @Test
+    void ridersKeepTheKnownVehiclesUntilTheShardIsBackAndThenAreExactAtOnce() {
+        assertExactFor(3);
+        cores.voter.leaderless.add(SHARD_ZERO);
+        next();
+        assertBestEffortFor(WINDOW);
+        assertThat(cores.cores).allMatch(Core::ready);
+
+        cores.network.down.add(2);
+        next();
+        assertBestEffortFor(3);
+        cores.network.down.clear();
+        assertBestEffortFor(WINDOW);
+
+        cores.voter.leaderless.clear();
+        assertExactFor(3);
+    }
+
+    @Test
+    void aRegionThatStartsWithoutTheShardDoesNotWaitForIt() {
+        cores.voter.leaderless.add(SHARD_ZERO);
+        // Further behind than one load can go, so every region starts from nothing.
+        cores.platforms.getFirst().jobTimes.put(Priority.LIVE, Duration.ofSeconds(25));
+        next();
+        cores.platforms.getFirst().jobTimes.clear();
+        for (int i = 0; i < 26; i++) {
+            next();
+        }
+        assertBestEffortFor(2);
+    }
+
+    @Test
+    void anElectionThatEndsInTimeCostsNoResult() {
+        assertExactFor(3);
+        save();
+        cores.advanceTo(WALL.closeMillis(tick) - 100);
+        cores.voter.leaderless.add(SHARD_ZERO);
+        TickResults riders = cores.follow(tick);
+        cores.advanceTo(WALL.closeMillis(tick) + 600);
+        cores.voter.leaderless.clear();
+        cores.advanceTo(WALL.closeMillis(tick) + 800);
+        assertThat(cores.countCertain(riders)).isEqualTo(QUERIES);
+    }
+
+    @Test
+    void aNewGenerationIsReadFromNothingAndIsExactOnceItsWindowsAreWhole() {
+        assertExactFor(3);
+        long first = cores.gateway.control().view().closed() + Lease.TICKS + 1;
+        var _ = cores.gateway.control().submit(new Command.Suspend(0, 0));
+        var _ = cores.gateway.control().submit(new Command.Renew(0, 0, List.of()));
+        assertExactFor(1);
+        assertThat(cores.gateway
+                        .control()
+                        .view()
+                        .clusterState()
+                        .generations()
+                        .of(0)
+                        .newest()
+                        .firstTick())
+                .isEqualTo(first);
+        assertExactFor((int) (first - tick));
+
+        assertBestEffortFor(1);
+        while (tick < first + 2 * WINDOW - 2) {
+            assertThat(next())
+                    .allMatch(result -> result.status() == Status.INCOMPLETE && result.vehicles().length == 10);
+        }
+        assertExactFor(2);
+    }
+
+    private void assertExactFor(int ticks) {
+        for (int i = 0; i < ticks; i++) {
+            assertThat(next())
+                    .allSatisfy(result -> assertThat(result)
+                            .hasToString(
+                                    cores.answer(result.query(), result.tick()).toString()));
+        }
+    }
+
+    private void assertBestEffortFor(int ticks) {
+        for (int i = 0; i < ticks; i++) {
+            assertThat(next())
+                    .allMatch(result -> result.status() == Status.INCOMPLETE)
+                    .allMatch(result -> result.sameAnswer(cores.answerWithoutShardZero(result.query(), result.tick())))
+                    .anyMatch(result -> result.vehicles().length > 0)
+                    .anyMatch(result -> result.riderSilentTicks() == Result.NOT_LIVE);
+        }
+    }
+
+    private void save() {
+        cores.save(cores.positions(tick));
+    }
+
+    /** Saves a tick's positions, and gives its results as they are at the cutoff. */
+    private List<Result> next() {
+        save();
+        cores.advanceTo(WALL.closeMillis(tick));
+        TickResults riders = cores.follow(tick);
+        cores.advanceTo(WALL.cutoffMillis(tick++) + 5);
+        return resultsOf(riders);
+    }
+}
