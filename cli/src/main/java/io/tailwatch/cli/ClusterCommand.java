@@ -4,6 +4,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.Predecessor;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.tools.ServerProcess;
 import io.tailwatch.transport.Member;
@@ -24,7 +25,8 @@ import picocli.CommandLine.Option;
         },
         footer = {
             "  tailwatch cluster --graph city --servers 5 --data run",
-            "  tailwatch cluster --graph city --servers 3 --data steps --port 9000 --clock manual"
+            "  tailwatch cluster --graph city --servers 3 --data steps --port 9000 --clock manual",
+            "  tailwatch cluster --graph city --servers 5 --data run-2 --restore run.backup"
         })
 final class ClusterCommand implements Callable<Integer> {
     @Option(names = "--graph", paramLabel = "DIR", required = true, description = "The graph folder.")
@@ -50,6 +52,9 @@ final class ClusterCommand implements Callable<Integer> {
     private @Nullable String clock;
 
     @Mixin
+    private RestoreOption restore;
+
+    @Mixin
     private MatchingOptions matching;
 
     @Mixin
@@ -67,7 +72,8 @@ final class ClusterCommand implements Callable<Integer> {
         if (port == null && !folder.exists()) {
             settings = settings.withPort(ClusterSettings.DEFAULT_PORT);
         }
-        try (LocalCluster cluster = LocalCluster.start(graph, data, settings, threads.orElse(0))) {
+        Predecessor predecessor = restore.predecessorOf(folder);
+        try (LocalCluster cluster = LocalCluster.start(graph, data, settings, threads.orElse(0), predecessor)) {
             for (ServerProcess server : cluster.servers()) {
                 System.out.printf(
                         "server %d  %s  pid %d  %s%n",

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -38,6 +39,10 @@ final class ConnectOptions {
             defaultValue = "${env:TAILWATCH_TOKEN}",
             description = "A bearer token (default: $TAILWATCH_TOKEN).")
     private @Nullable String token;
+
+    Optional<ClusterFolder> folder() {
+        return Optional.ofNullable(folder).map(ClusterFolder::new);
+    }
 
     boolean namesACluster() {
         return !urls.isEmpty() || folder != null;

@@ -2,6 +2,8 @@ package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.gateway.http.Tokens;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.transport.CertificateAuthority;
 import io.tailwatch.transport.ClusterConfig;
@@ -10,6 +12,7 @@ import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and tokens in a cluster's folder. */
@@ -20,6 +23,45 @@ final class Credentials {
         CertificateAuthority.create(folder.path(), config.clusterId());
         Tokens.create(folder.tokensFile());
         config.members().forEach(member -> issue(folder, member));
+    }
+
+    /**
+     * Gives a successor the tokens and the authority of another cluster, so that its clients need no change. Without the
+     * authority's key, a new one signs, and {@code ca.pem} lists both.
+     *
+     * @return false if clients need the new {@code ca.pem}
+     */
+    static boolean inherit(ClusterFolder folder, ClusterConfig config, ClusterFolder from) throws IOException {
+        Tokens tokens = tokensOf(from);
+        for (String name : List.of(
+                CertificateAuthority.CERT_FILE,
+                CertificateAuthority.KEY_FILE,
+                KeyFiles.HTTPS_CERT,
+                KeyFiles.HTTPS_KEY)) {
+            if (Files.exists(from.path().resolve(name))) {
+                PrivateFiles.replace(
+                        folder.path().resolve(name),
+                        Files.readAllBytes(from.path().resolve(name)));
+            }
+        }
+        boolean hasKey = Files.exists(from.path().resolve(CertificateAuthority.KEY_FILE));
+        if (!hasKey) {
+            CertificateAuthority.addSuccessor(folder.path(), config.clusterId(), CertificateAuthority.LIFETIME);
+        }
+        PrivateFiles.replace(folder.tokensFile(), tokens.toJson());
+        config.members().forEach(member -> issue(folder, member));
+        return hasKey;
+    }
+
+    /** A cluster's tokens as another cluster needs them, so that those which it gave to phones work there too. */
+    static Tokens tokensOf(ClusterFolder from) throws IOException {
+        String clusterId = from.config().clusterId();
+        if (!from.usesTls() || !Files.exists(from.tokensFile())) {
+            throw new BadInputException(
+                    from.path() + " lacks ca.pem or tokens.json: only a cluster made by init has keys and tokens");
+        }
+        Tokens tokens = Tokens.read(from.tokensFile());
+        return new Tokens(tokens.format(), tokens.tokens(), tokens.signingId(clusterId));
     }
 
     static void issue(ClusterFolder folder, Member member) {

@@ -1,9 +1,12 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.control.Restorer;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.Predecessor;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
@@ -21,7 +24,8 @@ import picocli.CommandLine.Option;
         description = "Writes the configuration, keys and tokens of a cluster on separate machines.",
         footer = {
             "  tailwatch init --hosts alpha,bravo,charlie --zones east,west,north --out marrow",
-            "  tailwatch init --hosts 10.0.0.1:9000,10.0.0.2:9000,10.0.0.3:9000 --shards 40 --out marrow"
+            "  tailwatch init --hosts 10.0.0.1:9000,10.0.0.2:9000,10.0.0.3:9000 --shards 40 --out marrow",
+            "  tailwatch init --hosts delta,echo,golf --restore marrow.backup --keys-from marrow --out marrow-2"
         })
 final class InitCommand implements Callable<Integer> {
     @Option(
@@ -46,6 +50,15 @@ final class InitCommand implements Callable<Integer> {
     private @Nullable String clock;
 
     @Mixin
+    private RestoreOption restore;
+
+    @Option(
+            names = "--keys-from",
+            paramLabel = "DIR",
+            description = "With --restore: the old cluster's folder, whose authority and tokens then work here.")
+    private @Nullable Path keysFrom;
+
+    @Mixin
     private MatchingOptions matching;
 
     @Mixin
@@ -54,13 +67,7 @@ final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterFolder folder = new ClusterFolder(out);
-        if (folder.exists()) {
-            throw new BadInputException(out + " already holds a cluster: name a new folder");
-        }
-        if (folder.usesTls()) {
-            throw new BadInputException(out + " has keys but no config.json. If an init was interrupted, delete the"
-                    + " folder and repeat it. If a cluster uses these keys, put its config.json back");
-        }
+        Predecessor predecessor = restore.predecessorOf(folder);
         List<Member> members = new ArrayList<>();
         for (String host : hosts) {
             Member member = Addresses.member(members.size(), host);
@@ -70,19 +77,60 @@ final class InitCommand implements Callable<Integer> {
         if (zones != null) {
             members = SetZonesCommand.inZones(members, zones);
         }
-        ClusterConfig config =
-                matching.settings(members.size(), null, clock, ticks).newConfig(members);
-        DurableFiles.createFolder(out);
-        PrivateFiles.restrict(out, _ -> false);
-        Credentials.create(folder, config);
-        folder.create(config);
+        ClusterSettings settings = matching.settings(members.size(), null, clock, ticks);
+        if (!folder.exists()) {
+            create(folder, settings, members, predecessor);
+        } else if (predecessor != null && folder.config().members().equals(members)) {
+            predecessor.requireSucceededBy(folder);
+            settings.requireAgreement(folder.config(), out);
+            System.out.println(out + " has been written before, and is left as it is.");
+        } else {
+            throw new BadInputException(out + " already holds a cluster: name a new folder");
+        }
         members.forEach(member -> System.out.printf("server %d  %s%n", member.id(), folder.url(member)));
         System.out.printf("""
-
-                Copy config.json, ca.pem, tokens.json, server-ID.pem and server-ID.key from %s to each
+                Copy config.json, %sca.pem, tokens.json, server-ID.pem and server-ID.key from %s to each
                 server, but not ca.key. Create the empty file DATA/new-cluster on each, this once. Then start each with:
                   tailwatch server --config FOLDER/config.json --id ID --graph GRAPH --data DATA
-                """, out);
+                """, restore.isNamed() ? Restorer.FILE + ", " : "", out);
         return 0;
+    }
+
+    private void create(
+            ClusterFolder folder, ClusterSettings settings, List<Member> members, @Nullable Predecessor predecessor)
+            throws IOException {
+        if (folder.usesTls()) {
+            throw new BadInputException(out + " has keys but no config.json. If an init was interrupted, delete the"
+                    + " folder and repeat it. If a cluster uses these keys, put its config.json back");
+        }
+        ClusterFolder old = keysFrom == null ? null : new ClusterFolder(keysFrom);
+        if (old != null) {
+            requireKeysOf(predecessor, old);
+        }
+        DurableFiles.createFolder(out);
+        PrivateFiles.restrict(out, name -> name.startsWith(Restorer.FILE));
+        ClusterConfig config = folder.prepare(settings, members, predecessor);
+        if (old == null) {
+            Credentials.create(folder, config);
+            if (restore.isNamed()) {
+                System.out.println("Without --keys-from, the authority and tokens are new: every client needs them.");
+            }
+        } else if (!Credentials.inherit(folder, config, old)) {
+            System.out.println(old.path() + " has no ca.key, so a new authority signs: clients need the new ca.pem.");
+        }
+        folder.create(config);
+    }
+
+    private static void requireKeysOf(@Nullable Predecessor predecessor, ClusterFolder old) throws IOException {
+        if (predecessor == null) {
+            throw new BadInputException("--keys-from goes with --restore");
+        }
+        var _ = Credentials.tokensOf(old);
+        String cluster = predecessor.origin().predecessor();
+        if (!old.config().clusterId().equals(cluster)
+                && !old.config().lineage().equals(predecessor.origin().lineage())) {
+            throw new BadInputException("%s is the folder of cluster %s, but the backup is of cluster %s"
+                    .formatted(old.path(), old.config().clusterId(), cluster));
+        }
     }
 }

@@ -43,6 +43,7 @@ public final class Main {
             RetireServerCommand.class,
             TokenCommand.class,
             CertificateCommand.class,
+            BackupCommand.class,
             ArchiveCommand.class,
             IncidentCommand.class);
 

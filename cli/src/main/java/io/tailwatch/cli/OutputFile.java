@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +28,22 @@ final class OutputFile implements AutoCloseable {
         if (name == null || isDevice(name)) {
             return new OutputFile(name == null ? OutputStream.nullOutputStream() : Files.newOutputStream(name), null);
         }
+        return draftOf(name);
+    }
+
+    /** For its owner alone, from the first byte on. */
+    static OutputFile createPrivate(Path name) throws IOException {
+        return draftOf(name, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+
+    private static OutputFile draftOf(Path name, FileAttribute<?>... attributes) throws IOException {
         Path file = name.toFile().getCanonicalFile().toPath();
         Files.createDirectories(Objects.requireNonNull(file.getParent()));
         Path part = file.resolveSibling("%s.%d.part"
                 .formatted(file.getFileName(), ProcessHandle.current().pid()));
         part.toFile().deleteOnExit();
-        return new OutputFile(Files.newOutputStream(part), new Draft(part, file));
+        Files.deleteIfExists(part);
+        return new OutputFile(Files.newOutputStream(Files.createFile(part, attributes)), new Draft(part, file));
     }
 
     /** Such as a pipe or {@code /dev/stdout}, which cannot be replaced. */

@@ -2,6 +2,7 @@ package io.tailwatch.client;
 
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Single attempts at a named server, with the cluster's CA and the caller's token. */
 final class Http implements AutoCloseable {
     static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(10);
 
     private final HttpClient client;
     private volatile @Nullable String token;
@@ -79,6 +82,19 @@ final class Http implements AutoCloseable {
                         streamSockets,
                         longestSilence)
                 .ask();
+    }
+
+    InputStream download(URI server, String path, String accept) throws IOException {
+        StreamConnection connection = new StreamConnection(
+                        server.resolve(path), accept, OptionalLong.empty(), token, streamSockets, DOWNLOAD_SILENCE)
+                .ask();
+        if (connection.status() == 200) {
+            return connection.body();
+        }
+        try (connection) {
+            throw Reply.of(server, connection.status(), connection.body().readAllBytes())
+                    .asException();
+        }
     }
 
     private HttpRequest.Builder request(URI server, String path) {

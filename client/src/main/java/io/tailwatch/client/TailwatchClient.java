@@ -5,6 +5,8 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -200,6 +202,14 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     /** Ends all subscriptions and abandons unsettled requests. */
+    /**
+     * The body of a GET from one server, as it comes. The caller closes it. A refusal is a {@link ClientException}, and ten
+     * seconds of silence an {@link IOException}.
+     */
+    public InputStream open(URI server, String path, String mediaType) throws IOException {
+        return router.http.download(server, path, mediaType);
+    }
+
     @Override
     public void close() {
         subscriptions.close();

@@ -49,13 +49,23 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
         return wanted.isIn(dataDir, FILE) || wanted.isIn(dataDir, FORMER_FILE);
     }
 
+    /** Fails if the folder has none that can be read. */
+    static DataStamp in(Path dataDir) throws IOException {
+        Path former = dataDir.resolve(FORMER_FILE);
+        return read(Files.exists(former) ? former : dataDir.resolve(FILE));
+    }
+
+    private static DataStamp read(Path file) throws IOException {
+        return Json.read(DurableFiles.read(file), DataStamp.class);
+    }
+
     private static DataStamp of(ClusterConfig config, String graphFingerprint) {
         return new DataStamp(graphFingerprint, config.shards(), config.window(), config.schedule());
     }
 
     private boolean isIn(Path dataDir, String name) {
         try {
-            DataStamp found = Json.read(DurableFiles.read(dataDir.resolve(name)), DataStamp.class);
+            DataStamp found = read(dataDir.resolve(name));
             EarlierRoads.requireSameReading(dataDir, found.graph, graph);
             if (!found.graph.equals(graph)) {
                 throw new BadInputException(dataDir

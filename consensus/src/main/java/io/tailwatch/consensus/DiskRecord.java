@@ -72,7 +72,7 @@ final class DiskRecord {
     /** The id of a founding from before they had any. */
     static final String UNNAMED_FOUNDING = "0";
 
-    private static final String FILE = "ledger";
+    static final String FILE = "ledger";
     private static final Logger LOG = LoggerFactory.getLogger(DiskRecord.class);
 
     private static final int RESTARTS_KEPT = 16;

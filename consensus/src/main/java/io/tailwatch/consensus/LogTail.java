@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
@@ -20,6 +21,10 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 final class LogTail {
     private LogTail() {}
 
+    private interface Visitor {
+        void visit(int start, int length) throws IOException;
+    }
+
     interface BeforeCut {
         void run() throws IOException;
     }
@@ -30,17 +35,8 @@ final class LogTail {
      */
     static void trim(Path segment, BeforeCut beforeDoubtfulCut) throws IOException {
         byte[] bytes = Files.readAllBytes(segment);
-        int written = bytes.length;
-        while (written > 0 && bytes[written - 1] == 0) {
-            written--;
-        }
-        int start = SegmentedRaftLogFormat.getHeaderLength();
-        long checksumAt = checksumAt(bytes, start);
-        while (start < written && isWhole(bytes, start, checksumAt)) {
-            start = (int) checksumAt + Integer.BYTES;
-            checksumAt = checksumAt(bytes, start);
-        }
-        if (start < written && checksumAt < written) {
+        int start = endOfWhole(bytes, (_, _) -> {});
+        if (mayHaveBeenWhole(bytes, start)) {
             beforeDoubtfulCut.run();
         }
         // After a failed fsync the kernel still shows the bytes but never writes them, so they go to a new file.
@@ -50,18 +46,36 @@ final class LogTail {
 
     /** The term of the segment's last whole entry, or 0. */
     static long lastTerm(Path segment) throws IOException {
+        long[] term = {0};
+        var _ = read(segment, entry -> term[0] = entry.getTerm());
+        return term[0];
+    }
+
+    /** Gives the whole entries that the segment begins with. False if what follows them may have been whole once. */
+    static boolean read(Path segment, Consumer<LogEntryProto> entries) throws IOException {
         byte[] bytes = Files.readAllBytes(segment);
-        long term = 0;
+        int end = endOfWhole(
+                bytes,
+                (start, length) -> entries.accept(LogEntryProto.parseFrom(
+                        CodedInputStream.newInstance(bytes, start, length).readBytes())));
+        return !mayHaveBeenWhole(bytes, end);
+    }
+
+    private static int endOfWhole(byte[] bytes, Visitor entries) throws IOException {
         int start = SegmentedRaftLogFormat.getHeaderLength();
-        long end = checksumAt(bytes, start);
-        while (isWhole(bytes, start, end)) {
-            term = LogEntryProto.parseFrom(CodedInputStream.newInstance(bytes, start, (int) end - start)
-                            .readBytes())
-                    .getTerm();
-            start = (int) end + Integer.BYTES;
-            end = checksumAt(bytes, start);
+        for (long at = checksumAt(bytes, start); isWhole(bytes, start, at); at = checksumAt(bytes, start)) {
+            entries.visit(start, (int) at - start);
+            start = (int) at + Integer.BYTES;
         }
-        return term;
+        return start;
+    }
+
+    private static boolean mayHaveBeenWhole(byte[] bytes, int start) {
+        int written = bytes.length;
+        while (written > 0 && bytes[written - 1] == 0) {
+            written--;
+        }
+        return start < written && checksumAt(bytes, start) < written;
     }
 
     private static long checksumAt(byte[] bytes, int start) {

@@ -67,6 +67,14 @@ final class ReplicaFolder {
         return root.resolveSibling(".").toFile().getUsableSpace();
     }
 
+    Path checkpoint() {
+        return checkpoint;
+    }
+
+    List<Path> segments() throws IOException {
+        return list(log, "log_*");
+    }
+
     Path vote() {
         return log.resolve("raft-meta");
     }
@@ -116,7 +124,7 @@ final class ReplicaFolder {
     /** Writes a vote file with the highest term that these files show, or {@code known}. */
     void restoreVote(long known) throws IOException {
         long term = known;
-        for (Path segment : list(log, "log_*")) {
+        for (Path segment : segments()) {
             term = Math.max(term, LogTail.lastTerm(segment));
         }
         DurableFiles.replace(vote(), VoteFile.encode(term, ""));

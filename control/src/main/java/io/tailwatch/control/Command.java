@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.KeepEnded.class),
     @JsonSubTypes.Type(Command.Leap.class),
     @JsonSubTypes.Type(Command.SetZones.class),
+    @JsonSubTypes.Type(Command.CopyQueries.class),
     @JsonSubTypes.Type(Command.Suspend.class),
     @JsonSubTypes.Type(Command.Resume.class),
     @JsonSubTypes.Type(Command.Renew.class),
@@ -94,7 +95,7 @@ public sealed interface Command {
 
     /** Raises the version to this one and the state's lead, unless it is past that. The leader begins every entry with one. */
     record Leap(long version) implements Command {
-        private static final int VERSIONS_PER_MILLISECOND = 1000;
+        static final int VERSIONS_PER_MILLISECOND = 1000;
 
         /** Whatever a clock says, versions stay exact in JavaScript. */
         static final long HIGHEST = 1L << 52;
@@ -145,6 +146,23 @@ public sealed interface Command {
 
     /** Gives each member a zone, by its id. */
     record SetZones(Map<Integer, String> zones) implements Command {}
+
+    /**
+     * Gives a cluster that follows a part of one {@link QueryFile}, whose header has the numbers. It is refused once a
+     * part of a newer file has been given, so that a delayed copy undoes nothing.
+     *
+     * @param rows in {@link CopiedRows} form
+     * @param last whether all other parts have been given
+     */
+    record CopyQueries(
+            String lineage,
+            long version,
+            @Nullable Long since,
+            byte[] rows,
+            long forgotten,
+            long forgottenThrough,
+            boolean last)
+            implements Command {}
 
     /** Stops extending the lease of a shard's newest generation, which has no leader. */
     record Suspend(int shard, int generation) implements Command {}

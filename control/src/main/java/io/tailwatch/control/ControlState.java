@@ -25,8 +25,11 @@ record ControlState(
         int endedKeptTicks,
         List<Long> recentlyFixed,
         RecentChanges changes,
-        QueryTable queries) {
+        QueryTable queries,
+        CopyProgress copied) {
     private static final int FORMAT = 8;
+
+    private static final int FIRST_WITH_COPIES = 8;
 
     private static final int FIRST_WITH_LEAD = 7;
 
@@ -44,7 +47,8 @@ record ControlState(
                 0,
                 List.of(),
                 RecentChanges.NONE,
-                QueryTable.EMPTY);
+                QueryTable.EMPTY,
+                CopyProgress.NONE);
     }
 
     byte[] snapshot() {
@@ -56,6 +60,9 @@ record ControlState(
         ByteWriter out = header.apply(
                         new ByteWriter(4096 + 32 * (int) queries.load().held() + 10 * changes.size()))
                 .unsigned(FORMAT)
+                .signed(copied.begun())
+                .signed(copied.whole())
+                .text(copied.lineage())
                 .unsigned(lead)
                 .unsigned(version)
                 .block(Json.write(clusterState))
@@ -77,6 +84,8 @@ record ControlState(
             throw new BadInputException("the control state has format %d; this release reads %d to %d"
                     .formatted(format, OLDEST_FORMAT, FORMAT));
         }
+        CopyProgress copied =
+                format >= FIRST_WITH_COPIES ? new CopyProgress(in.signed(), in.signed(), in.text()) : CopyProgress.NONE;
         long lead = format >= FIRST_WITH_LEAD ? in.unsigned() : 0;
         long version = in.unsigned();
         ClusterState clusterState = Json.read(in.block(), ClusterState.class);
@@ -87,6 +96,7 @@ record ControlState(
         QueryTable queries = format > OLDEST_FORMAT
                 ? QueryTable.read(in, clusterState.fixedThrough(), format >= FIRST_WITH_ADDED_VERSIONS)
                 : QueryTable.readFormat2(in, clusterState.fixedThrough());
-        return new ControlState(manual, version, lead, clusterState, endedKeptTicks, recentlyFixed, changes, queries);
+        return new ControlState(
+                manual, version, lead, clusterState, endedKeptTicks, recentlyFixed, changes, queries, copied);
     }
 }

@@ -1,6 +1,7 @@
 package io.tailwatch.control;
 
 import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
@@ -65,5 +66,17 @@ final class QueryCodec {
         fromTick += in.signed();
         untilTick += in.signed();
         return new Query(id, rider, k, feeds.get(number), List.of(exclude), fromTick, untilTick);
+    }
+
+    void write(QueryFile.Life life, ByteWriter out) {
+        write(life.query(), out);
+        out.unsigned(life.addedVersion());
+        out.unsigned(life.firstTick()).signed(life.lastTick()).unsigned(life.deleted() ? 1 : 0);
+    }
+
+    QueryFile.Life readLife(ByteReader in, boolean hasAddedVersion) {
+        Query query = read(in);
+        long addedVersion = hasAddedVersion ? in.unsigned() : StandingQuery.NO_VERSION;
+        return new QueryFile.Life(query, addedVersion, in.unsigned(), in.signed(), in.unsigned() == 1);
     }
 }

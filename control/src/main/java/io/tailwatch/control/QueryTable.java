@@ -122,6 +122,15 @@ final class QueryTable {
         return byId.lastIn(query -> Long.compare(query.id(), id));
     }
 
+    OptionalLong idAfter(long id) {
+        long[] found = {-1};
+        byId.scan(query -> query.id() > id ? 0 : -1, query -> {
+            found[0] = query.id();
+            return false;
+        });
+        return found[0] < 0 ? OptionalLong.empty() : OptionalLong.of(found[0]);
+    }
+
     /** Oldest first. */
     List<StoredQuery> lives(long id) {
         List<StoredQuery> found = new ArrayList<>(1);
@@ -276,6 +285,22 @@ final class QueryTable {
         return next;
     }
 
+    /** Gives each of these ids the lives that it has in another cluster, which has forgotten some through that tick. */
+    QueryTable replacing(List<CopiedRows.OfId> rows, long forgottenThere) {
+        QueriesTooLargeError.throwIfOverTheHeap(load.tableBytes());
+        QueryTable next = new QueryTable(this);
+        next.forgottenThrough = Math.max(forgottenThrough, forgottenThere);
+        for (CopiedRows.OfId row : rows) {
+            List<StoredQuery> before = next.lives(row.id());
+            before.forEach(next::remove);
+            for (int generation = 0; generation < row.lives().size(); generation++) {
+                next.put(StoredQuery.of(row.lives().get(generation), generation));
+            }
+            next.ids += Integer.signum(row.lives().size()) - Integer.signum(before.size());
+        }
+        return next;
+    }
+
     /** Ends a query after this tick, which is no earlier than the newest fixed, unless it ends sooner. */
     QueryTable deleting(StoredQuery query, long tick) {
         QueryTable next = new QueryTable(this);
@@ -311,25 +336,24 @@ final class QueryTable {
         count(query, 1);
     }
 
-    private void forget(StoredQuery query) {
+    private void remove(StoredQuery query) {
         byId = byId.without(query);
         byFeed = byFeed.without(query);
         byRider = byRider.without(query);
         byStart = byStart.without(query);
         byEnd = byEnd.without(query);
         count(query, -1);
+    }
+
+    private void forget(StoredQuery query) {
+        remove(query);
         ids -= newest(query.id()) == null ? 1 : 0;
         forgetting = query.lastTick();
         forgottenThrough = Math.max(forgottenThrough, forgetting);
     }
 
     private void count(StoredQuery query, int sign) {
-        int standing = query.lastTick() > fixedThrough ? sign : 0;
-        load = load.plus(new QueryLoad(
-                sign,
-                standing,
-                (long) standing * query.k(),
-                sign * QueryLoad.extraBytesOf(query.feed(), query.exclude().length)));
+        load = load.plus(query.load(fixedThrough, sign));
         withAnEnd += query.hasAnEnd() ? sign : 0;
     }
 
@@ -337,11 +361,7 @@ final class QueryTable {
     void write(ByteWriter out) {
         out.signed(forgetting).signed(forgottenThrough);
         QueryCodec codec = new QueryCodec();
-        byId.forEachIn(_ -> 0, query -> {
-            codec.write(query.query(), out);
-            out.unsigned(query.addedVersion());
-            out.unsigned(query.firstTick()).signed(query.lastTick()).unsigned(query.deleted() ? 1 : 0);
-        });
+        byId.forEachIn(_ -> 0, query -> codec.write(query.life(), out));
     }
 
     static QueryTable read(ByteReader in, long fixedThrough, boolean hasAddedVersions) {
@@ -360,13 +380,13 @@ final class QueryTable {
         QueryCodec codec = new QueryCodec();
         long tableBytes = 0;
         while (in.hasMore()) {
-            Query query = codec.read(in);
+            QueryFile.Life life = codec.readLife(in, hasAddedVersions);
+            Query query = life.query();
             tableBytes += QueryLoad.of(query).tableBytes();
             QueriesTooLargeError.throwIfOverTheHeap(tableBytes);
             boolean sameId = !all.isEmpty() && all.getLast().id() == query.id();
             int generation = sameId ? all.getLast().generation() + 1 : 0;
-            long addedVersion = hasAddedVersions ? in.unsigned() : StandingQuery.NO_VERSION;
-            all.add(StoredQuery.of(query, generation, addedVersion, in.unsigned(), in.signed(), in.unsigned() == 1));
+            all.add(StoredQuery.of(life, generation));
         }
         return all;
     }

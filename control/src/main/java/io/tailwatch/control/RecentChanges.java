@@ -49,7 +49,7 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
 
     boolean changedSince(long key, long version) {
         Change known = byKey.lastIn(change -> Long.compare(change.key(), key));
-        return (known == null ? forgotten : known.version()) > version;
+        return forgotten > version || (known != null && known.version() > version);
     }
 
     RecentChanges with(Change latest) {
@@ -61,6 +61,23 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
                 forgotten);
     }
 
+    /** In order of key. */
+    List<Change> after(long version) {
+        List<Change> found = new ArrayList<>();
+        byAge.forEachIn(change -> change.version() > version ? 0 : -1, found::add);
+        found.sort(BY_KEY);
+        return found;
+    }
+
+    /** With another cluster's changes. What is listed here may be older than what that one has forgotten. */
+    RecentChanges copying(List<Change> theirs, long forgottenThere) {
+        RecentChanges all = new RecentChanges(byKey, byAge, size, Math.max(forgotten, forgottenThere));
+        for (Change change : theirs) {
+            all = all.with(change);
+        }
+        return all;
+    }
+
     RecentChanges forgettingBefore(long tick, int most) {
         RecentChanges rest = this;
         while (rest.size > Math.max(SPARE, size - most)) {
@@ -69,7 +86,10 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
                 break;
             }
             rest = new RecentChanges(
-                    rest.byKey.without(oldest), rest.byAge.without(oldest), rest.size - 1, oldest.version());
+                    rest.byKey.without(oldest),
+                    rest.byAge.without(oldest),
+                    rest.size - 1,
+                    Math.max(rest.forgotten, oldest.version()));
         }
         return rest;
     }

@@ -45,6 +45,20 @@ record StoredQuery(
                 deleted);
     }
 
+    static StoredQuery of(QueryFile.Life life, int generation) {
+        return of(life.query(), generation, life.addedVersion(), life.firstTick(), life.lastTick(), life.deleted());
+    }
+
+    QueryFile.Life life() {
+        return new QueryFile.Life(query(), addedVersion, firstTick, lastTick, deleted);
+    }
+
+    /** What it adds to a table, or with a sign of -1 what it takes away. */
+    QueryLoad load(long fixedThrough, int sign) {
+        int standing = lastTick > fixedThrough ? sign : 0;
+        return new QueryLoad(sign, standing, (long) standing * k, sign * QueryLoad.extraBytesOf(feed, exclude.length));
+    }
+
     StoredQuery deletedAfter(long tick) {
         return new StoredQuery(
                 id,

@@ -47,6 +47,7 @@ final class Transition {
     private List<Long> recentlyFixed;
     private RecentChanges changes;
     private QueryTable queries;
+    private CopyProgress copied;
 
     private Transition(ControlState before) {
         version = before.version() + 1;
@@ -56,6 +57,7 @@ final class Transition {
         recentlyFixed = before.recentlyFixed();
         changes = before.changes();
         queries = before.queries();
+        copied = before.copied();
     }
 
     static Outcome apply(ControlState before, byte[] command) {
@@ -76,7 +78,8 @@ final class Transition {
                         step.endedKeptTicks,
                         step.recentlyFixed,
                         step.changes,
-                        step.queries),
+                        step.queries,
+                        step.copied),
                 reply);
     }
 
@@ -114,8 +117,9 @@ final class Transition {
             case Command.Limit(long tick, String successor, var urls) ->
                 change(tenure().limiting(tick, successor, urls, clusterState.fixedThrough()));
             case Command.Confirm(long tick, String successor) -> change(tenure().confirming(tick, successor));
-            case Command.Follow(long tick, String successor) -> change(tenure().following(successor, tick));
-            case Command.Copied copied -> note(copied);
+            case Command.Follow(long tick, String successor) -> follow(tenure().following(successor, tick));
+            case Command.Copied ticks -> note(ticks);
+            case Command.CopyQueries part -> copy(part);
             case Command.TakeOver order -> takeOver(order);
             case Command.AddMember(Member member) ->
                 clusterState = clusterState.with(clusterState.membership().adding(member));
@@ -167,13 +171,34 @@ final class Transition {
         clusterState = clusterState.with(next);
     }
 
-    private void note(Command.Copied copied) {
-        Tenure next = tenure().copying(copied.source(), copied.tick(), copied.knownFrom(), copied.alike());
+    private void note(Command.Copied ticks) {
+        Tenure next = tenure().copying(ticks.source(), ticks.tick(), ticks.knownFrom(), ticks.alike());
         if (!next.equals(tenure())) {
             change(next);
-            lead = Math.max(lead, copied.lead());
-            fixThrough(copied.tick());
+            lead = Math.max(lead, ticks.lead());
+            fixThrough(ticks.tick());
         }
+    }
+
+    /** What it once copied from an earlier cluster says nothing of its queries now. */
+    private void follow(Tenure next) {
+        if (!next.equals(tenure())) {
+            change(next);
+            copied = new CopyProgress(copied.begun() + 1, -1, copied.lineage());
+        }
+    }
+
+    private void copy(Command.CopyQueries part) {
+        Long since = part.since();
+        if (tenure().role() != Tenure.Role.FOLLOWING
+                || part.version() < copied.begun()
+                || (since != null && since > copied.whole())) {
+            throw new ChangeException(Kind.OVERTAKEN, "these queries do not follow on from those that are here");
+        }
+        CopiedRows rows = CopiedRows.decode(part.rows());
+        queries = queries.replacing(rows.ids(), part.forgottenThrough());
+        changes = changes.copying(rows.changes(), since == null ? part.forgotten() : 0);
+        copied = new CopyProgress(part.version(), part.last() ? part.version() : copied.whole(), part.lineage());
     }
 
     /** An order for a tick that is fixed is from an earlier time that this cluster followed. */

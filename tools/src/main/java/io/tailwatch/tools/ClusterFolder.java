@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The folder that describes a cluster: its configuration, the servers added and retired since, and any keys. */
 public record ClusterFolder(Path path) {
@@ -47,6 +48,17 @@ public record ClusterFolder(Path path) {
 
     public boolean usesTls() {
         return Files.exists(caCert());
+    }
+
+    /** The configuration of a new cluster. A successor also gets the files that it needs from its predecessor. */
+    public ClusterConfig prepare(ClusterSettings settings, List<Member> members, @Nullable Predecessor predecessor)
+            throws IOException {
+        if (predecessor == null) {
+            return settings.newConfig(members);
+        }
+        ClusterConfig config = predecessor.successor(settings, members);
+        predecessor.prepare(this, config);
+        return config;
     }
 
     public void create(ClusterConfig config) throws IOException {

@@ -1,9 +1,11 @@
 package io.tailwatch.tools;
 
+import io.tailwatch.control.QueryFile;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Origin;
 import io.tailwatch.transport.Zones;
 import java.nio.file.Path;
 import java.util.List;
@@ -108,7 +110,25 @@ public record ClusterSettings(
         return Objects.requireNonNullElse(servers, DEFAULT_SERVERS);
     }
 
+    /** With another cluster's settings in place of the defaults. */
+    ClusterSettings orElse(QueryFile.Settings theirs) {
+        return new ClusterSettings(
+                servers,
+                port,
+                Objects.requireNonNullElse(clock, theirs.clock()),
+                Objects.requireNonNullElse(shards, theirs.shards()),
+                Objects.requireNonNullElse(window, theirs.window()),
+                Objects.requireNonNullElse(tickMillis, theirs.tickMs()),
+                Objects.requireNonNullElse(closeDelayMillis, theirs.closeDelayMs()),
+                Objects.requireNonNullElse(partition, theirs.partition()),
+                zones);
+    }
+
     public ClusterConfig newConfig(List<Member> members) {
+        return newConfig(members, null);
+    }
+
+    ClusterConfig newConfig(List<Member> members, @Nullable Origin origin) {
         Schedule schedule = new Schedule(
                 "manual".equals(clock),
                 Objects.requireNonNullElse(tickMillis, Schedule.WALL.tickMillis()),
@@ -120,7 +140,8 @@ public record ClusterSettings(
                 Objects.requireNonNullElse(shards, defaultShards(members.size())),
                 Objects.requireNonNullElse(window, DEFAULT_WINDOW),
                 schedule,
-                Objects.requireNonNullElse(partition, "cost"));
+                Objects.requireNonNullElse(partition, "cost"),
+                origin);
     }
 
     /** Refuses a setting that differs from the one an existing cluster was created with. */

@@ -6,6 +6,7 @@ import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.consensus.FoundingRecord;
+import io.tailwatch.control.Restorer;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
@@ -66,13 +67,21 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static LocalCluster start(Path graph, Path folder, ClusterSettings settings, int threads)
             throws IOException, InterruptedException {
-        return new LocalCluster(folder, false, Stint.HEAVY).launch(graph, settings, threads);
+        return start(graph, folder, settings, threads, null);
+    }
+
+    /** The same, for a cluster that may succeed another. */
+    public static LocalCluster start(
+            Path graph, Path folder, ClusterSettings settings, int threads, @Nullable Predecessor predecessor)
+            throws IOException, InterruptedException {
+        return new LocalCluster(folder, false, Stint.HEAVY).launch(graph, settings, threads, predecessor);
     }
 
     /** As {@link #start}, in a folder that is deleted at the end unless a server has died. */
     public static LocalCluster startTemporary(Path graph, ClusterSettings settings, int threads, Stint stint)
             throws IOException, InterruptedException {
-        return new LocalCluster(Files.createTempDirectory("tailwatch-"), true, stint).launch(graph, settings, threads);
+        return new LocalCluster(Files.createTempDirectory("tailwatch-"), true, stint)
+                .launch(graph, settings, threads, null);
     }
 
     /** A temporary cluster for light work on a graph that has no folder yet. */
@@ -81,16 +90,19 @@ public final class LocalCluster implements AutoCloseable {
         LocalCluster cluster = new LocalCluster(Files.createTempDirectory("tailwatch-"), true, Stint.LIGHT);
         Path graphFolder = cluster.folder.path().resolve("graph");
         GraphFolder.write(graph, graphFolder);
-        return cluster.launch(graphFolder, settings, threads);
+        return cluster.launch(graphFolder, settings, threads, null);
     }
 
-    private LocalCluster launch(Path graph, ClusterSettings settings, int threads)
+    private LocalCluster launch(Path graph, ClusterSettings settings, int threads, @Nullable Predecessor predecessor)
             throws IOException, InterruptedException {
         boolean ready = false;
         try {
             lockFolder();
             boolean resuming = folder.exists();
             if (resuming) {
+                if (predecessor != null) {
+                    predecessor.requireSucceededBy(folder);
+                }
                 settings.requireAgreement(folder.config(), folder.path());
             }
             if (folder.usesTls()) {
@@ -108,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
             // Built once here, so that the servers only map it.
             RoadIndexes.open(graph, fingerprint);
             if (!resuming) {
-                folder.create(settings.newConfig(members));
+                folder.create(folder.prepare(settings, members, predecessor));
             }
             startServers(graph, members, threads > 0 ? threads : ServerJvm.fairThreads(members.size()));
             awaitReady();
@@ -201,7 +213,7 @@ public final class LocalCluster implements AutoCloseable {
                             .formatted(server.member().id(), READY_TIMEOUT.toMinutes(), server.log()));
                 }
                 if (System.nanoTime() - hintNanos > 0) {
-                    hintAtAcceptingLoss(client, server, hinted);
+                    showWhatNeedsTheOperator(client, server, hinted);
                     hintNanos = System.nanoTime() + HINT_EVERY.toNanos();
                 }
                 progress.at(ready);
@@ -211,12 +223,15 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Such a wait may never end without the operator. Lines that differ only in their numbers are shown once. */
-    private static void hintAtAcceptingLoss(TailwatchClient client, ServerProcess server, Set<String> hinted)
+    private static void showWhatNeedsTheOperator(TailwatchClient client, ServerProcess server, Set<String> hinted)
             throws InterruptedException {
         try {
             for (JsonNode line : client.status(server.url()).path("problems")) {
                 String problem = line.asText();
-                if (problem.contains("accept-loss") && hinted.add(problem.replaceAll("\\d", ""))) {
+                if (problem.startsWith(Restorer.CANNOT)) {
+                    throw new BadInputException(problem);
+                }
+                if (problem.contains("backup") && hinted.add(problem.replaceAll("\\d", ""))) {
                     Progress.note("server " + server.member().id() + ": " + problem);
                 }
             }

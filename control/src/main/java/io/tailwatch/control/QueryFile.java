@@ -1,0 +1,119 @@
+package io.tailwatch.control;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tailwatch.log.Tenure;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.LargeIds;
+import io.tailwatch.transport.ClusterConfig;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster's queries as of one version, in JSON lines: a backup, or what a standby is fed. It has no secrets.
+ *
+ * <pre>
+ * {"format":1,…}                        the header
+ * {"query":7,"rider":5,…}               each life of each id, in order of id, the oldest life first
+ * {"changed":7,"version":…,"tick":…}    each recent change
+ * {"end":2}                             how many lines lie between the header and this one
+ * </pre>
+ */
+public final class QueryFile {
+    public static final int FORMAT = 1;
+    public static final String MEDIA_TYPE = "application/x-ndjson";
+
+    /**
+     * @param lead how far the cluster's versions are ahead of the time
+     * @param forgotten the newest version whose changes are not listed
+     * @param forgottenThrough no query that ended after this tick is left out for its age
+     * @param since null if it has all queries; else it has those of the ids that were changed after this version
+     */
+    public record Header(
+            int format,
+            String cluster,
+            String lineage,
+            long takenAtMs,
+            long version,
+            long lead,
+            long fixedThrough,
+            long forgotten,
+            long forgottenThrough,
+            @Nullable Long since,
+            Tenure tenure,
+            String graph,
+            Settings settings) {}
+
+    /** @param clock {@code wall} or {@code manual} */
+    public record Settings(int shards, int window, long tickMs, long closeDelayMs, String clock, String partition) {
+        public static Settings of(ClusterConfig config) {
+            return of(config.shards(), config.window(), config.schedule(), config.partition());
+        }
+
+        public static Settings of(int shards, int window, Schedule schedule, String partition) {
+            String clock = schedule.manual() ? "manual" : "wall";
+            return new Settings(shards, window, schedule.tickMillis(), schedule.closeDelayMillis(), clock, partition);
+        }
+
+        public Schedule schedule() {
+            return new Schedule(clock.equals("manual"), tickMs, closeDelayMs);
+        }
+    }
+
+    /** What a file says of the cluster besides its queries. */
+    public record Source(String cluster, String lineage, String graph, Settings settings) {
+        public static Source of(ClusterConfig config, String graph) {
+            return new Source(config.clusterId(), config.lineage(), graph, Settings.of(config));
+        }
+    }
+
+    /** One of the queries that have had an id. */
+    public record Life(Query query, long addedVersion, long firstTick, long lastTick, boolean deleted) {}
+
+    /** Any line but the header. What a line of another kind would have is null. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Line(
+            @Nullable Long query,
+            @Nullable String queryText,
+            @Nullable Long rider,
+            @Nullable String riderText,
+            @Nullable Integer k,
+            @Nullable String feed,
+            @Nullable List<Long> exclude,
+            @Nullable List<String> excludeText,
+            @Nullable Long fromTick,
+            @Nullable Long untilTick,
+            @Nullable Long firstTick,
+            @Nullable Long lastTick,
+            @Nullable Long addedVersion,
+            @Nullable Boolean deleted,
+            @Nullable Long changed,
+            @Nullable Long version,
+            @Nullable Long tick,
+            @Nullable Long end) {
+        static Line of(Life life) {
+            Query query = life.query();
+            return new Line(
+                    query.id(),
+                    LargeIds.text(query.id()),
+                    query.rider(),
+                    LargeIds.text(query.rider()),
+                    query.k(),
+                    query.feed(),
+                    query.exclude(),
+                    LargeIds.texts(query.exclude()),
+                    query.fromTick() == Query.AT_ONCE ? null : query.fromTick(),
+                    query.untilTick() == Query.FOREVER ? null : query.untilTick(),
+                    life.firstTick(),
+                    life.lastTick() == Query.FOREVER ? null : life.lastTick(),
+                    life.addedVersion(),
+                    life.deleted(),
+                    null,
+                    null,
+                    null,
+                    null);
+        }
+    }
+
+    private QueryFile() {}
+}

@@ -1,0 +1,223 @@
+package io.tailwatch.control;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.tailwatch.control.QueryFile.Header;
+import io.tailwatch.control.QueryFile.Life;
+import io.tailwatch.control.QueryFile.Line;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.Json;
+import java.io.CharConversionException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and checks a {@link QueryFile}, one id at a time. What is wrong with the text is a {@link BadInputException}.
+ * The file is known to be whole only once {@link #finish} has returned.
+ */
+public final class QueryFileReader implements Closeable {
+    private static final ObjectReader LINES =
+            Json.MAPPER.readerFor(Line.class).without(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
+
+    /** Sums of a few versions cannot overflow. */
+    private static final long MOST = 1L << 60;
+
+    private final String name;
+    private final JsonParser parser;
+    private final Header header;
+    private Line next;
+    private long passed;
+    private long lastId = -1;
+    private int ids;
+
+    /** @param name for messages */
+    public QueryFileReader(InputStream in, String name) throws IOException {
+        this.name = name;
+        try {
+            parser = Json.MAPPER.createParser(in);
+            header = checked(parser.readValueAsTree());
+        } catch (JacksonException | CharConversionException notOurs) {
+            throw foreign();
+        }
+        next = readLine();
+    }
+
+    public static QueryFileReader of(Path file) throws IOException {
+        InputStream in = Files.newInputStream(file);
+        try {
+            return new QueryFileReader(in, file.toString());
+        } catch (IOException | RuntimeException e) {
+            in.close();
+            throw e;
+        }
+    }
+
+    public Header header() {
+        return header;
+    }
+
+    /** All lives of the next id, oldest first. Empty after the last id. */
+    public List<Life> nextLives() throws IOException {
+        List<Life> lives = new ArrayList<>(1);
+        Long id = next.query();
+        if (id == null) {
+            return lives;
+        }
+        require(id > lastId, "ids must be 0 or more, and in rising order");
+        require(++ids <= QueryTable.MAX_IDS, "no cluster holds over " + QueryTable.MAX_IDS + " query ids");
+        lastId = id;
+        for (long taken = -1; id.equals(next.query()); advance()) {
+            Life life = lifeOf(id, next);
+            if (life.firstTick() <= life.lastTick()) {
+                require(life.firstTick() > taken, "two queries with one id cover the same tick");
+                taken = life.lastTick();
+            }
+            lives.add(life);
+        }
+        return lives;
+    }
+
+    /** Once the lives have been read. */
+    Optional<RecentChanges.Change> nextChange() throws IOException {
+        Long key = next.changed();
+        if (key == null) {
+            return Optional.empty();
+        }
+        var change = new RecentChanges.Change(
+                key,
+                within("version", next.version(), 0, header.version()),
+                within("tick", next.tick(), -1, Query.FOREVER));
+        advance();
+        require(next.query() == null, "a query follows the changes");
+        return Optional.of(change);
+    }
+
+    /** Checks all that is unread. */
+    public void finish() throws IOException {
+        boolean more = true;
+        while (more) {
+            more = !nextLives().isEmpty() || nextChange().isPresent();
+        }
+        Long end = next.end();
+        if (end == null) {
+            throw damaged("this is not a query, a change or the end");
+        }
+        require(end == passed, "it should have %d lines before this one, and has %d".formatted(end + 1, passed + 1));
+        try {
+            require(parser.nextToken() == null, "something follows its last line");
+        } catch (JacksonException e) {
+            throw damaged("something follows its last line");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        parser.close();
+    }
+
+    private Header checked(@Nullable JsonNode first) throws IOException {
+        if (first == null || !first.path("format").isInt() || !first.has("taken_at_ms")) {
+            throw foreign();
+        }
+        int format = first.path("format").intValue();
+        if (format != QueryFile.FORMAT) {
+            throw new BadInputException(
+                    "%s has format %d, but this release reads %d".formatted(name, format, QueryFile.FORMAT));
+        }
+        Stream.of("cluster", "lineage", "version", "fixed_through", "tenure", "graph", "settings")
+                .forEach(field -> require(first.hasNonNull(field), field + " is missing"));
+        Stream.of("shards", "window", "tick_ms", "close_delay_ms", "clock", "partition")
+                .forEach(field -> require(first.path("settings").hasNonNull(field), field + " is missing"));
+        Header read = Json.MAPPER.treeToValue(first, Header.class);
+        within("version", read.version(), 0, MOST);
+        within("lead", read.lead(), 0, MOST);
+        within("fixed_through", read.fixedThrough(), -1, Query.FOREVER - 1);
+        within("tick_ms", read.settings().tickMs(), 1, MOST);
+        return read;
+    }
+
+    private Life lifeOf(long id, Line line) {
+        String feed = Objects.requireNonNullElse(line.feed(), "");
+        require(
+                !feed.isEmpty() && feed.getBytes(StandardCharsets.UTF_8).length <= Query.MAX_FEED_BYTES,
+                "feed is missing or too long");
+        List<Long> exclude = Objects.requireNonNullElse(line.exclude(), List.of());
+        require(exclude.size() <= Query.MAX_EXCLUDED, "exclude is too long");
+        exclude.forEach(vehicle -> within("exclude", vehicle, 0, Long.MAX_VALUE));
+        var query = new Query(
+                id,
+                within("rider", line.rider(), 0, Long.MAX_VALUE),
+                (int) within("k", line.k(), 1, Query.MAX_K),
+                feed,
+                exclude,
+                tickOr("from_tick", line.fromTick(), Query.AT_ONCE),
+                tickOr("until_tick", line.untilTick(), Query.FOREVER));
+        return new Life(
+                query,
+                within("added_version", line.addedVersion(), 0, header.version()),
+                within("first_tick", line.firstTick(), 0, Query.FOREVER),
+                tickOr("last_tick", line.lastTick(), Query.FOREVER),
+                Objects.requireNonNullElse(line.deleted(), false));
+    }
+
+    private long tickOr(String field, @Nullable Long tick, long ifAbsent) {
+        return tick == null ? ifAbsent : within(field, tick, -1, Query.FOREVER);
+    }
+
+    private long within(String field, @Nullable Number value, long least, long most) {
+        if (value == null || value.longValue() < least || value.longValue() > most) {
+            throw damaged("%s must be from %d to %d".formatted(field, least, most));
+        }
+        return value.longValue();
+    }
+
+    private void advance() throws IOException {
+        passed++;
+        next = readLine();
+    }
+
+    private Line readLine() throws IOException {
+        try {
+            Line line = parser.nextToken() == null ? null : LINES.readValue(parser);
+            if (line == null) {
+                throw new BadInputException(name + " is cut short: it lacks its last line, {\"end\":…}");
+            }
+            return line;
+        } catch (JacksonException e) {
+            throw new BadInputException(
+                    "%s is cut short or damaged at line %d: %s".formatted(name, line(), e.getOriginalMessage()), e);
+        }
+    }
+
+    private void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw damaged(otherwise);
+        }
+    }
+
+    private int line() {
+        return parser.currentLocation().getLineNr();
+    }
+
+    private BadInputException damaged(String how) {
+        return new BadInputException("%s is damaged at line %d: %s".formatted(name, line(), how));
+    }
+
+    private BadInputException foreign() {
+        return new BadInputException(name + " is not a Tailwatch backup: it does not begin with a backup's header");
+    }
+}
