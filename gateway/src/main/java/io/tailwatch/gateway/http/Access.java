@@ -147,6 +147,9 @@ final class Access {
         String header = Objects.requireNonNullElse(request.getHeader("Authorization"), "");
         boolean inHeader = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
         String text = inHeader ? header.substring(BEARER.length()).strip() : request.getParam(TOKEN_PARAMETER);
+        if (inHeader && !request.getParam(TOKEN_PARAMETER, text).equals(text)) {
+            throw new Refusal(400, "Authorization and " + TOKEN_PARAMETER + " have different tokens; send one");
+        }
         if (text == null) {
             throw new Refusal(401, "this needs a token: send Authorization: Bearer TOKEN");
         }
@@ -165,7 +168,6 @@ final class Access {
 
     private void admit(RoutingContext request, Grant grant) {
         String origin = request.request().getHeader("Origin");
-        request.response().putHeader("Cache-Control", "no-store");
         // Only the majority's time can tell whether it has expired.
         Refusal.requireMajority(parts.liveness());
         if (grant.millisLeftAt(parts.liveness().nowMillis()) <= 0) {

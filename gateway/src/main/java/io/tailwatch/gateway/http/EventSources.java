@@ -25,7 +25,6 @@ final class EventSources {
             String cause = String.valueOf(refusal.getMessage()).replaceAll("[\r\n]", " ");
             request.response()
                     .putHeader("Content-Type", MEDIA_TYPE)
-                    .putHeader("Cache-Control", "no-store")
                     .putHeader("Connection", "close")
                     .end("retry: 500\n: " + refusal.status() + " " + cause + "\n");
         }

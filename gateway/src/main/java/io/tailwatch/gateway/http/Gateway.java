@@ -26,6 +26,8 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.SocketAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -198,7 +200,9 @@ public final class Gateway implements AutoCloseable {
                 .invalidRequestHandler(routes::refuseMalformed)
                 .exceptionHandler(failure -> LOG.debug("A client's connection failed", failure))
                 .connectionHandler(connection -> Connections.prepare(connection, memory, idle))
-                .listen(parts.self().httpPort(), parts.self().host())
+                // Given a name, Vert.x would ask only /etc/hosts and DNS, and not the system.
+                .listen(SocketAddress.inetSocketAddress(
+                        new InetSocketAddress(parts.self().host(), parts.self().httpPort())))
                 .onSuccess(listeners::add);
     }
 }

@@ -31,14 +31,19 @@ record OtherOrigins(Gateway.Parts parts) {
                     .putHeader("Vary", "Origin")
                     .putHeader(
                             "Access-Control-Expose-Headers",
-                            StreamRoutes.ADDED_VERSION_HEADER + ", " + StreamRoutes.RIDER_HEADER);
+                            String.join(
+                                    ", ",
+                                    StreamRoutes.ADDED_VERSION_HEADER,
+                                    StreamRoutes.RIDER_HEADER,
+                                    StreamRoutes.FIRST_TICK_HEADER));
         }
         if (sent(request) && request.request().method().equals(HttpMethod.OPTIONS)) {
             request.response()
                     .putHeader("Access-Control-Allow-Methods", "PUT, DELETE")
+                    // No header opens anything but the token, so a page's libraries may add what they like.
                     .putHeader(
                             "Access-Control-Allow-Headers",
-                            "Authorization, Cache-Control, Content-Encoding, Content-Type, Last-Event-ID")
+                            String.join(",", request.request().headers().getAll("Access-Control-Request-Headers")))
                     .putHeader("Access-Control-Max-Age", "600")
                     .setStatusCode(204)
                     .end();

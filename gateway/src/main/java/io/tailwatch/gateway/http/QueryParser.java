@@ -5,7 +5,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.LargeIds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,8 @@ final class QueryParser {
     private static final int MAX_TEXT_CHARS = 4096;
 
     private static final JsonFactory FACTORY = JsonFactory.builder()
+            // So that a NaN is refused with the name of its field.
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(MAX_TEXT_CHARS)
@@ -81,10 +85,9 @@ final class QueryParser {
         int k = Query.DEFAULT_K;
         String feed = Query.DEFAULT_FEED;
         List<@Nullable String> exclude = List.of();
-        // A reply repeats large ids as text. JavaScript that posts one back has rounded the numbers, so the text wins.
         String idText = null;
         String riderText = null;
-        List<@Nullable String> excludeText = null;
+        List<@Nullable String> excludeText = List.of();
         long fromTick = Query.AT_ONCE;
         long untilTick = Query.FOREVER;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
@@ -109,11 +112,9 @@ final class QueryParser {
                                     + "; it takes query, rider, k, feed, exclude, from_tick and until_tick");
             }
         }
-        id = idText == null ? id : idText;
-        rider = riderText == null ? rider : riderText;
-        List<Long> excluded = new ArrayList<>();
-        (excludeText == null ? exclude : excludeText)
-                .forEach(text -> excluded.add(Numbers.id("an id in exclude", text)));
+        id = either("query", id, idText);
+        rider = either("rider", rider, riderText);
+        List<Long> excluded = either(exclude, excludeText);
         long stated = id == null && idInPath != NO_ID ? idInPath : Numbers.id("query", id);
         if (idInPath != NO_ID && stated != idInPath) {
             throw new Refusal(400, "the body names query %d, but the path names %d".formatted(stated, idInPath));
@@ -121,7 +122,36 @@ final class QueryParser {
         if (untilTick < fromTick) {
             throw new Refusal(400, "until_tick %d is before from_tick %d".formatted(untilTick, fromTick));
         }
-        return new Query(stated, Numbers.id("rider", rider), k, feed, List.copyOf(excluded), fromTick, untilTick);
+        return new Query(stated, Numbers.id("rider", rider), k, feed, excluded, fromTick, untilTick);
+    }
+
+    /** A reply repeats large ids as text, and JavaScript that posts one back has rounded the number beside it. */
+    private static @Nullable String either(String name, @Nullable String number, @Nullable String text) {
+        boolean hasNumber = number != null && !number.isEmpty();
+        if (text == null || text.isEmpty()) {
+            return hasNumber ? number : null;
+        }
+        long id = Numbers.id(name + "_text", text);
+        if (number != null && hasNumber && !LargeIds.standsFor(number, id)) {
+            throw new Refusal(400, "%s is %s, but %s_text is %d".formatted(name, Numbers.quote(number), name, id));
+        }
+        return text;
+    }
+
+    private static List<Long> either(List<@Nullable String> numbers, List<@Nullable String> texts) {
+        List<Long> ids = (texts.isEmpty() ? numbers : texts)
+                .stream().map(text -> Numbers.id("an id in exclude", text)).toList();
+        if (!texts.isEmpty()
+                && !numbers.isEmpty()
+                && !areTheSame(numbers.stream().map(String::valueOf).toList(), ids)) {
+            throw new Refusal(400, "exclude and exclude_text list different vehicles; give one, or the same in both");
+        }
+        return ids;
+    }
+
+    private static boolean areTheSame(List<String> numbers, List<Long> ids) {
+        return numbers.stream().allMatch(number -> ids.stream().anyMatch(id -> LargeIds.standsFor(number, id)))
+                && ids.stream().allMatch(id -> numbers.stream().anyMatch(number -> LargeIds.standsFor(number, id)));
     }
 
     private @Nullable String scalar(String name) throws IOException {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +20,10 @@ import org.slf4j.LoggerFactory;
 final class Refusal extends RuntimeException {
     private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
     private static final AtomicLong BUGS = new AtomicLong();
+
+    /** Where Jackson's messages name its own classes and switches, which are no help to a client. */
+    private static final Pattern PARSER_SETTINGS = Pattern.compile(
+            ": enable `.*| \\((not recognized as one since|consider enabling) .*|, from `[^`]*`|Source: [^;]*; ");
 
     private final int status;
     private final boolean repeated;
@@ -56,9 +61,13 @@ final class Refusal extends RuntimeException {
                             .formatted(
                                     json.getLocation().getLineNr(),
                                     json.getLocation().getColumnNr(),
-                                    json.getOriginalMessage()));
+                                    plain(json.getOriginalMessage())));
         }
-        return new Refusal(400, "the body is not valid JSON: " + cause.getMessage());
+        return new Refusal(400, "the body is not valid JSON: " + plain(describe(cause)));
+    }
+
+    private static String plain(String parserMessage) {
+        return PARSER_SETTINGS.matcher(parserMessage).replaceAll("");
     }
 
     static void requireMajority(Liveness liveness) {

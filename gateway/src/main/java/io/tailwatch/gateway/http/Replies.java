@@ -15,6 +15,9 @@ final class Replies {
         CompletableFuture<?> answer(RoutingContext request);
     }
 
+    /** A stream's Cache-Control. A proxy that compresses holds events back unless it is told not to. */
+    static final String UNBUFFERED = "no-store, no-transform";
+
     private Replies() {}
 
     static Handler<RoutingContext> json(Endpoint endpoint) {

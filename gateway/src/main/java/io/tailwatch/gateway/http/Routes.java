@@ -53,6 +53,7 @@ final class Routes {
     Handler<HttpServerRequest> handler(Context eventLoop, int maxStreams) {
         Router router = router(eventLoop, maxStreams);
         return request -> {
+            request.response().putHeader("Cache-Control", "no-store");
             if (Drain.of(parts.liveness(), parts.self().id()).givesUp(Drain.Work.CLIENTS)) {
                 // A pool that connects anew reaches another server, since this one is not ready.
                 request.response().putHeader("Connection", "close").putHeader("Tailwatch-Draining", "1");
@@ -112,8 +113,12 @@ final class Routes {
         api.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));
         api.get("/v1/status").handler(access.withAnyRight(json(_ -> operator.status())));
         router.get("/metrics").handler(access.withAnyRight(operator::metrics));
-        router.get("/healthz").method(HttpMethod.HEAD).handler(json(_ -> OperatorRoutes.health()));
-        router.get("/readyz").method(HttpMethod.HEAD).handler(json(_ -> operator.readiness()));
+        api.probe("/healthz").handler(json(_ -> OperatorRoutes.health()));
+        api.probe("/readyz")
+                .handler(json(_ -> operator.readiness()))
+                // An answer, and not a refusal to be counted.
+                .failureHandler(request ->
+                        Replies.refuse(request.response(), Refusal.of(Objects.requireNonNull(request.failure()))));
         router.errorHandler(
                 400, request -> refuse(request.request(), new Refusal(400, "the request's path or Host is malformed")));
         pages.addTo(router, origins);
@@ -129,6 +134,11 @@ final class Routes {
     private record Api(Router router) {
         Route get(String path, String... parameters) {
             return router.get(path).handler(Parameters.of(parameters));
+        }
+
+        /** HAProxy asks with OPTIONS. */
+        Route probe(String path) {
+            return router.get(path).method(HttpMethod.HEAD).method(HttpMethod.OPTIONS);
         }
 
         Route post(String path, String... parameters) {

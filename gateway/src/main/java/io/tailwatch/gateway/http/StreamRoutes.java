@@ -23,15 +23,17 @@ import java.util.stream.Stream;
 
 /** Turns a request for results into a subscription. One instance serves one event loop. */
 final class StreamRoutes {
-    /** Libraries that stand in for EventSource put the last event's id in the address, under one of these names. */
-    private static final List<String> LAST_EVENT_IDS = List.of("lastEventId", "last_event_id", "evs_last_event_id");
-
     /** Whose results a query's stream has. A subscriber that moves to another cluster knows the query's copy by its rider. */
     static final String ADDED_VERSION_HEADER = "Tailwatch-Added-Version";
 
     static final String RIDER_HEADER = "Tailwatch-Rider";
 
-    private static final long DEFAULT_KEEP_ALIVE_MILLIS = 15_000;
+    /** Where a stream that named no tick begins. A binary one has no ids to say so. */
+    static final String FIRST_TICK_HEADER = "Tailwatch-First-Tick";
+
+    /** Half the shortest default read timeout of common clients, which is OkHttp's. */
+    private static final long DEFAULT_KEEP_ALIVE_MILLIS = 5_000;
+
     private static final long MAX_KEEP_ALIVE_MILLIS = 300_000;
     private static final Duration FURTHEST_AHEAD = Duration.ofDays(3653);
 
@@ -50,7 +52,7 @@ final class StreamRoutes {
     }
 
     static String[] parameters(String... others) {
-        return Stream.of(List.of("from", "keepalive_ms", "counted"), LAST_EVENT_IDS, List.of(others))
+        return Stream.of(List.of("from", "keepalive_ms", "counted"), LastEventId.PARAMETERS, List.of(others))
                 .flatMap(List::stream)
                 .toArray(String[]::new);
     }
@@ -80,7 +82,12 @@ final class StreamRoutes {
                 request,
                 Format.QUERY_EVENTS,
                 !certain,
-                () -> single(named, from, lastEventId(request.request()).isPresent()));
+                () -> single(
+                        named,
+                        from,
+                        LastEventId.of(request.request())
+                                .filter(LastEventId::wasRead)
+                                .isPresent()));
     }
 
     private void ofGrant(RoutingContext request, NamedQuery named, QueryTokens.Grant grant) {
@@ -151,6 +158,19 @@ final class StreamRoutes {
             response.putHeader(ADDED_VERSION_HEADER, Long.toString(single.addedVersion()))
                     .putHeader(RIDER_HEADER, Long.toString(single.query().rider()));
         }
+        String opening = EventSources.sent(request) ? EventSources.RECONNECT_SOON : "";
+        OptionalLong next = parts.streams().nextTick();
+        // A subscriber that named a tick names it again when it reconnects. Any other has to be told which it got.
+        if (subscription.fromTick().isEmpty() && next.isPresent()) {
+            Subject subject = subscription.subject();
+            long first = Math.max(next.getAsLong(), subject.firstTick());
+            subscription = new Subscription(
+                    subject, subscription.format(), OptionalLong.of(first), subscription.keepAliveMillis());
+            response.putHeader(FIRST_TICK_HEADER, Long.toString(first));
+            opening += subscription.format().isBinary()
+                    ? ""
+                    : LastEventId.before(first, subject).block();
+        }
         Optional<Streams.Handle> stream = parts.streams().open(subscription, new ResponseSink(turns, request));
         if (stream.isEmpty()) {
             response.setStatusCode(204).end();
@@ -159,27 +179,18 @@ final class StreamRoutes {
         response.closeHandler(_ -> stream.get().left())
                 .setChunked(request.version() != HttpVersion.HTTP_1_0)
                 .putHeader("Content-Type", subscription.format().mediaType())
-                .putHeader("Cache-Control", "no-store")
+                .putHeader("Cache-Control", Replies.UNBUFFERED)
                 .putHeader("X-Accel-Buffering", "no");
         if (!response.isChunked()) {
             // HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends with the connection.
             closeAfterReply(context);
         }
-        response.write(EventSources.sent(request) ? EventSources.RECONNECT_SOON : "");
+        response.write(opening);
     }
 
     private static void closeAfterReply(RoutingContext context) {
         context.response().putHeader("Connection", "close");
         context.addEndHandler(_ -> context.request().connection().close());
-    }
-
-    /** The header comes first, since a browser updates it and leaves the address as it was. */
-    private static Optional<String> lastEventId(HttpServerRequest request) {
-        return Stream.concat(
-                        Stream.ofNullable(request.getHeader("Last-Event-ID")),
-                        LAST_EVENT_IDS.stream().flatMap(name -> Stream.ofNullable(request.getParam(name))))
-                .filter(id -> !id.isEmpty())
-                .findFirst();
     }
 
     private OptionalLong fromTick(HttpServerRequest request) {
@@ -196,9 +207,9 @@ final class StreamRoutes {
     }
 
     private static OptionalLong namedTick(HttpServerRequest request) {
-        Optional<String> last = lastEventId(request);
+        Optional<LastEventId> last = LastEventId.of(request);
         if (last.isPresent()) {
-            return OptionalLong.of(Numbers.whole("Last-Event-ID", last.get(), -1, Numbers.MAX_TICK) + 1);
+            return OptionalLong.of(last.get().tick() + 1);
         }
         String from = request.getParam("from");
         return from == null ? OptionalLong.empty() : OptionalLong.of(Numbers.tick("from", from));

@@ -47,11 +47,12 @@ public enum Format {
         out.raw(EVENT_END, 0, EVENT_END.length);
     }
 
+    /** With no blank line after the comment, for which some libraries deliver an empty message. */
     byte[] keepAlive() {
-        return isBinary() ? FeedCodec.keepAlive() : ": keep-alive\n\n".getBytes(UTF_8);
+        return isBinary() ? FeedCodec.keepAlive() : ": keep-alive\n".getBytes(UTF_8);
     }
 
-    private boolean isBinary() {
+    public boolean isBinary() {
         return this == BINARY || this == BINARY_V1;
     }
 }

@@ -76,13 +76,17 @@ public final class Streams {
         return room.isTooLarge(subscription);
     }
 
+    /** Where a stream that names no tick would begin. Empty until the manual clock has a tick. */
+    public OptionalLong nextTick() {
+        return parts.schedule().manual()
+                ? parts.book().currentTick()
+                : OptionalLong.of(parts.schedule().lastClosedAt(parts.liveness().nowMillis()) + 1);
+    }
+
     /** Empty if no tick is left to send. The sink is then not used. */
     public Optional<Handle> open(Subscription subscription, Sink sink) {
         long now = parts.liveness().nowMillis();
-        OptionalLong next = parts.schedule().manual()
-                ? parts.book().currentTick()
-                : OptionalLong.of(parts.schedule().lastClosedAt(now) + 1);
-        OptionalLong wanted = subscription.fromTick().isPresent() ? subscription.fromTick() : next;
+        OptionalLong wanted = subscription.fromTick().isPresent() ? subscription.fromTick() : nextTick();
         long firstTick = Math.max(wanted.orElse(0), subscription.subject().firstTick());
         if (firstTick > subscription.subject().lastTick(parts.book())) {
             return Optional.empty();

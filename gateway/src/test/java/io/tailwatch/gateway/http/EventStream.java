@@ -54,6 +54,10 @@ final class EventStream implements AutoCloseable {
             return null;
         }
         String data = line().replaceFirst("^data: ", "");
+        if (data.isEmpty()) {
+            // The id that opens a stream.
+            return next();
+        }
         assertThat(line()).isEmpty();
         FeedEvent event = ResultJson.readEvent(data.getBytes(UTF_8));
         assertThat(id).isEqualTo("id: " + event.tick());

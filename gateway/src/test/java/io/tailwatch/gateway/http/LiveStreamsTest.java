@@ -175,4 +175,60 @@ class LiveStreamsTest {
                 })
                 .isInstanceOf(IOException.class);
     }
+
+    @Test
+    void aStreamThatBreaksBeforeItsFirstEventResumesAtThatEvent() throws IOException {
+        for (String target : List.of("/v1/queries/7/results", "/v1/feeds/default/results")) {
+            try (EventStream broken = api.stream(target)) {
+                assertThat(broken.line()).isEqualTo("id: 1000");
+                assertThat(broken.line()).isEmpty();
+            }
+        }
+        assertThat(api.stream("/v1/queries/7/results", "Accept", FeedCodec.MEDIA_TYPE)
+                        .header("Tailwatch-First-Tick"))
+                .isEqualTo("1001");
+    }
+
+    @Test
+    void theOpeningIdOfAQueryIsNotTheLastIdOfTheOneBeforeIt() throws IOException {
+        cluster.book.addNow(List.of(Query.of(8, 5, 1)));
+        cluster.publish(1003);
+        cluster.book.endNow(8);
+        cluster.book.addNow(List.of(new Query(8, 6, 1, Query.DEFAULT_FEED, List.of(), 1004, 1300)));
+        String opening = api.stream("/v1/queries/8/results").line().substring("id: ".length());
+        assertThat(Long.parseLong(opening)).isEqualTo(1003);
+        cluster.publish(1006);
+
+        assertThat(api.get("/v1/queries/8/results", "Last-Event-ID", "1003").status())
+                .isEqualTo(204);
+        EventStream resumed = api.stream("/v1/queries/8/results", "Last-Event-ID", opening);
+        assertThat(resumed.header("Tailwatch-Rider")).isEqualTo("6");
+        assertThat(resumed.next().tick()).isEqualTo(1004);
+    }
+
+    @Test
+    void aSilentStreamSuitsProxiesAndTheDefaultsOfClients() throws IOException {
+        EventStream stream = api.stream("/v1/feeds/default/results?from=90000");
+        assertThat(stream.header("Cache-Control")).isEqualTo("no-store, no-transform");
+        for (int comments = 0; comments < 2; comments++) {
+            cluster.pass(5000);
+            assertThat(stream.line()).isEqualTo(": keep-alive");
+        }
+    }
+
+    @Test
+    void emptyParametersAndHeadersAreAbsentAndThoseThatDisagreeAreRefused() throws IOException {
+        String results = "/v1/queries/7/results";
+        assertThat(api.stream(
+                                results + "?from=&from=990&added_version=&keepalive_ms=&lastEventId=",
+                                "Last-Event-ID",
+                                "")
+                        .next()
+                        .tick())
+                .isEqualTo(990);
+        api.get(results + "?from=990&from=991").assertRefused(400, "from is given twice");
+        api.get(results + "?lastEventId=990&last_event_id=991").assertRefused(400, "lastEventId is given twice");
+        api.get(results, "Last-Event-ID", "990", "Last-Event-ID", "991")
+                .assertRefused(400, "Last-Event-ID is given twice");
+    }
 }

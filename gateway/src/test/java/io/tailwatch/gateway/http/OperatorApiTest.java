@@ -83,7 +83,7 @@ class OperatorApiTest {
             String path = route.getPath().replaceAll(":(\\w+)", "{$1}");
             route.methods().forEach(method -> served.add(method.name().toLowerCase(Locale.ROOT) + " " + path));
         }
-        served.removeIf(route -> route.startsWith("head ") || route.equals("get /") || route.contains("."));
+        served.removeIf(route -> route.matches("(head|options) .*") || route.equals("get /") || route.contains("."));
         Set<String> documented = new HashSet<>();
         OpenApi.DOCUMENT
                 .get("paths")

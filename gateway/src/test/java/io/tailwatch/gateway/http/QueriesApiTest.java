@@ -277,4 +277,45 @@ class QueriesApiTest {
                     .isEqualTo(200);
         }
     }
+
+    @Test
+    void anEmptyFormOfAnIdIsAbsent() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'rider_text':'','query_text':'','exclude':[2],'exclude_text':[]}");
+        api.send("PUT", "/v1/queries/8", "{'rider':'','rider_text':'5','exclude':[],'exclude_text':['2']}");
+
+        for (String query : List.of("/v1/queries/7", "/v1/queries/8")) {
+            assertThat(api.get(query).body()).contains("\"rider\":5,", "\"exclude\":[2]");
+        }
+    }
+
+    @Test
+    void twoFormsOfAnIdMustAgreeButForRounding() {
+        String large = "'rider_text':'1152921504606846977'";
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'rider_text':'6'}").assertRefused(400, "rider_text is 6");
+        api.send("PUT", "/v1/queries/7", "{'rider':1152921504606846978," + large + "}")
+                .assertRefused(400, "rider_text");
+        api.send("POST", "/v1/queries", "[{'query':0,'query_text':'7','rider':5}]")
+                .assertRefused(400, "query_text");
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'exclude':[2,3],'exclude_text':['2']}")
+                .assertRefused(400, "exclude_text");
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'exclude':[2],'exclude_text':['2','3']}")
+                .assertRefused(400, "exclude_text");
+
+        for (String rounded : List.of("1152921504606847000", "1152921504606846976", "1.152921504606847e+18")) {
+            assertThat(api.send("PUT", "/v1/queries/7", "{'rider':" + rounded + "," + large + "}")
+                            .status())
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void badJsonIsRefusedWithoutTheNamesOfItsParser() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'k':NaN}").assertRefused(400, "k must be a whole number");
+        for (String body :
+                List.of("{'rider':+5}", "{/**/}", "{'rider':5", "{'rider':5]", "{'feed':'" + "x".repeat(5000) + "'}")) {
+            assertThat(api.send("PUT", "/v1/queries/7", body).body())
+                    .contains("not valid JSON")
+                    .doesNotContain("Feature", "`");
+        }
+    }
 }
