@@ -344,6 +344,8 @@ final class FenceFinder {
         return other.settledLeader()
                 && !other.voters().contains(local.self())
                 && !directory.isJoining(group, local.self())
+                // It may be about to get its seat back.
+                && !placement.hasFreeSeat(group, other.voters())
                 && (other.votersIndex() >= keeper.votersIndex()
                         || (keeper.replica() == null
                                 && inItsTerm > other.voters().size() / 2));

@@ -129,17 +129,19 @@ final class LeaderDirectory {
     }
 
     /** See {@link HostedGroups#ready}. */
-    boolean isReady(int self) {
+    boolean isReady(int self, TargetPlacement placement) {
+        // A replica that comes here later catches up before it votes, unless it takes a free seat.
+        Predicate<Integer> hasSeat = group -> voters(group).contains(self)
+                || (placement.hasFreeSeat(group, voters(group))
+                        && placement.of(group).contains(self));
         List<Integer> current = kept.current();
         for (int group : current) {
-            // A replica that comes here later catches up before it votes.
-            if (leader(group).isPresent()
-                    && (replicas(group).contains(self) || !voters(group).contains(self))) {
+            if (leader(group).isPresent() && (replicas(group).contains(self) || !hasSeat.test(group))) {
                 caughtUp.add(group);
             }
         }
         return current.stream()
-                .noneMatch(group -> voters(group).contains(self) && !caughtUp.contains(group) && hasQuorum(group));
+                .noneMatch(group -> !caughtUp.contains(group) && hasSeat.test(group) && hasQuorum(group));
     }
 
     /** See {@link HostedGroups#absentFrom}. */

@@ -95,7 +95,11 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
         if (!request.getPreVote()) {
             folder.syncVote();
         }
-        return RequestVoteReplyProto.parseFrom(call(Messenger.Kind.VOTE, request.getServerRequest(), request));
+        // A leader tells a voter that it has dropped to close, though it may be about to take it back.
+        return RequestVoteReplyProto.parseFrom(call(Messenger.Kind.VOTE, request.getServerRequest(), request))
+                .toBuilder()
+                .setShouldShutdown(false)
+                .build();
     }
 
     /** Never throws: if this call fails at once, Ratis sets no timeout, and the handover never ends. */

@@ -273,7 +273,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public boolean ready() {
-        return takesPart() && directory.isReady(local.self());
+        return takesPart() && directory.isReady(local.self(), placement);
     }
 
     @Override

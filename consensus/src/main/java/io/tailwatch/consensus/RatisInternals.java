@@ -13,6 +13,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
@@ -139,6 +140,37 @@ final class RatisInternals {
             }
         } catch (ReflectiveOperationException e) {
             throw new IOException("cannot check the lead of " + replica, e);
+        }
+    }
+
+    /** Ratis's own steps for when the voters that it is feeding have caught up, or else for when they have fallen silent. */
+    static void endStaging(RaftServer.Division replica, boolean admit) throws IOException {
+        synchronized (replica) {
+            try {
+                Object role = field(replica, "role");
+                if (!(method(role, "getLeaderState").invoke(role) instanceof Optional<?> state) || state.isEmpty()) {
+                    return;
+                }
+                Object lead = state.get();
+                Field staging = accessible(lead, "stagingState");
+                Object stage = staging.get(lead);
+                if (stage == null) {
+                    return;
+                }
+                if (admit) {
+                    method(lead, "applyOldNewConf", stage.getClass()).invoke(lead, stage);
+                    staging.set(lead, null);
+                    for (Object sender : (Iterable<?>) field(lead, "senders")) {
+                        Object follower = ((LogAppender) sender).getFollower();
+                        method(follower, "catchUp").invoke(follower);
+                    }
+                } else {
+                    Class<?> progress = Class.forName(lead.getClass().getName() + "$BootStrapProgress");
+                    method(stage, "fail", progress).invoke(stage, progress.getEnumConstants()[0]);
+                }
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("cannot end the feeding of a voter in " + replica, e);
+            }
         }
     }
 

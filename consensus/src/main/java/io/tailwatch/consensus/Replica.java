@@ -275,6 +275,18 @@ final class Replica implements AutoCloseable {
                 new SetConfigurationRequest(client, server.getId(), groupId, calls.incrementAndGet(), peers));
     }
 
+    /** The same, but a new voter has its vote however far behind it is. */
+    CompletableFuture<RaftClientReply> setVotersAtOnce(List<Integer> voters) throws IOException {
+        CompletableFuture<RaftClientReply> reply = setVoters(voters);
+        RatisInternals.endStaging(division, true);
+        return reply;
+    }
+
+    /** Fails a change whose new voter is still being fed, if there is one. */
+    void giveUpFeeding() throws IOException {
+        RatisInternals.endStaging(division, false);
+    }
+
     /** Hands the lead to a follower, or just gives it up. */
     CompletableFuture<RaftClientReply> handOver(OptionalInt successor) throws IOException {
         RaftPeerId to = successor.isPresent() ? RatisNames.peerId(successor.getAsInt()) : null;

@@ -78,12 +78,15 @@ final class ReplicaMover {
             // The change may wait long for its commit, which must not hold up this server's other groups.
             feeding.end(group);
         }
-        if (!replica.leads() || !step.isDone() || now < retryAt || !replica.votersSettled()) {
+        if (!replica.leads() || !replica.votersSettled()) {
             return;
         }
         List<Integer> wanted = placement.of(group);
         List<Integer> voters = replica.voters();
         List<Integer> ready = ready(replica, voters);
+        if (changesSeat(replica, voters, ready) || !step.isDone() || now < retryAt) {
+            return;
+        }
         OptionalInt successor =
                 successor(replica, wanted, local.tuning().steadyAfter().toMillis());
         if (!local.liveness().hasMajority()) {
@@ -120,13 +123,56 @@ final class ReplicaMover {
                 begin(replica.handOver(successor));
             }
         } else if (surplus.isPresent() && !leaving) {
-            LOG.info("Dropping server {} from {}", surplus.get(), Groups.name(group));
-            begin(replica.setVoters(voters.stream()
-                    .filter(voter -> !voter.equals(surplus.get()))
-                    .toList()));
+            drop(replica, voters, surplus.get());
         } else if (missing.isPresent() && ready.size() > voters.size() / 2) {
             add(replica, voters, missing.get());
         }
+    }
+
+    /**
+     * Takes a dead voter's seat away, or gives it back, before any other step. Neither changes how many voters are a majority,
+     * so every entry is on as many disks as ever, and the one that returns need not catch up first.
+     */
+    private boolean changesSeat(Replica replica, List<Integer> voters, List<Integer> ready) throws IOException {
+        Optional<Integer> dead = deadWitness(voters, ready);
+        Optional<Integer> back = placement.returningTo(group, voters);
+        if ((dead.isEmpty() && back.isEmpty()) || !local.liveness().hasMajority()) {
+            return false;
+        }
+        if (!step.isDone()) {
+            // Feeding a new replica can take a minute.
+            replica.giveUpFeeding();
+        } else if (dead.isPresent()) {
+            drop(replica, voters, dead.get());
+        } else {
+            LOG.info("Server {} votes in {} again", back.get(), Groups.name(group));
+            begin(replica.setVotersAtOnce(with(voters, back.get())));
+        }
+        return true;
+    }
+
+    /** Where the living are a bare majority of an odd number, none of them could restart without a dead one's word. */
+    private Optional<Integer> deadWitness(List<Integer> voters, List<Integer> ready) {
+        int majority = voters.size() / 2 + 1;
+        List<Integer> living =
+                voters.stream().filter(voter -> !placement.isDead(voter)).toList();
+        return voters.size() % 2 == 1
+                        && living.size() == majority
+                        && living.contains(local.self())
+                        && living.stream()
+                                .allMatch(voter -> ready.contains(voter)
+                                        && local.liveness().isUp(voter))
+                ? voters.stream().filter(voter -> !living.contains(voter)).findFirst()
+                : Optional.empty();
+    }
+
+    private void drop(Replica replica, List<Integer> voters, int server) throws IOException {
+        LOG.info("Dropping server {} from {}", server, Groups.name(group));
+        begin(replica.setVoters(voters.stream().filter(voter -> voter != server).toList()));
+    }
+
+    private static List<Integer> with(List<Integer> voters, int server) {
+        return Stream.concat(voters.stream(), Stream.of(server)).toList();
     }
 
     /** If this server stands aside and no voter serves, one of these must become a voter to take the lead. */
@@ -181,15 +227,14 @@ final class ReplicaMover {
 
     private void add(Replica replica, List<Integer> voters, int server) throws IOException {
         if (directory.areMostlyStrangers(voters)
-                || directory.joining(server) >= MAX_JOINING_ONE_SERVER
+                || (group != Groups.CONTROL && directory.joining(server) >= MAX_JOINING_ONE_SERVER)
                 || !feeding.tryToBegin(group, directory.kept())) {
             return;
         }
         LOG.info("Adding server {} to {}", server, Groups.name(group));
         joining = List.of(server);
         try {
-            begin(replica.setVoters(
-                    Stream.concat(voters.stream(), Stream.of(server)).toList()));
+            begin(replica.setVoters(with(voters, server)));
         } finally {
             step = Futures.after(step, (_, _) -> {
                 joining = List.of();

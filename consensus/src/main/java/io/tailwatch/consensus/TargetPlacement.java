@@ -12,24 +12,40 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The {@link Placement} for the servers that are available now. */
 final class TargetPlacement {
+    /** See {@link Placement#of}. */
+    private record Available(List<Integer> up, List<Integer> down) {}
+
+    /** For so long after it came up, a server may be taking back a seat that it has lost. */
+    private static final int RETURNING_MILLIS = 60_000;
+
     private final int shards;
     private final Liveness liveness;
     private final Duration replaceAfter;
     private final Map<Integer, Long> upAt = new HashMap<>();
+    private final Map<Integer, Long> heardAt = new HashMap<>();
+    private final Map<Integer, Long> downAt = new HashMap<>();
+    private volatile Set<Integer> dead = Set.of();
+    private volatile Set<Integer> returning = Set.of();
     private volatile List<Object> placedFor = List.of();
     private volatile Set<Integer> retiring = Set.of();
     private volatile Set<Integer> withoutRegion = Set.of();
     private volatile Set<Integer> countedOn = Set.of();
     private volatile List<List<Integer>> groups;
 
-    /** @param replaceAfter how long a server may be down before its replicas move */
+    /**
+     * @param replaceAfter how long a server may be down before its shards' replicas move. The control group's small one moves
+     *     after a third of that.
+     */
     TargetPlacement(ClusterConfig config, Liveness liveness, Duration replaceAfter) {
         this.liveness = liveness;
         this.replaceAfter = replaceAfter;
@@ -92,6 +108,24 @@ final class TargetPlacement {
         return countedOn.contains(server);
     }
 
+    /** Whether a group may stop counting on the server's return. */
+    boolean isDead(int server) {
+        return dead.contains(server);
+    }
+
+    /** Whether the group could take one more voter, and should, without needing more of them for a majority. */
+    boolean hasFreeSeat(int group, List<Integer> voters) {
+        return voters.size() % 2 == 0 && voters.size() < of(group).size();
+    }
+
+    /** The server that is to have that seat at once, since it has just come back. */
+    Optional<Integer> returningTo(int group, List<Integer> voters) {
+        return of(group).stream()
+                .filter(server -> hasFreeSeat(group, voters) && !voters.contains(server))
+                .filter(server -> returning.contains(server) && liveness.isUp(server))
+                .findFirst();
+    }
+
     /** Whether a group with these voters is to gain or lose one. It may, until new zones have been taken in. */
     boolean moves(int group, List<Integer> voters) {
         return !placedFor.contains(Zones.of(liveness.members()))
@@ -100,28 +134,62 @@ final class TargetPlacement {
     }
 
     void refresh(long nowMillis) {
-        List<Integer> up = new ArrayList<>();
-        List<Integer> down = new ArrayList<>();
-        for (Member member : liveness.members()) {
-            int server = member.id();
+        List<Integer> members = liveness.members().stream().map(Member::id).toList();
+        for (int server : members) {
             // Without a majority, this server cannot tell who is down.
-            if (liveness.isUp(server) || !liveness.hasMajority()) {
-                upAt.put(server, nowMillis);
-            }
-            long silent = nowMillis - upAt.computeIfAbsent(server, _ -> nowMillis);
-            if (!retiring.contains(server)) {
-                (silent < replaceAfter.toMillis() ? up : down).add(server);
-            }
+            boolean up = liveness.isUp(server) || !liveness.hasMajority();
+            note(upAt, server, up, nowMillis);
+            note(heardAt, server, up || liveness.serves(server) || liveness.standsAside(server), nowMillis);
+            note(downAt, server, !liveness.isUp(server), nowMillis);
         }
+        long soon = replaceAfter.toMillis() / 3;
+        // A silent process may only be cut off, and could vote again with no proof. One that has ended never can.
+        dead = those(
+                members, server -> since(heardAt, server, nowMillis) >= (liveness.hasEnded(server) ? soon / 4 : soon));
+        returning = those(members, server -> since(downAt, server, nowMillis) < RETURNING_MILLIS);
+
+        List<Integer> staying =
+                members.stream().filter(server -> !retiring.contains(server)).toList();
+        Available forShards = available(staying, server -> since(upAt, server, nowMillis) < replaceAfter.toMillis());
+        Available forControl = available(
+                staying,
+                server -> since(upAt, server, nowMillis) < replaceAfter.toMillis()
+                        && since(heardAt, server, nowMillis) < soon);
+        Zones zones = Zones.of(liveness.members());
+        List<Object> placeFor = List.of(forShards, forControl, zones);
+        if (!forControl.up().isEmpty() && !placedFor.equals(placeFor)) {
+            List<List<Integer>> placed = new ArrayList<>(Placement.of(shards, forShards.up(), forShards.down(), zones));
+            placed.set(
+                    Groups.CONTROL,
+                    Placement.of(0, forControl.up(), forControl.down(), zones).getFirst());
+            groups = placed;
+            countedOn = Set.copyOf(forShards.up());
+            placedFor = placeFor;
+        }
+    }
+
+    private static void note(Map<Integer, Long> lastAt, int server, boolean isSo, long nowMillis) {
+        if (isSo || !lastAt.containsKey(server)) {
+            lastAt.put(server, nowMillis);
+        }
+    }
+
+    private static long since(Map<Integer, Long> lastAt, int server, long nowMillis) {
+        return nowMillis - lastAt.getOrDefault(server, nowMillis);
+    }
+
+    private static Set<Integer> those(List<Integer> servers, Predicate<Integer> test) {
+        return servers.stream().filter(test).collect(Collectors.toUnmodifiableSet());
+    }
+
+    private Available available(List<Integer> servers, Predicate<Integer> isUp) {
+        List<Integer> up = new ArrayList<>(servers.stream().filter(isUp).toList());
         List<Integer> drained = drained(up);
         up.removeAll(drained);
-        down.addAll(0, drained);
-        Zones zones = Zones.of(liveness.members());
-        if (!up.isEmpty() && !placedFor.equals(List.of(up, down, zones))) {
-            groups = Placement.of(shards, up, down, zones);
-            countedOn = Set.copyOf(up);
-            placedFor = List.of(up, down, zones);
-        }
+        return new Available(
+                up,
+                Stream.concat(drained.stream(), servers.stream().filter(isUp.negate()))
+                        .toList());
     }
 
     /** As many of those that want no replicas as leaves a place for each of a shard's. Those that are well again come last. */

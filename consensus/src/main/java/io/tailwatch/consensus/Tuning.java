@@ -6,7 +6,7 @@ import java.time.Duration;
  * The sizes and slow timings that tests shrink.
  *
  * @param checkpointEvery the log is purged two checkpoints behind the newest
- * @param replaceAfter how long a server may be down before its replicas move
+ * @param replaceAfter how long a server may be down before its replicas move; see {@link TargetPlacement}
  * @param vouchWait how long a replica asks only its voters for proof, and a server alone waits for others to call
  * @param steadyAfter how long a follower must have kept up before it is handed the lead
  */

@@ -7,6 +7,7 @@ import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.LocalNetworks;
 import io.tailwatch.transport.Member;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,16 +76,34 @@ class LeaderDirectoryTest {
 
     @Test
     void aServerStaysReadyWhileItTakesOverAnothersReplicas() {
+        ClusterConfig four = LocalNetworks.config(4, 1, 6, Schedule.WALL);
+        List<Integer> others = List.of(0, 1, 2);
+        var own = new LeaderDirectory(four, new Healthy(four.members(), 3, board));
+
+        assertThat(isReadyAmong(four, own, 3, others, others)).isTrue();
+        assertThat(isReadyAmong(four, own, 3, List.of(0, 1, 2, 3), others)).isTrue();
+    }
+
+    @Test
+    void aServerThatHasLostItsSeatIsReadyOnlyOnceItHasItBackAndHasCaughtUp() {
         LeaderDirectory own = directoryOf(2);
         List<Integer> others = List.of(0, 1);
-        for (List<Integer> voters : List.of(others, List.of(0, 1, 2))) {
-            directoryOf(0)
-                    .refresh(IntStream.rangeClosed(0, config.shards())
-                            .mapToObj(group -> new LeaderDirectory.Claim(group, 5, 0, voters, others, List.of(), false))
-                            .toList());
-            own.refresh(List.of());
-            assertThat(own.isReady(2)).as("among voters %s", voters).isTrue();
-        }
+        List<Integer> all = List.of(0, 1, 2);
+
+        assertThat(isReadyAmong(config, own, 2, others, others)).isFalse();
+        assertThat(isReadyAmong(config, own, 2, all, others)).isFalse();
+        assertThat(isReadyAmong(config, own, 2, all, all)).isTrue();
+    }
+
+    private boolean isReadyAmong(
+            ClusterConfig cluster, LeaderDirectory own, int self, List<Integer> voters, List<Integer> caughtUp) {
+        directoryOf(0)
+                .refresh(IntStream.rangeClosed(0, cluster.shards())
+                        .mapToObj(group -> new LeaderDirectory.Claim(group, 5, 0, voters, caughtUp, List.of(), false))
+                        .toList());
+        own.refresh(List.of());
+        var liveness = new Healthy(cluster.members(), self, board);
+        return own.isReady(self, new TargetPlacement(cluster, liveness, Duration.ofHours(1)));
     }
 
     @ParameterizedTest

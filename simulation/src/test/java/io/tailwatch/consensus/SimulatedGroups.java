@@ -113,7 +113,7 @@ final class SimulatedGroups implements HostedGroups {
 
     @Override
     public boolean ready() {
-        return directory.isReady(id());
+        return directory.isReady(id(), placement);
     }
 
     @Override
