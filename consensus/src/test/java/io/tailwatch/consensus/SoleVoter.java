@@ -18,6 +18,8 @@ public final class SoleVoter implements HostedGroups {
     public final Set<Integer> leaderless;
 
     public boolean leads;
+    public final Set<Integer> replaying = new HashSet<>();
+    public List<Run> founders = List.of();
     private final int groups;
     private final Map<Integer, Machine> machines = new HashMap<>();
     private IntFunction<Machine> newMachine = _ -> {
@@ -72,6 +74,16 @@ public final class SoleVoter implements HostedGroups {
     @Override
     public OptionalInt leader(int group) {
         return leaderless.contains(group) ? OptionalInt.empty() : OptionalInt.of(0);
+    }
+
+    @Override
+    public boolean isReplaying(int group) {
+        return replaying.contains(group);
+    }
+
+    @Override
+    public List<Run> foundersFor(int shard) {
+        return founders;
     }
 
     @Override

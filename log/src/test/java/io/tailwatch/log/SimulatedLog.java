@@ -250,12 +250,14 @@ final class SimulatedLog {
         @Override
         public OptionalInt leader(int group) {
 
-            return withoutLeader.contains(group - 1) ? OptionalInt.empty() : OptionalInt.of(leaders[group - 1]);
+            return withoutLeader.contains(group - 1)
+                    ? OptionalInt.empty()
+                    : OptionalInt.of(leaders[Groups.shardOf(group)]);
         }
 
         @Override
         public boolean leads(int group) {
-            return leaders[group - 1] == id && !withoutLeader.contains(group - 1);
+            return leaders[Groups.shardOf(group)] == id && !withoutLeader.contains(group - 1);
         }
 
         @Override
@@ -265,7 +267,7 @@ final class SimulatedLog {
 
         @Override
         public List<Integer> replicas(int group) {
-            return List.of((group - 1) % servers.size(), group % servers.size());
+            return List.of(Groups.shardOf(group) % servers.size(), (Groups.shardOf(group) + 1) % servers.size());
         }
 
         @Override

@@ -107,6 +107,7 @@ public final class Core implements Admin {
                 clock,
                 roads,
                 new Window(config.window()),
+                config.shards(),
                 peers,
                 liveness,
                 groups,

@@ -64,6 +64,12 @@ final class ServerGauges {
                         .filter(shard -> shard.leader() == null)
                         .count());
         gauges.add(
+                "shards.renewals",
+                "New generations that shards have been given since the cluster was founded",
+                now -> now.shards().stream()
+                        .mapToInt(ServerStatus.Shard::generation)
+                        .sum());
+        gauges.add(
                 "shards.lagging",
                 "Shards with a replica that is missing or behind",
                 now -> now.shards().stream()

@@ -4,6 +4,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
+import io.tailwatch.log.Generation;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
@@ -61,7 +62,18 @@ record ServerStatus(
             boolean retiring,
             @Nullable String draining) {}
 
-    record Shard(int shard, @Nullable Integer leader, List<Integer> replicas) {}
+    /** The shard's newest generation, which has its ticks from the first on. */
+    record Shard(int shard, @Nullable Integer leader, List<Integer> replicas, int generation, long firstTick) {
+        static Shard of(int shard, Generation newest, Groups groups) {
+            int group = Groups.of(shard, newest.number());
+            return new Shard(
+                    shard,
+                    ServerStatus.leader(groups, group),
+                    groups.replicas(group),
+                    newest.number(),
+                    newest.firstTick());
+        }
+    }
 
     /** A map without its cuts, each of which is a vehicle's place. */
     record Regions(long number, List<Integer> servers) {}
@@ -107,7 +119,8 @@ record ServerStatus(
                 leader(groups, Groups.CONTROL),
                 groups.replicas(Groups.CONTROL),
                 IntStream.range(0, config.shards())
-                        .mapToObj(shard -> new Shard(shard, leader(groups, shard + 1), groups.replicas(shard + 1)))
+                        .mapToObj(shard -> Shard.of(
+                                shard, clusterState.generations().of(shard).newest(), groups))
                         .toList(),
                 mapOf(clusterState)
                         .map(map -> new Regions(

@@ -44,6 +44,7 @@ public final class Steering {
             TickClock clock,
             RoadIndex roads,
             Window window,
+            int shards,
             Peers peers,
             Liveness liveness,
             HostedGroups groups,
@@ -63,6 +64,7 @@ public final class Steering {
 
     /** Each has one decision under way at most, and none waits for another's. */
     private enum Duty {
+        SHARDS,
         TICKS,
         MAPS,
         MEMBERS
@@ -79,6 +81,7 @@ public final class Steering {
     private final Parts parts;
     private final Loop loop;
     private final MapPlanner maps;
+    private final Renewals renewals;
     private final Set<Duty> busy = EnumSet.noneOf(Duty.class);
     private Role role = Role.FOLLOWING;
     private boolean rehearsed;
@@ -92,6 +95,7 @@ public final class Steering {
                 new Overflow(parts.liveness, parts.clock, parts.countPaths),
                 parts.window,
                 parts.clock);
+        renewals = new Renewals(parts.shards, parts.clock.schedule(), parts.liveness, parts.groups);
         parts.peers.serve(Topic.REGION_REPORT, (server, report) -> {
             loop.execute(() -> {
                 maps.report(server, report);
@@ -137,6 +141,7 @@ public final class Steering {
     private void step() {
         if (!parts.groups.leads(Groups.CONTROL) || !parts.liveness.hasMajority()) {
             role = Role.FOLLOWING;
+            renewals.startOver();
             return;
         }
         switch (role) {
@@ -163,6 +168,8 @@ public final class Steering {
                         .or(() -> retired(state))
                         .map(this::commit));
         attend(Duty.MAPS, () -> maps.next(state, parts.platform.nanos()).map(this::makeMap));
+        // Before the ticks, since each of those extends the leases.
+        attend(Duty.SHARDS, () -> commitAll(renewals.next(state, parts.platform.nanos())));
         attend(Duty.TICKS, () -> nextTick(state).map(this::commit));
     }
 
@@ -216,6 +223,13 @@ public final class Steering {
     private CompletableFuture<Void> makeMap(Supplier<Optional<Command.Plan>> making) {
         return CompletableFuture.supplyAsync(making, parts.platform.workers(Priority.LIVE))
                 .thenCompose(plan -> plan.map(this::commit).orElseGet(() -> CompletableFuture.completedFuture(null)));
+    }
+
+    private Optional<CompletableFuture<Void>> commitAll(List<Command> commands) {
+        return commands.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Futures.all(commands.stream().map(this::commit).toList())
+                        .thenApply(_ -> null));
     }
 
     private CompletableFuture<Void> commit(Command command) {

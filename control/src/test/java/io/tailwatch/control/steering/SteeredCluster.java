@@ -56,6 +56,7 @@ final class SteeredCluster {
                 new TickClock(Schedule.WALL, self),
                 ROADS,
                 new Window(60),
+                config.shards(),
                 self,
                 self,
                 groups,

@@ -1,0 +1,111 @@
+package io.tailwatch.control.steering;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.consensus.Run;
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.Command;
+import io.tailwatch.log.ShardLine;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.Liveness;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a shard's lease stops being extended, and when the shard gets a new generation. Only time depends on these
+ * choices: {@link ShardLine} keeps any of them safe. See journal/lease.md. On the steering loop only.
+ */
+final class Renewals {
+    private static final Logger LOG = LoggerFactory.getLogger(Renewals.class);
+
+    /** Longer than an election. A lease that is suspended for nothing costs two entries. */
+    private static final Duration SUSPEND_AFTER = Duration.ofSeconds(2);
+
+    /** A renewal costs two windows of exact results, so a restart gets this long however soon the lease ends. */
+    private static final Duration RENEW_AFTER = Duration.ofSeconds(25);
+
+    /** For the founders to elect a leader before the first positions come. */
+    private static final Duration HEAD_START = Duration.ofSeconds(3);
+
+    /** @param stuckSince when a replica was last seen to be replaying its log, if that is later */
+    private record Silence(int group, long since, long stuckSince) {}
+
+    private final int shards;
+    private final Schedule schedule;
+    private final Liveness liveness;
+    private final HostedGroups groups;
+    private final Map<Integer, Silence> silences = new HashMap<>();
+
+    Renewals(int shards, Schedule schedule, Liveness liveness, HostedGroups groups) {
+        this.shards = shards;
+        this.schedule = schedule;
+        this.liveness = liveness;
+        this.groups = groups;
+    }
+
+    /** What was seen before this server led the control group says nothing of the time since. */
+    void startOver() {
+        silences.clear();
+    }
+
+    /** The commands that are due. The manual clock has no lease, and waits for its shards. */
+    List<Command> next(ClusterState state, long nanos) {
+        return IntStream.range(0, schedule.manual() ? 0 : shards)
+                .mapToObj(shard -> next(state, shard, nanos))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<Command> next(ClusterState state, int shard, long nanos) {
+        ShardLine line = state.generations().of(shard);
+        int generation = line.newest().number();
+        int group = Groups.of(shard, generation);
+        if (groups.leader(group).stream().anyMatch(liveness::isUp) && groups.hasQuorum(group)) {
+            silences.remove(shard);
+            return line.isSuspended() ? Optional.of(new Command.Resume(shard, generation)) : Optional.empty();
+        }
+        Silence silence = observe(shard, group, nanos);
+        if (!line.isSuspended()) {
+            boolean isDue = nanos - silence.since >= SUSPEND_AFTER.toNanos() || hasStoodStill(state);
+            return isDue ? Optional.of(new Command.Suspend(shard, generation)) : Optional.empty();
+        }
+        if (nanos - silence.stuckSince < RENEW_AFTER.toNanos() || tickIn(HEAD_START) <= line.leaseEnd()) {
+            return Optional.empty();
+        }
+        List<Run> founders = groups.foundersFor(shard);
+        // A position must be on two disks.
+        if (founders.size() < Math.min(2, state.membership().members().size())) {
+            return Optional.empty();
+        }
+        LOG.warn(
+                "{} has had no leader for {} s, so a new generation begins on servers {}",
+                Groups.name(group),
+                Duration.ofNanos(nanos - silence.since).toSeconds(),
+                founders.stream().map(Run::server).toList());
+        return Optional.of(new Command.Renew(shard, generation, founders));
+    }
+
+    private Silence observe(int shard, int group, long nanos) {
+        Silence known = silences.get(shard);
+        Silence silence = known == null || known.group != group
+                ? new Silence(group, nanos, nanos)
+                : groups.isReplaying(group) ? new Silence(group, known.since, nanos) : known;
+        silences.put(shard, silence);
+        return silence;
+    }
+
+    /** After an outage of the control group, a lease that has run out in part or whole is not first extended again. */
+    private boolean hasStoodStill(ClusterState state) {
+        return state.fixedThrough() + 1 < tickIn(SUSPEND_AFTER.negated());
+    }
+
+    private long tickIn(Duration wait) {
+        return schedule.tickAt(liveness.nowMillis() + wait.toMillis());
+    }
+}
