@@ -116,7 +116,7 @@ class PlantedBugsTest {
     void everyFourthTickIsIncomplete() {
         Seams bug = plant(Peers.class, "callRepeatable", (_, _, arguments, real) -> {
             boolean lost = arguments[1] == Topic.RESULTS && new ByteReader((byte[]) arguments[2]).unsigned() % 4 == 0;
-            byte[] withNoParts = {0};
+            byte[] withNoParts = {0, 0};
             return lost ? CompletableFuture.completedFuture(withNoParts) : real.get();
         });
         assertCaughtAtOnce(bug, "incomplete");

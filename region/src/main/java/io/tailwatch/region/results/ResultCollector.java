@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -31,6 +32,11 @@ public final class ResultCollector implements ResultSource {
 
     private static final long REWIND_PAUSE_MILLIS = 250;
 
+    /** Most servers answer sooner, however busy they are. */
+    private static final long UNANSWERED_MILLIS = 5000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     /** The exchange with one server. */
     private static final class Poll {
         boolean asked;
@@ -41,6 +47,9 @@ public final class ResultCollector implements ResultSource {
 
         /** The first tick after the wanted ones for which it has anything. */
         long nextHeldTick;
+
+        /** The servers that it had lost by then. */
+        Set<Integer> lost = Set.of();
     }
 
     /** Ticks for which no server had anything. That is trusted only briefly, since a server that was away may return. */
@@ -57,6 +66,7 @@ public final class ResultCollector implements ResultSource {
     private final Map<Integer, Long> regionBytes = new HashMap<>();
 
     private Gap gap = new Gap(0, -1, 0);
+    private volatile long unansweredAtMillis;
 
     /**
      * @param published manual clock: the newest tick that every region has finished
@@ -77,6 +87,11 @@ public final class ResultCollector implements ResultSource {
         new ResultFetch(ticks, onNews).review();
     }
 
+    /** Whether some streams have long been silent, since most servers do not say what results they have. For any thread. */
+    public boolean isUnanswered() {
+        return liveness.nowMillis() - unansweredAtMillis < PATIENCE_MILLIS / 2;
+    }
+
     @Override
     public long lostThrough(long tick) {
         long now = liveness.nowMillis();
@@ -92,18 +107,23 @@ public final class ResultCollector implements ResultSource {
         private final List<TickResults> ticks;
         private final TickResults first;
         private final Runnable onNews;
-        private final boolean live;
+
+        /** Whether it began as its tick closed. A later one may be a subscriber's return, which is owed all that others have had. */
+        private final boolean punctual;
+
         private final long startMillis = liveness.nowMillis();
         private final Map<Integer, Poll> polls = new TreeMap<>();
         private Loop.Timer nextReview = () -> {};
         private long restsUntilMillis = Long.MIN_VALUE;
+        private long heardMostMillis = NEVER;
         private boolean heardSinceReview = true;
 
         ResultFetch(List<TickResults> ticks, Runnable onNews) {
             this.ticks = ticks;
             this.onNews = onNews;
             first = ticks.getFirst();
-            live = !schedule.manual() && startMillis <= schedule.deadlineMillis(first.tick());
+            punctual = !schedule.manual()
+                    && startMillis <= schedule.closeMillis(first.tick()) + schedule.tickMillis() / 10;
         }
 
         void review() {
@@ -194,6 +214,7 @@ public final class ResultCollector implements ResultSource {
             poll.exhausted = request.waitMillis() == 0;
             ResultReply.Summary summary = ResultReply.read(reply, ticks);
             poll.nextHeldTick = summary.nextHeldTick();
+            poll.lost = summary.lost();
             poll.seenParts = summary.parts();
             if (request.wantsOnlyOwnParts() && summary.parts() > 0) {
                 regionBytes.put(server, summary.wholeBytes());
@@ -215,22 +236,23 @@ public final class ResultCollector implements ResultSource {
                 end();
                 return;
             }
+            long now = liveness.nowMillis();
             List<Member> unheard = liveness.members().stream()
                     .filter(member -> !polls.getOrDefault(member.id(), new Poll()).exhausted)
                     .toList();
             if (2 * unheard.stream().filter(member -> !member.joining()).count()
-                    >= liveness.counted().size()) {
+                            >= liveness.counted().size()
+                    || !liveness.hasMajority()) {
+                heardMostMillis = NEVER;
+                if (!schedule.manual() && now - Math.max(startMillis, searchEndMillis()) > UNANSWERED_MILLIS) {
+                    unansweredAtMillis = now;
+                }
                 return;
             }
-            long now = liveness.nowMillis();
-            // A server that has just started suspects all that it has not met yet, and they may hold both copies.
-            boolean nobodyHasMore = liveness.hasMajority()
-                    && unheard.stream().allMatch(member -> liveness.verdict(member.id()) == Liveness.Verdict.LOST);
-            long patience = live ? schedule.tickMillis() / 4 : unheard.size() == 1 ? GRACE_MILLIS : PATIENCE_MILLIS;
+            heardMostMillis = Math.min(heardMostMillis, now);
+            boolean nobodyHasMore = areLost(unheard, now);
             if (!schedule.manual()) {
-                boolean overdue = now >= schedule.cutoffMillis(first.tick()) && now - startMillis >= patience;
-                // A result that one search gave up may be in another, but a live event has no time to look further.
-                if (nobodyHasMore || overdue || (live && first.isFull())) {
+                if (nobodyHasMore || hasWaitedFor(unheard.size(), now)) {
                     noteGap();
                     end();
                 }
@@ -243,9 +265,33 @@ public final class ResultCollector implements ResultSource {
             }
         }
 
+        /**
+         * Several may hold both copies of a result, so this server's own word is not enough. Its links come back one by one after a
+         * cut, and those that are last look lost from here. One that has just started only suspects those that it has not met.
+         */
+        private boolean areLost(List<Member> unheard, long now) {
+            List<Integer> servers = unheard.stream().map(Member::id).toList();
+            return ResultStore.lostServers(liveness).containsAll(servers)
+                    && (servers.size() <= 1
+                            || now - heardMostMillis >= PATIENCE_MILLIS
+                            || polls.values().stream()
+                                    .allMatch(poll -> !poll.exhausted || poll.lost.containsAll(servers)));
+        }
+
+        /** Time that passed before most servers were heard says nothing of the rest, since this one may have been cut off. */
+        private boolean hasWaitedFor(int unheard, long now) {
+            boolean pastCutoff = now >= schedule.cutoffMillis(first.tick());
+            boolean inTime = heardMostMillis <= schedule.deadlineMillis(first.tick());
+            if (inTime && (punctual || unheard == 1)) {
+                // A result that one search gave up may be in another, but a live event has no time to look further.
+                return first.isFull() || (pastCutoff && now - startMillis >= schedule.tickMillis() / 4);
+            }
+            return pastCutoff && now - heardMostMillis >= (unheard == 1 ? GRACE_MILLIS : PATIENCE_MILLIS);
+        }
+
         /** A best effort is final, unless there is time to look for a later search of its tick that lacked nothing. */
         private boolean isGoodEnough(TickResults tick) {
-            return tick.isCertain() || ((live || schedule.manual()) && tick.isFull() && !tick.hasGivenUp());
+            return tick.isCertain() || ((punctual || schedule.manual()) && tick.isFull() && !tick.hasGivenUp());
         }
 
         /** Those who have said all that they have also said where their next results begin. */
@@ -263,6 +309,7 @@ public final class ResultCollector implements ResultSource {
         }
 
         private void end() {
+            unansweredAtMillis = 0;
             nextReview.cancel();
             ticks.forEach(TickResults::end);
             onNews.run();

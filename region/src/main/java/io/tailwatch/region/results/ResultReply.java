@@ -7,24 +7,34 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * A store's answer to a {@link ResultRequest}. It begins with the first tick after the wanted ones that the store holds.
+ * A store's answer to a {@link ResultRequest}. It begins with the first tick after the wanted ones that the store holds, and the servers that it has lost.
  * Then, for each part, come its label, its whole size, the wanted records each behind its length, and a zero.
  */
 final class ResultReply {
     /** What a reply says besides its records. */
-    record Summary(long nextHeldTick, int parts, long wholeBytes) {}
+    record Summary(long nextHeldTick, Set<Integer> lost, int parts, long wholeBytes) {}
 
     private record Section(byte[] head, PackedResults.Selection records) {}
 
     private ResultReply() {}
 
     /** A damaged part is left out. */
-    static byte[] encode(ResultRequest request, long nextHeldTick, List<Part> parts, List<PackedResults> results) {
+    static byte[] encode(
+            ResultRequest request,
+            long nextHeldTick,
+            Set<Integer> lost,
+            List<Part> parts,
+            List<PackedResults> results) {
         Map<Integer, int[][]> keys = new HashMap<>();
         List<Section> sections = new ArrayList<>(parts.size());
-        int size = ByteWriter.unsignedBytes(nextHeldTick);
+        ByteWriter opening = new ByteWriter(16).unsigned(nextHeldTick).unsigned(lost.size());
+        lost.forEach(opening::unsigned);
+        int size = opening.size();
         for (int i = 0; i < parts.size(); i++) {
             Part.Label label = parts.get(i).label;
             try {
@@ -42,7 +52,7 @@ final class ResultReply {
                 // Its twin has it.
             }
         }
-        ByteWriter out = ByteWriter.ofSize(size).unsigned(nextHeldTick);
+        ByteWriter out = ByteWriter.ofSize(size).raw(opening.array(), 0, opening.size());
         for (Section section : sections) {
             int start = out.size();
             try {
@@ -59,6 +69,8 @@ final class ResultReply {
     static Summary read(byte[] reply, List<TickResults> ticks) {
         ByteReader in = new ByteReader(reply);
         long nextHeldTick = in.unsigned();
+        Set<Integer> lost =
+                Stream.generate(in::unsignedInt).limit(in.unsignedInt()).collect(Collectors.toSet());
         int parts = 0;
         long wholeBytes = 0;
         for (; in.hasMore(); parts++) {
@@ -66,6 +78,6 @@ final class ResultReply {
             wholeBytes += in.unsigned();
             ticks.get((int) (part.tick() - ticks.getFirst().tick())).accept(part, in);
         }
-        return new Summary(nextHeldTick, parts, wholeBytes);
+        return new Summary(nextHeldTick, lost, parts, wholeBytes);
     }
 }

@@ -9,6 +9,7 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
@@ -19,9 +20,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** Recent results of this server's region, and copies of another's, for the gateways that ask. Any thread may call. */
 public final class ResultStore {
@@ -57,6 +60,7 @@ public final class ResultStore {
 
     private final Platform platform;
     private final int self;
+    private final Liveness liveness;
     private final Loop loop;
     private final Archive archive;
     private final ResultCopies copies;
@@ -69,6 +73,7 @@ public final class ResultStore {
 
     public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space) {
         this.platform = platform;
+        this.liveness = liveness;
         self = peers.self();
         loop = platform.newLoop("results");
         archive = new Archive(platform, loop, space);
@@ -214,6 +219,13 @@ public final class ResultStore {
                 Math.min(silent, archive.firstTickFrom(tick)), expectedTick >= tick ? expectedTick : Long.MAX_VALUE);
     }
 
+    static Set<Integer> lostServers(Liveness liveness) {
+        return liveness.members().stream()
+                .map(Member::id)
+                .filter(server -> liveness.verdict(server) == Liveness.Verdict.LOST)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     private void answer(Waiter waiter, List<Part> parts) {
         waiter.timer.cancel();
         prepare(waiter, parts);
@@ -224,6 +236,8 @@ public final class ResultStore {
         if (parts.isEmpty() || !parts.equals(waiter.preparedFor)) {
             ResultRequest request = waiter.request;
             long nextHeld = nextHeldTick(request.fromTick() + request.ticks());
+            // Only a gateway that waits for nothing more asks itself who is lost.
+            Set<Integer> lost = request.waitMillis() == 0 ? lostServers(liveness) : Set.of();
             var prepared = new CompletableFuture<byte[]>();
             waiter.preparedFor = parts;
             waiter.prepared = prepared;
@@ -232,7 +246,7 @@ public final class ResultStore {
             archive.read(
                     parts,
                     ifOnHeap,
-                    results -> prepared.complete(ResultReply.encode(request, nextHeld, parts, results)));
+                    results -> prepared.complete(ResultReply.encode(request, nextHeld, lost, parts, results)));
         }
     }
 }
