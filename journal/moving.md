@@ -1,5 +1,7 @@
 # Moving by sending to both
 
+**Overturned:** see [dual-writing-deleted](dual-writing-deleted.md).
+
 ## The problem
 
 Roads change every week, and a new map took a new cluster with no way to reach it. An upgrade stopped the service for over a minute. A shard count, window or

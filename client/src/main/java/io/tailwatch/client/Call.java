@@ -4,16 +4,20 @@ import io.tailwatch.model.wire.Json;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 
-/** A request that any server could take. */
-record Call(String method, String path, String contentType, byte[] body) {
+/**
+ * A request that any server could take.
+ *
+ * @param tick whose owner it is for, or {@link OwnedTicks#PRESENT}
+ */
+record Call(String method, String path, String contentType, byte[] body, long tick) {
     static final String JSON = "application/json";
 
     static Call of(String method, String path) {
-        return new Call(method, path, JSON, new byte[0]);
+        return new Call(method, path, JSON, new byte[0], OwnedTicks.PRESENT);
     }
 
     static Call json(String method, String path, Object body) {
-        return new Call(method, path, JSON, Json.write(body));
+        return new Call(method, path, JSON, Json.write(body), OwnedTicks.PRESENT);
     }
 
     static String queryPath(long id) {
@@ -28,7 +32,13 @@ record Call(String method, String path, String contentType, byte[] body) {
         return "/v1/feeds/" + URLEncoder.encode(feed, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
+    /** Any cluster shows its status, or takes an operator's order. */
+    boolean needsTheOwner() {
+        return tick != OwnedTicks.PRESENT || path.startsWith("/v1/queries") || path.startsWith("/v1/feeds");
+    }
+
     Call with(String parameter, long value) {
-        return new Call(method, path + (path.contains("?") ? "&" : "?") + parameter + "=" + value, contentType, body);
+        return new Call(
+                method, path + (path.contains("?") ? "&" : "?") + parameter + "=" + value, contentType, body, tick);
     }
 }

@@ -81,8 +81,8 @@ final class Delivery {
 
     Call call(boolean json) {
         return json
-                ? new Call("POST", PATH, Call.JSON, PositionsJson.write(open))
-                : new Call("POST", PATH, PositionBatchCodec.MEDIA_TYPE, PositionBatchCodec.encode(open));
+                ? new Call("POST", PATH, Call.JSON, PositionsJson.write(open), tick())
+                : new Call("POST", PATH, PositionBatchCodec.MEDIA_TYPE, PositionBatchCodec.encode(open), tick());
     }
 
     private void settle(List<Rejection> rejections) {

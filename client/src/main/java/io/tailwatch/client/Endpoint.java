@@ -26,6 +26,9 @@ final class Endpoint {
     /** Whether a connection to it has ever failed. */
     volatile boolean wasUnreachable;
 
+    /** Shared with the rest of its cluster, once it has named that. */
+    volatile OwnedTicks owned = new OwnedTicks();
+
     final AtomicBoolean beingProbed = new AtomicBoolean();
     /** Whether it has been asked for a sign of life since it last answered. */
     final AtomicBoolean beingAsked = new AtomicBoolean();

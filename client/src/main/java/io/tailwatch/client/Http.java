@@ -63,7 +63,9 @@ final class Http implements AutoCloseable {
         }
         try {
             HttpResponse<byte[]> response = client.send(request, head -> new TimedBody(time.left()));
-            return Reply.of(server, response.statusCode(), response.body());
+            String notOwner =
+                    response.headers().firstValue(Reply.NOT_OWNER_HEADER).orElse("");
+            return Reply.of(server, response.statusCode(), response.body(), notOwner);
         } catch (IOException e) {
             return Reply.failed(server, e);
         }

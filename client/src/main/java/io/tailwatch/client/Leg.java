@@ -20,6 +20,7 @@ final class Leg implements Runnable {
      */
     record Request(
             String target,
+            long firstTick,
             OptionalLong lastEventId,
             @Nullable Long addedVersion) {}
 

@@ -35,7 +35,7 @@ public final class PositionExport implements AutoCloseable {
         this.router = router;
         this.untilTick = untilTick;
         nextTick = fromTick;
-        endpoint = router.best();
+        endpoint = router.best(nextTick);
     }
 
     /** Waits until the next tick has closed. A tick that has left the log is a {@link ClientException} with 404. */
@@ -55,33 +55,33 @@ public final class PositionExport implements AutoCloseable {
                 close();
                 throw Router.closed();
             }
-            Reply failure;
+            Reply reply;
             try {
                 StreamConnection open = connect();
+                reply = router.judgeTrust(endpoint, open.reply(endpoint.url));
+                router.learnOfOwner(endpoint, nextTick, reply);
                 if (open.status() == 200) {
-                    router.judgeTrust(endpoint, Reply.of(endpoint.url, 200, new byte[0]));
                     PositionBatch whole = readTick(open.body());
                     source = open.text("Tailwatch-Cluster") + " " + open.text("Tailwatch-History");
                     return Optional.of(whole);
                 }
-                failure = Reply.of(endpoint.url, open.status(), open.body().readAllBytes());
             } catch (SocketTimeoutException silence) {
                 if (isStillOpen()) {
                     close();
-                    endpoint = router.best();
+                    endpoint = router.best(nextTick);
                     return Optional.empty();
                 }
-                failure = Reply.failed(endpoint.url, silence);
+                reply = Reply.failed(endpoint.url, silence);
             } catch (IOException e) {
-                failure = router.judgeTrust(endpoint, Reply.failed(endpoint.url, e));
+                reply = router.judgeTrust(endpoint, Reply.failed(endpoint.url, e));
             }
             close();
-            if (failure.blamesServer()) {
+            if (reply.blamesServer()) {
                 router.suspect(endpoint);
             }
-            endpoint = router.best();
-            if (!failure.isWorthRepeating() || !backoff.pauseAfter(failure)) {
-                throw failure.asException();
+            endpoint = router.best(nextTick);
+            if (!reply.isWorthRepeating() || !backoff.pauseAfter(reply)) {
+                throw reply.asException();
             }
         }
     }

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * What one server said to one attempt.
  *
  * @param hidesOutcome whether the request may have taken effect without this reply saying so
+ * @param notOwner the id of the server's cluster if it refused because the tick is another's, else empty
  */
-record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
+record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String notOwner) {
+    static final String NOT_OWNER_HEADER = "Tailwatch-Not-Owner";
+
     /** Stands for a server whose certificate is not trusted, which no retry there will mend. */
     private static final int UNTRUSTED = 495;
 
@@ -24,7 +27,11 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
     private static final int COME_AGAIN = 408;
 
     static Reply of(URI server, int status, byte[] body) {
-        return new Reply(server, status, body, status >= 500 && status != 503);
+        return of(server, status, body, "");
+    }
+
+    static Reply of(URI server, int status, byte[] body, String notOwner) {
+        return new Reply(server, status, body, status >= 500 && status != 503, notOwner);
     }
 
     static Reply failed(URI server, Exception cause) {
@@ -58,7 +65,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
     }
 
     static Reply problem(URI server, int status, String text, boolean hidesOutcome) {
-        return new Reply(server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome);
+        return new Reply(server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome, "");
     }
 
     private static boolean isCausedBy(@Nullable Throwable cause, Class<? extends Throwable> kind) {
@@ -71,7 +78,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
 
     /** Whether another attempt, here or elsewhere, could end differently. */
     boolean isWorthRepeating() {
-        return blamesServer() || status == COME_AGAIN || isOverload();
+        return blamesServer() || isOfNoOwner() || status == COME_AGAIN || isOverload();
     }
 
     boolean isUntrusted() {
@@ -80,7 +87,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
 
     /** The same failure, as one of this server alone. */
     Reply blamingServer() {
-        return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome);
+        return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome, notOwner);
     }
 
     boolean isOvertaken() {
@@ -91,12 +98,16 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
         return status == 429;
     }
 
+    boolean isOfNoOwner() {
+        return !notOwner.isEmpty();
+    }
+
     boolean blamesServer() {
-        return status == ClientException.NO_REPLY || status >= 500;
+        return status == ClientException.NO_REPLY || (status >= 500 && !isOfNoOwner());
     }
 
     Reply hidingOutcome() {
-        return new Reply(server, status, body, true);
+        return new Reply(server, status, body, true, notOwner);
     }
 
     byte[] bodyOfChange() {
@@ -108,7 +119,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome) {
 
     /** A read has no effect to hide. */
     byte[] bodyOfRead() {
-        return new Reply(server, status, body, false).bodyOfChange();
+        return new Reply(server, status, body, false, notOwner).bodyOfChange();
     }
 
     ClientException asException() {

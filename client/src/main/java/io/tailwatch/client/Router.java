@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -44,6 +46,7 @@ final class Router implements AutoCloseable {
     final ClientOptions options;
 
     private final List<Endpoint> endpoints;
+    private final Map<String, OwnedTicks> ownedByCluster = new ConcurrentHashMap<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicInteger requests = new AtomicInteger();
     private final AtomicLong usualReplyNanos = new AtomicLong();
@@ -98,34 +101,49 @@ final class Router implements AutoCloseable {
         return new ClientException(ClientException.NO_REPLY, CLOSED);
     }
 
-    /** The next server in turn that is neither suspect nor among these. */
-    Optional<Endpoint> healthy(Collection<Endpoint> except) {
-        return healthy(except, turn.getAndIncrement());
+    /** The next server in turn that may own the tick, and is neither suspect nor among these. */
+    Optional<Endpoint> healthy(long tick, Collection<Endpoint> except) {
+        return healthy(tick, except, turn.getAndIncrement());
     }
 
-    private Optional<Endpoint> healthy(Collection<Endpoint> except, int number) {
+    private Optional<Endpoint> healthy(long tick, Collection<Endpoint> except, int number) {
         List<Endpoint> choices = endpoints.stream()
-                .filter(endpoint -> !endpoint.isSuspect() && !except.contains(endpoint))
+                .filter(endpoint ->
+                        !endpoint.isSuspect() && endpoint.owned.mayInclude(tick) && !except.contains(endpoint))
                 .toList();
         return choices.isEmpty() ? Optional.empty() : Optional.of(choices.get(Math.floorMod(number, choices.size())));
     }
 
-    /** A healthy server if there is one, otherwise any. */
-    Endpoint best() {
-        return best(turn.getAndIncrement());
+    /** A healthy server that may own the tick if there is one, otherwise any. */
+    Endpoint best(long tick) {
+        return best(tick, turn.getAndIncrement());
     }
 
-    private Endpoint best(int number) {
-        return healthy(List.of(), number).orElseGet(() -> endpoints.get(Math.floorMod(number, endpoints.size())));
+    Endpoint best() {
+        return best(OwnedTicks.PRESENT);
+    }
+
+    private Endpoint best(long tick, int number) {
+        return healthy(tick, List.of(), number).orElseGet(() -> endpoints.get(Math.floorMod(number, endpoints.size())));
+    }
+
+    /** Takes in the reply to a request that only the tick's owner can serve. */
+    void learnOfOwner(Endpoint endpoint, long tick, Reply reply) {
+        if (reply.isOfNoOwner()) {
+            endpoint.owned = ownedByCluster.computeIfAbsent(reply.notOwner(), cluster -> new OwnedTicks());
+            endpoint.owned.refused(tick);
+        } else if (reply.isSuccess() && !endpoint.owned.mayInclude(tick)) {
+            endpoint.owned.took(tick);
+        }
     }
 
     /**
      * A server that holds any positions at the end of a round calls every shard, however few they are. So in a large cluster
      * each gets a run of requests, of at most half as many as it has connections.
      */
-    private Endpoint bestForRequest() {
+    private Endpoint bestForRequest(long tick) {
         int run = Math.min(endpoints.size() / SERVERS_FOR_EACH_IN_A_RUN, Endpoint.mostInFlight(endpoints.size()) / 2);
-        return best(requests.getAndIncrement() / Math.max(1, run));
+        return best(tick, requests.getAndIncrement() / Math.max(1, run));
     }
 
     /** A certificate that is not trusted is one server's fault, unless no other's is trusted or still may be. */
@@ -218,7 +236,7 @@ final class Router implements AutoCloseable {
         long patienceNanos = options.patience().toNanos();
         long triedNanos = 0;
         try {
-            for (Optional<Endpoint> next = Optional.of(bestForRequest()); ; ) {
+            for (Optional<Endpoint> next = Optional.of(bestForRequest(call.tick())); ; ) {
                 if (next.isPresent()) {
                     Endpoint endpoint = next.get();
                     tried.add(endpoint);
@@ -240,7 +258,7 @@ final class Router implements AutoCloseable {
                     return Reply.problem(latest.url, ClientException.NO_REPLY, "it did not answer in time", true);
                 }
                 judgeSilence(latest, triedNanos);
-                next = latest.isSuspect() ? healthy(tried) : Optional.empty();
+                next = latest.isSuspect() ? healthy(call.tick(), tried) : Optional.empty();
             }
         } finally {
             wanted.set(false);
@@ -269,6 +287,9 @@ final class Router implements AutoCloseable {
     private Reply send(Endpoint endpoint, Call call, Duration timeout) throws InterruptedException {
         long sentNanos = nanos.getAsLong();
         Reply reply = judgeTrust(endpoint, http.send(endpoint.url, call, timeout));
+        if (reply.isOfNoOwner() || call.needsTheOwner()) {
+            learnOfOwner(endpoint, call.tick(), reply);
+        }
         if (reply.blamesServer()) {
             suspect(endpoint);
         } else {

@@ -81,6 +81,12 @@ final class StreamConnection implements AutoCloseable {
         return Objects.requireNonNullElse(connection.getHeaderField(header), "");
     }
 
+    /** What the head comes to. The body of a 200 is left to be read. */
+    Reply reply(URI server) throws IOException {
+        byte[] refusal = status == HttpURLConnection.HTTP_OK ? new byte[0] : body().readAllBytes();
+        return Reply.of(server, status, refusal, text(Reply.NOT_OWNER_HEADER));
+    }
+
     InputStream body() throws IOException {
         if (status < HttpURLConnection.HTTP_BAD_REQUEST) {
             return connection.getInputStream();

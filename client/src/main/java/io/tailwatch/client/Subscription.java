@@ -168,18 +168,23 @@ public final class Subscription implements AutoCloseable {
             }
         }
         if (legs.isEmpty()) {
-            open(router.best(), now);
+            open(router.best(nextTick()), now);
         } else if (now - newest().heardMillis >= silenceMillis) {
             Endpoint silent = newest().endpoint;
             router.suspect(silent);
             lastFailure = Reply.problem(silent.url, ClientException.NO_REPLY, "its stream is silent", false);
-            open(router.healthy(endpointsInUse()).orElseGet(router::best), now);
+            open(router.healthy(nextTick(), endpointsInUse()).orElseGet(() -> router.best(nextTick())), now);
         } else if (now >= overdueAtMillis) {
             // A cut-off server sends keep-alives until it notices, which takes longer than a deadline allows.
             overdueAtMillis = Long.MAX_VALUE;
-            router.healthy(endpointsInUse()).ifPresent(other -> open(other, now));
+            router.healthy(nextTick(), endpointsInUse()).ifPresent(other -> open(other, now));
         }
         return Math.min(newest().heardMillis + silenceMillis, overdueAtMillis) - now;
+    }
+
+    /** The one whose owner is to be asked. */
+    private synchronized long nextTick() {
+        return cursor.nextTick() == FROM_NOW ? OwnedTicks.PRESENT : cursor.nextTick();
     }
 
     private Leg newest() {
@@ -202,7 +207,8 @@ public final class Subscription implements AutoCloseable {
         String target = path + "/results?keepalive_ms=" + keepAliveMillis
                 + (version == null ? "" : "&" + Queries.ADDED_VERSION + "=" + version)
                 + (cursor.nextTick() == FROM_NOW ? "" : "&from=" + cursor.nextTick());
-        Leg leg = new Leg(this, router, endpoint, new Leg.Request(target, cursor.lastDelivered(), version), now);
+        Leg leg = new Leg(
+                this, router, endpoint, new Leg.Request(target, nextTick(), cursor.lastDelivered(), version), now);
         threads.execute(leg);
         return leg;
     }
@@ -220,7 +226,7 @@ public final class Subscription implements AutoCloseable {
     /** Returns once the stream comes from a new connection, or has ended. If it throws, nothing changed. */
     void reopen(Backoff step) throws InterruptedException {
         while (!isOver()) {
-            Endpoint endpoint = router.best();
+            Endpoint endpoint = router.best(nextTick());
             Reply reply = trySuccessor(endpoint, step);
             if (reply.status() == 200) {
                 return;
@@ -269,10 +275,8 @@ public final class Subscription implements AutoCloseable {
     /** What a server's answer comes to. With 200, the leg is to be read. */
     Reply answered(Leg leg, StreamConnection connection) throws IOException {
         int status = connection.status();
-        Reply reply = Reply.of(
-                leg.endpoint.url,
-                status,
-                status == 200 ? new byte[0] : connection.body().readAllBytes());
+        Reply reply = connection.reply(leg.endpoint.url);
+        router.learnOfOwner(leg.endpoint, leg.request.firstTick(), reply);
         if (query != null && leg.request.addedVersion() == null && (reply.isSuccess() || status == 404)) {
             Long version = connection.number("Tailwatch-Added-Version");
             if (status == 200) {
