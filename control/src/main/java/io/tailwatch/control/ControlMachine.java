@@ -23,8 +23,8 @@ final class ControlMachine implements Machine {
     /** A checkpoint is due once the log has grown by this share of it, so that both cost in proportion to change. */
     private static final int CHECKPOINT_BYTES_PER_LOG_BYTE = 8;
 
-    /** One is also due after this many ticks, so that a forgotten query's rider leaves the disks of a quiet cluster too. */
-    static final int MOST_TICKS_BETWEEN_CHECKPOINTS = 600;
+    /** One is also due after this many ticks, so that an old region map, or a forgotten query's rider, leaves the disks of a quiet cluster too. */
+    static final int MOST_TICKS_BETWEEN_CHECKPOINTS = 90;
 
     private final ControlState founding;
     private final Executor encoder;

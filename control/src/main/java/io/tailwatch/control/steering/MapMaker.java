@@ -14,8 +14,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Draws region maps. For one worker at a time. */
@@ -61,6 +65,26 @@ final class MapMaker {
         return isEmpty(map, reports) && !Arrays.equals(servers, map.servers())
                 ? Optional.of(guess(servers))
                 : balancer.next(map, profiles(map, reports), servers, strain);
+    }
+
+    /** Nearly the same map, with nothing left of where vehicles were: each cut moves up to the next place in the newest reports. */
+    RegionMap recut(RegionMap map, Map<Integer, CostProfile> reports) {
+        NavigableSet<Cut> places = profiles(map, reports).values().stream()
+                .flatMap(report -> report.pieces().stream().map(Piece::start))
+                .collect(Collectors.toCollection(TreeSet::new));
+        NavigableMap<Cut, Integer> ownerFrom = new TreeMap<>(Map.of(Cut.FIRST, map.owners()[0]));
+        for (int range = 1; range < map.owners().length; range++) {
+            Cut place = places.ceiling(map.start(range));
+            if (place != null) {
+                ownerFrom.put(place, map.owners()[range]);
+            }
+        }
+        return RegionMap.of(map.number(), map.servers(), ownerFrom);
+    }
+
+    /** Whether it says nothing of any vehicle. */
+    boolean isByRoads(RegionMap map) {
+        return guess(map.servers()).renumbered(map.number()).equals(map);
     }
 
     /** The reports that are as new as any of the map's regions', or else the roads. */

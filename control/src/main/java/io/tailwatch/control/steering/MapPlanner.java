@@ -33,6 +33,12 @@ final class MapPlanner {
     /** Regions that hold no path for so long are not just loading. */
     private static final int IDLE_TICKS = 20;
 
+    /** With the wait for a checkpoint, a vehicle's place is then off the disks within five minutes. */
+    private static final Duration RECUT_EVERY = Duration.ofMinutes(2);
+
+    /** Once the fault that brought a new leader has settled. */
+    private static final Duration FIRST_RECUT = Duration.ofSeconds(30);
+
     private final Liveness liveness;
     private final MapMaker maker;
     private final Overflow overflow;
@@ -42,6 +48,7 @@ final class MapPlanner {
     private final Map<Integer, CostProfile> reports = new TreeMap<>();
     private final Map<Integer, Long> upSinceNanos = new HashMap<>();
     private long balancedTick = Long.MIN_VALUE;
+    private long recutTick = TickClock.NEVER;
     private long idleSinceTick = Long.MAX_VALUE;
 
     MapPlanner(Liveness liveness, MapMaker maker, Overflow overflow, Window window, TickClock clock) {
@@ -116,13 +123,9 @@ final class MapPlanner {
             return Optional.empty();
         }
         idleSinceTick = reported;
-        return Optional.of(() -> {
-            RegionMap byRoads = maker.guess(latest.map().servers());
-            return state.plans().size() == 1
-                            && byRoads.renumbered(latest.map().number()).equals(latest.map())
-                    ? Optional.empty()
-                    : plan(state, tick, byRoads, true);
-        });
+        return Optional.of(() -> state.plans().size() == 1 && maker.isByRoads(latest.map())
+                ? Optional.empty()
+                : plan(state, tick, maker.guess(latest.map().servers()), true));
     }
 
     /** The reports lack the paths that did not fit, so a move that went by them would undo this map. */
@@ -188,8 +191,28 @@ final class MapPlanner {
             balancedTick = fromTick - 1;
         }
         Map<Integer, CostProfile> known = new TreeMap<>(reports);
-        return Optional.of(() -> maker.balance(latest.map(), known, wanted, Cadence.toleratedStrain(window, fromTick))
-                .flatMap(map -> plan(state, fromTick, map, false)));
+        boolean recuts = isTimeToRecut(tick)
+                && Arrays.equals(wanted, latest.map().servers())
+                && !MapMaker.isEmpty(latest.map(), reports);
+        recutTick = recuts ? tick + ticksIn(RECUT_EVERY) : recutTick;
+        return Optional.of(() -> {
+            Optional<RegionMap> better =
+                    maker.balance(latest.map(), known, wanted, Cadence.toleratedStrain(window, fromTick));
+            RegionMap next = better.orElse(latest.map());
+            return recuts && !maker.isByRoads(next)
+                    ? plan(state, fromTick, maker.recut(next, known), false)
+                    : better.flatMap(map -> plan(state, fromTick, map, false));
+        });
+    }
+
+    /** A cut can pass from map to map for ever, so all are moved from time to time. A new leader does not know their age. */
+    private boolean isTimeToRecut(long tick) {
+        recutTick = recutTick == TickClock.NEVER ? tick + ticksIn(FIRST_RECUT) : recutTick;
+        return !clock.manual() && tick >= recutTick;
+    }
+
+    private long ticksIn(Duration time) {
+        return time.toMillis() / clock.schedule().tickMillis();
     }
 
     /** The state keeps the map in force and two more. A server that is leaving does not wait for a planned map, and one that is joining does. */
@@ -208,7 +231,7 @@ final class MapPlanner {
         boolean atOnce = planned < 2 && Cadence.mayFollowAtOnce(window, latest.fromTick(), Cadence.firstTick(tick));
         return (planned == 0 || atOnce)
                 && takeFreshReports(latest.map(), latest.fromTick() - (atOnce ? 1 : 0))
-                && hasSpareTime(latest.map());
+                && (hasSpareTime(latest.map()) || isTimeToRecut(tick));
     }
 
     /** While results are at stake, it must have ended its warm-up, and keep its empty region up with the ticks. */

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SteeringTest {
     private final SteeredCluster cluster = new SteeredCluster(4);
@@ -56,16 +55,23 @@ class SteeringTest {
     }
 
     @Test
-    @ExpectedToFail(value = "region maps have no limit of age", withExceptions = AssertionError.class)
-    void noMapThatWasCutAtVehiclesIsKeptForFiveMinutesWhileTrafficGoesOn() {
+    void noCutAtAVehicleIsKeptForThreeMinutesWhileTrafficGoesOn() {
         cluster.advance(3000);
         cluster.reportCosts(server -> server == 3 ? 900 : 100);
-        MapPlan byVehicles = latest();
-        for (int seconds = 0; seconds < 300; seconds += 5) {
-            cluster.advance(4900);
-            cluster.reportCosts(_ -> 100);
+        for (int round = 0; round < 2; round++) {
+            RegionMap old = latest().map();
+            for (int seconds = 0; seconds < 150; seconds += 5) {
+                cluster.advance(4900);
+                cluster.reportCosts(_ -> 100);
+            }
+            assertThat(cluster.clusterState().plans()).allSatisfy(plan -> {
+                assertThat(plan.map().keys()).doesNotContain(Arrays.copyOfRange(old.keys(), 1, old.keys().length));
+                assertThat(plan.map().number()).isBetween(old.number() + 1, old.number() + 2);
+            });
         }
-        assertThat(cluster.clusterState().plans()).doesNotContain(byVehicles);
+        assertThat(cluster.proposed)
+                .filteredOn(command -> command instanceof Command.Plan plan && plan.recovery())
+                .hasSize(1);
     }
 
     @Test
