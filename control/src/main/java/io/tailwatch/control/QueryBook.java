@@ -22,6 +22,8 @@ public interface QueryBook {
             REPEATED,
             TOO_MANY,
             UNAVAILABLE,
+            /** The cluster has not taken over, or has handed over. */
+            NOT_OWNER,
             UNKNOWN
         }
 

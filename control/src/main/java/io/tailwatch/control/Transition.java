@@ -218,7 +218,7 @@ final class Transition {
 
     private void requireOwnership() {
         if (clusterState.tenure().role() != Tenure.Role.OWNING) {
-            throw new ChangeException(Kind.UNAVAILABLE, "another cluster owns the queries");
+            throw new ChangeException(Kind.NOT_OWNER, "another cluster owns the queries");
         }
     }
 

@@ -62,8 +62,8 @@ class SuccessionTest {
 
         assertThat(tenure(old.restored()).role()).isEqualTo(Role.HANDED_OVER);
         assertThat(fixed(old)).isEqualTo(T - 1);
-        assertThat(old.add(T, Query.of(1, 2, 3)).refusal()).isEqualTo(Kind.UNAVAILABLE);
-        assertThat(old.end(T, 1).refusal()).isEqualTo(Kind.UNAVAILABLE);
+        assertThat(old.add(T, Query.of(1, 2, 3)).refusal()).isEqualTo(Kind.NOT_OWNER);
+        assertThat(old.end(T, 1).refusal()).isEqualTo(Kind.NOT_OWNER);
     }
 
     @Test

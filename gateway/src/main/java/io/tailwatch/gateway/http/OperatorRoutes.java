@@ -38,12 +38,10 @@ final class OperatorRoutes {
     CompletableFuture<?> readiness() {
         Access.requireKnown(parts.tokens());
         Refusal.requireMajority(parts.liveness());
-        Ownership.requireReady(
-                parts.book().tenure(),
-                parts.config().schedule().tickAt(parts.liveness().nowMillis()));
         if (!parts.ready().getAsBoolean() || !canSnap.getAsBoolean()) {
             throw new Refusal(503, "this server is not ready yet; /v1/status says what it is waiting for");
         }
+        new Ownership(parts).requireReady();
         return CompletableFuture.completedFuture(Map.of("ready", true));
     }
 
@@ -71,7 +69,7 @@ final class OperatorRoutes {
             throw new Refusal(400, "ticks close by the wall clock here; only a cluster with --clock manual takes this");
         }
         Refusal.requireMajority(parts.liveness());
-        Ownership.require(parts.book().tenure());
+        new Ownership(parts).require();
         return parts.book().close(tick).thenApply(_ -> Map.of("tick", tick));
     }
 

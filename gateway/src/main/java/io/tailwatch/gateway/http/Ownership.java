@@ -1,36 +1,60 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.transport.Failures;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Turns away what is another cluster's to answer, so that to a client a switch is a failover. */
 final class Ownership {
-    private Ownership() {}
+    private final Gateway.Parts parts;
+
+    Ownership(Gateway.Parts parts) {
+        this.parts = parts;
+    }
 
     /** For all that concerns the queries or the vehicles as they are now. */
-    static void require(Tenure tenure) {
+    void require() {
+        Tenure tenure = parts.book().tenure();
         if (tenure.role() != Tenure.Role.OWNING) {
             throw refusal(tenure);
         }
     }
 
-    static void requireStream(Tenure tenure, long fromTick) {
+    /** The control log may be ahead of this server's view. */
+    <T> CompletableFuture<T> change(Supplier<CompletableFuture<T>> change) {
+        require();
+        return change.get()
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Failures.cause(failure) instanceof ChangeException refused
+                                        && refused.kind() == ChangeException.Kind.NOT_OWNER
+                                ? Refusal.notOwner(
+                                        parts.config().clusterId(), "this cluster has just handed over", true)
+                                : failure));
+    }
+
+    void requireStream(long fromTick) {
+        Tenure tenure = parts.book().tenure();
         if (!tenure.streams(fromTick)) {
             throw refusal(tenure);
         }
     }
 
     /** The successor is ready a tick before this ends, so a load balancer always has one of the two. */
-    static void requireReady(Tenure tenure, long currentTick) {
-        requireStream(tenure, currentTick);
+    void requireReady() {
+        Tenure tenure = parts.book().tenure();
+        if (tenure.role() == Tenure.Role.FOLLOWING && tenure.copy() == null) {
+            throw new Refusal(503, "this cluster is being restored");
+        }
+        requireStream(parts.config().schedule().tickAt(parts.liveness().nowMillis()));
     }
 
     /** A predecessor's tick is closed, so saving in it only finds what has been copied. */
-    static CompletableFuture<byte[]> save(
-            Tenure tenure, long tick, int count, Supplier<CompletableFuture<byte[]>> save) {
+    CompletableFuture<byte[]> save(long tick, int count, Supplier<CompletableFuture<byte[]>> save) {
+        Tenure tenure = parts.book().tenure();
         if (tenure.owns(tick)) {
             return save.get();
         }
@@ -58,9 +82,9 @@ final class Ownership {
         return outcomes;
     }
 
-    private static Refusal refusal(Tenure tenure) {
-        return new Refusal(
-                503,
+    private Refusal refusal(Tenure tenure) {
+        return Refusal.notOwner(
+                parts.config().clusterId(),
                 switch (tenure.role()) {
                     case FOLLOWING -> "this cluster has not taken over from the one before it";
                     case OWNING ->
@@ -68,6 +92,7 @@ final class Ownership {
                                 ? "the ticks before %d are another cluster's".formatted(tenure.firstTick())
                                 : "another cluster is to take over at tick " + (tenure.lastTick() + 1);
                     case HANDED_OVER -> "this cluster has handed over to another at tick " + (tenure.lastTick() + 1);
-                });
+                },
+                tenure.role() != Tenure.Role.OWNING);
     }
 }

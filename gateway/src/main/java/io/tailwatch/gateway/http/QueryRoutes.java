@@ -27,11 +27,13 @@ final class QueryRoutes {
     private final Gateway.Parts parts;
     private final QueryBook book;
     private final Bodies bodies;
+    private final Ownership ownership;
 
     QueryRoutes(Gateway.Parts parts, Bodies bodies) {
         this.parts = parts;
         this.book = parts.book();
         this.bodies = bodies;
+        ownership = new Ownership(parts);
     }
 
     CompletableFuture<?> put(RoutingContext request) {
@@ -56,7 +58,8 @@ final class QueryRoutes {
         NamedQuery named = NamedQuery.of(request);
         Refusal.requireMajority(parts.liveness());
         ChangeOrder order = new ChangeOrder(book, request);
-        return order.make(since -> book.end(named.id(), named.addedVersion(), since))
+        return ownership
+                .change(() -> order.make(since -> book.end(named.id(), named.addedVersion(), since)))
                 .thenApply(QueryJson.Shown::of);
     }
 
@@ -64,12 +67,12 @@ final class QueryRoutes {
         String feed = QueryJson.feedName(request.pathParam("feed"));
         Refusal.requireMajority(parts.liveness());
         ChangeOrder order = new ChangeOrder(book, request);
-        return order.makeUnlessPaused(since -> book.endFeed(feed, since));
+        return ownership.change(() -> order.makeUnlessPaused(since -> book.endFeed(feed, since)));
     }
 
     CompletableFuture<?> version() {
         Refusal.requireMajority(parts.liveness());
-        return book.version().whenComplete((_, _) -> requireOwnership()).thenApply(QueryJson.Version::new);
+        return book.version().whenComplete((_, _) -> ownership.require()).thenApply(QueryJson.Version::new);
     }
 
     /** The first of the feed's queries that stand or are yet to start. */
@@ -87,11 +90,8 @@ final class QueryRoutes {
     /** Completes when this server knows of every change that any server has acknowledged. */
     CompletableFuture<Void> sync() {
         Refusal.requireMajority(parts.liveness());
-        return Refusal.unavailableIfFails(book.sync(), "read the queries").thenRun(this::requireOwnership);
-    }
-
-    void requireOwnership() {
-        Ownership.require(book.tenure());
+        ownership.require();
+        return Refusal.unavailableIfFails(book.sync(), "read the queries").thenRun(ownership::require);
     }
 
     static long id(RoutingContext request) {
@@ -118,15 +118,17 @@ final class QueryRoutes {
                 .flatMap(query -> book.lives(query.id()).stream())
                 .collect(Collectors.toSet());
         AuditLog.concerns(request, queries);
-        return order.make(since -> book.add(queries, since)).thenApply(added -> {
-            AuditLog.concerns(
-                    request,
-                    added.stream()
-                            .filter(life -> !known.contains(life))
-                            .map(StandingQuery::query)
-                            .toList());
-            return added;
-        });
+        return ownership
+                .change(() -> order.make(since -> book.add(queries, since)))
+                .thenApply(added -> {
+                    AuditLog.concerns(
+                            request,
+                            added.stream()
+                                    .filter(life -> !known.contains(life))
+                                    .map(StandingQuery::query)
+                                    .toList());
+                    return added;
+                });
     }
 
     /**

@@ -7,8 +7,10 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,22 +28,44 @@ final class Refusal extends RuntimeException {
             ": enable `.*| \\((not recognized as one since|consider enabling) .*|, from `[^`]*`|Source: [^;]*; ");
 
     private final int status;
-    private final boolean repeated;
+    private final Map<String, Object> fields;
+    private final Map<String, String> headers;
 
     Refusal(int status, String message) {
-        this(status, message, false);
+        this(status, message, Map.of(), Map.of());
     }
 
-    private Refusal(int status, String message, boolean repeated) {
+    private Refusal(int status, String message, Map<String, Object> fields, Map<String, String> headers) {
         super(message, null, false, false);
         this.status = status;
-        this.repeated = repeated;
+        this.fields = fields;
+        this.headers = headers;
+    }
+
+    /** @param closes whether this cluster is of so little use that a pool had better connect anew */
+    static Refusal notOwner(String cluster, String message, boolean closes) {
+        Map<String, String> headers = new HashMap<>(Map.of("Tailwatch-Not-Owner", cluster));
+        if (closes) {
+            headers.put("Connection", "close");
+        }
+        return new Refusal(503, message, Map.of("not_owner", true), headers);
     }
 
     /** Behind a proxy that repeats, a client has no other way to learn that an earlier copy took effect. */
+    private static Refusal of(QueryBook.ChangeException change) {
+        boolean repeated = change.kind() == QueryBook.ChangeException.Kind.REPEATED;
+        return new Refusal(
+                status(change.kind()), describe(change), repeated ? Map.of("repeated", true) : Map.of(), Map.of());
+    }
+
+    Map<String, String> headers() {
+        return headers;
+    }
+
     Map<String, Object> body() {
-        String error = String.valueOf(getMessage());
-        return repeated ? Map.of("error", error, "repeated", true) : Map.of("error", error);
+        Map<String, Object> body = new TreeMap<>(fields);
+        body.put("error", String.valueOf(getMessage()));
+        return body;
     }
 
     int status() {
@@ -100,8 +124,7 @@ final class Refusal extends RuntimeException {
             case PositionLog.OverloadedException _ -> new Refusal(429, message);
             case PositionLog.TimeInDoubtException _ -> new Refusal(503, message);
             case PositionLog.ExpiredException _ -> new Refusal(404, message);
-            case QueryBook.ChangeException change ->
-                new Refusal(status(change.kind()), message, change.kind() == QueryBook.ChangeException.Kind.REPEATED);
+            case QueryBook.ChangeException change -> of(change);
             case TimeoutException _ -> new Refusal(504, "no answer came in time; repeat the request");
             default -> {
                 logSparingly(cause);
@@ -124,7 +147,7 @@ final class Refusal extends RuntimeException {
             case NOT_FOUND -> 404;
             case OVERTAKEN, REPEATED -> 412;
             case TOO_MANY -> 429;
-            case UNAVAILABLE -> 503;
+            case UNAVAILABLE, NOT_OWNER -> 503;
             case UNKNOWN -> 504;
         };
     }

@@ -43,6 +43,7 @@ final class Replies {
             case 429, 503 -> response.putHeader("Retry-After", "1");
             default -> {}
         }
+        refusal.headers().forEach(response::putHeader);
         send(response.setStatusCode(refusal.status()), refusal.body());
     }
 

@@ -3,6 +3,7 @@ package io.tailwatch.gateway.streams;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.streams.StreamMeters.Ending;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import io.tailwatch.region.results.ResultSource;
@@ -80,7 +81,9 @@ public final class Streams {
     public OptionalLong nextTick() {
         return parts.schedule().manual()
                 ? parts.book().currentTick()
-                : OptionalLong.of(parts.schedule().lastClosedAt(parts.liveness().nowMillis()) + 1);
+                : OptionalLong.of(Math.max(
+                        parts.schedule().lastClosedAt(parts.liveness().nowMillis()) + 1,
+                        parts.book().tenure().firstTick()));
     }
 
     /** Empty if no tick is left to send. The sink is then not used. */
@@ -153,6 +156,10 @@ public final class Streams {
     }
 
     void written(Subscriber stream) {
+        if (!parts.book().tenure().streams(stream.nextTick)) {
+            end(stream, Ending.MOVED);
+            return;
+        }
         if (!isFinished(stream)) {
             dispatcher.add(stream);
             return;
@@ -189,12 +196,15 @@ public final class Streams {
         sweptNanos = nanos;
         long now = parts.liveness().nowMillis();
         long fixed = parts.book().fixedThrough();
+        Tenure tenure = parts.book().tenure();
         outbox.closeStalled(now);
         for (Subscriber stream : all) {
             if (!majority) {
                 end(stream, Ending.NO_MAJORITY);
             } else if (stream.nextTick > fixed && isFinished(stream) && dispatcher.remove(stream)) {
                 end(stream, Ending.FINISHED);
+            } else if (!tenure.streams(stream.nextTick) && dispatcher.remove(stream)) {
+                end(stream, Ending.MOVED);
             } else if (now - stream.lastWriteMillis + SWEEP.toMillis() / 2 >= stream.subscription.keepAliveMillis()
                     && !stream.ended
                     && !outbox.isWriting(stream)) {
