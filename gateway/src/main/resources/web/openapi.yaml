@@ -44,6 +44,70 @@ paths:
           description: Every position that is not listed is saved.
           content: {application/json: {schema: {$ref: '#/components/schemas/Receipt'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/log:
+    get:
+      operationId: describeLog
+      summary: What an archive or a standby must know before it reads the shards. An unready server answers too.
+      security: [{}, token: [export]]
+      responses:
+        '200':
+          description: As this server knows it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [format, cluster, lineage, history, graph, shards, window, tick_ms, close_delay_ms, clock, fixed_through, oldest_tick, tenure, servers, leaders]
+                properties:
+                  format: {type: integer, description: 1. It is also that of the shards' streams.}
+                  cluster: {type: string}
+                  lineage: {type: string, description: The id of the first of the clusters that have succeeded each other.}
+                  predecessor: {type: [string, 'null']}
+                  history: {type: string, description: As in the header Tailwatch-History.}
+                  graph: {type: string, description: Its fingerprint.}
+                  shards: {type: integer}
+                  window: {type: integer}
+                  tick_ms: {type: integer, format: int64}
+                  close_delay_ms: {type: integer, format: int64}
+                  clock: {type: string, enum: [wall, manual]}
+                  fixed_through: {type: integer, format: int64}
+                  oldest_tick: {type: integer, format: int64, description: About how far back the shards keep their ticks.}
+                  tenure:
+                    type: object
+                    required: [role]
+                    properties:
+                      role: {type: string, enum: [following, owning, handed_over]}
+                      first_tick: {type: [integer, 'null'], format: int64, description: The first that it owns.}
+                      known_from: {type: [integer, 'null'], format: int64, description: It has every acknowledged position from this tick on.}
+                      limit:
+                        type: [object, 'null']
+                        description: Where a successor is to take over. It is final once the role is handed_over.
+                        properties:
+                          tick: {type: integer, format: int64}
+                          successor: {type: string}
+                          urls: {type: array, items: {type: string}}
+                  servers: {type: array, items: {type: string}}
+                  leaders: {type: array, items: {type: [string, 'null']}, description: The URL of each shard's leader.}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/log/shards/{shard}:
+    get:
+      operationId: readShard
+      summary: One shard's saved positions of each tick, as it is sealed. It ends after the cluster's last tick.
+      security: [{}, token: [export]]
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: from, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: until, in: query, description: The last tick., schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        '200':
+          description: >
+            Batches of positions.bin. Each tick ends with a little-endian int64 tick and uint32 mark: 0 whole, 0xFFFFFFFD whole
+            but sealed after the shard had stood still, 0xFFFFFFFE away, 0xFFFFFFFF gone. The last two stand for all ticks since
+            the mark before.
+          headers:
+            Tailwatch-Cluster: {description: The cluster's id., schema: {type: string}}
+            Tailwatch-Tenure: {description: 'following, or from- and the first tick that it owns.', schema: {type: string}}
+          content: {application/octet-stream: {}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/queries:
     get:
       operationId: listQueries

@@ -26,8 +26,16 @@ record PathAnswer(Kind kind, byte[] body) {
         return new PathAnswer(kind, new byte[0]);
     }
 
-    static PathAnswer expired(String reason) {
-        return new PathAnswer(Kind.EXPIRED, reason.getBytes(StandardCharsets.UTF_8));
+    static PathAnswer expired(String reason, long keptFrom) {
+        var body = new ByteWriter(0).signed(keptFrom).block(reason.getBytes(StandardCharsets.UTF_8));
+        return new PathAnswer(Kind.EXPIRED, body.toArray());
+    }
+
+    /** A replica knows nothing of the ticks after its generation's last. */
+    PositionLog.ExpiredException expiry(long lastTick) {
+        var in = new ByteReader(body);
+        long keptFrom = Math.min(in.signed() - 1, lastTick) + 1;
+        return new PositionLog.ExpiredException(new String(in.block(), StandardCharsets.UTF_8), keptFrom);
     }
 
     static PathAnswer read(byte[] bytes) {

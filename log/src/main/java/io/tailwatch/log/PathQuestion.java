@@ -20,7 +20,8 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         PATHS,
         FIRST_NOT_SILENT,
         POSITIONS,
-        CENSUS
+        CENSUS,
+        NEWEST_POSITIONS
     }
 
     static PathQuestion firstNotSilent(int shard, long from, long closed) {
@@ -37,7 +38,15 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         return new PathQuestion(shard, tick, Kind.POSITIONS, new byte[0]);
     }
 
-    /** The answer to {@link #positions}. */
+    static PathQuestion newestPositions(int shard, long tick) {
+        return new PathQuestion(shard, tick, Kind.NEWEST_POSITIONS, new byte[0]);
+    }
+
+    boolean isExport() {
+        return kind == Kind.POSITIONS || kind == Kind.NEWEST_POSITIONS;
+    }
+
+    /** The answer to an export. */
     static PositionLog.TickPositions positionsIn(byte[] body) {
         List<PackedPositions> batches = PackedPositions.readAll(new ByteReader(body, 1));
         int count = PackedPositions.countOf(batches);
@@ -46,7 +55,7 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         return all;
     }
 
-    /** An export yields to the regions. */
+    /** An export of older ticks yields to the regions. */
     Priority priority() {
         return kind == Kind.POSITIONS ? Priority.BACKGROUND : Priority.LIVE;
     }
@@ -72,7 +81,8 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         try {
             answer = new PathAnswer(PathAnswer.Kind.BODY, body(machine));
         } catch (PositionTable.ExpiredException e) {
-            answer = PathAnswer.expired(String.valueOf(e.getMessage()));
+            answer = PathAnswer.expired(
+                    String.valueOf(e.getMessage()), machine.table().retainedFrom());
         } catch (RuntimeException e) {
             if (machine.damage().isEmpty()) {
                 throw e;
@@ -120,7 +130,7 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
                         .unsigned(1)
                         .unsigned(machine.table().firstNotSilent(new ByteReader(request).unsigned()))
                         .toArray();
-            case POSITIONS -> {
+            case POSITIONS, NEWEST_POSITIONS -> {
                 var out = new ByteWriter(13 * machine.table().vehicleCount())
                         .unsigned(machine.leaptOver(tick) ? LEAPT : 1);
                 machine.table()

@@ -3,10 +3,8 @@ package io.tailwatch.log;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
-import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,9 +55,8 @@ final class PathReader {
         reads.removeIf(read -> read.result.isDone());
         reads.forEach(read -> read.advance(true));
         // All shards answer at about the same time, so the last few are overdue.
-        List<Read> live = reads.stream()
-                .filter(read -> read.question.priority() == Priority.LIVE)
-                .toList();
+        List<Read> live =
+                reads.stream().filter(read -> !read.question.isExport()).toList();
         if (live.size() <= Math.ceilDiv(shards.count(), 4)) {
             live.forEach(read -> read.asked.forEach(peers::suspect));
         }
@@ -84,7 +81,8 @@ final class PathReader {
             int owner = shards.groupAt(question.shard(), question.tick());
             if (owner == Shards.FORGOTTEN) {
                 result.completeExceptionally(new PositionLog.ExpiredException(
-                        "tick " + question.tick() + " has left the log of shard " + question.shard()));
+                        "tick " + question.tick() + " has left the log of shard " + question.shard(),
+                        lastClosedOfItsGeneration() + 1));
                 return;
             }
             if (owner != group) {
@@ -101,6 +99,13 @@ final class PathReader {
                                 server,
                                 failure == null ? PathAnswer.read(reply) : PathAnswer.of(PathAnswer.Kind.ELSEWHERE)));
             }
+        }
+
+        private long lastClosedOfItsGeneration() {
+            return shards.generations().of(question.shard()).generations().stream()
+                    .mapToLong(generation -> generation.firstTick() - 1)
+                    .filter(last -> last >= question.tick())
+                    .reduce(shards.clock().closed(), Math::min);
         }
 
         /** The next server to ask, if one should be. Only the timer starts a new round, so refusals cannot spin. */
@@ -123,7 +128,8 @@ final class PathReader {
             if (!waits
                     && absence.isAbsent(group)
                     && question.tick() <= shards.clock().closed()) {
-                result.completeExceptionally(new PositionLog.AwayException(Groups.name(group) + " has no leader"));
+                result.completeExceptionally(new PositionLog.AwayException(
+                        Groups.name(group) + " has no leader", lastClosedOfItsGeneration()));
             } else if (mayStartOver && !declined.isEmpty()) {
                 declined.clear();
                 return choose(false);
@@ -135,9 +141,7 @@ final class PathReader {
         private void hear(int askedGroup, int server, PathAnswer answer) {
             switch (answer.kind()) {
                 case BODY -> result.complete(answer.body());
-                case EXPIRED ->
-                    result.completeExceptionally(
-                            new PositionLog.ExpiredException(new String(answer.body(), StandardCharsets.UTF_8)));
+                case EXPIRED -> result.completeExceptionally(answer.expiry(lastClosedOfItsGeneration()));
                 case OPEN, ELSEWHERE ->
                     loop.execute(() -> {
                         if (askedGroup != group) {

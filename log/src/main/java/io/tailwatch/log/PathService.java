@@ -112,7 +112,7 @@ final class PathService {
         }
         if (isOutdated(question)) {
             return CompletableFuture.completedFuture(
-                    PathAnswer.expired("tick " + question.tick() + " is too old to be worth reading")
+                    PathAnswer.expired("tick " + question.tick() + " is too old to be worth reading", 0)
                             .write());
         }
         count.incrementAndGet();
@@ -180,22 +180,21 @@ final class PathService {
 
     /** An export goes on to later ticks, so it must not wait at each one. */
     private boolean isAway(Read read, long closed) {
-        return read.question.kind() == PathQuestion.Kind.POSITIONS
-                && read.question.tick() <= closed
-                && absence.isAbsent(read.group);
+        return read.question.isExport() && read.question.tick() <= closed && absence.isAbsent(read.group);
     }
 
     long cpuNanos() {
         return cpuNanos.sum();
     }
 
-    /** The newest tick goes first, so that a region that is behind never delays those that are not. */
+    /** The newest tick goes first, so that a region that is behind never delays those that are not. Exports go last. */
     private void work(ReadQueue queue) {
         if (queue.working || queue.ready.isEmpty()) {
             return;
         }
         List<Read> reads = queue.ready.stream()
-                .sorted(Comparator.comparingLong(read -> -read.question.tick()))
+                .sorted(Comparator.comparing((Read read) -> read.question.isExport())
+                        .thenComparingLong(read -> -read.question.tick()))
                 .toList();
         queue.ready.clear();
         queue.working = true;

@@ -1,5 +1,6 @@
 package io.tailwatch.log;
 
+import io.tailwatch.runtime.Priority;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -42,15 +43,31 @@ public interface PositionLog {
 
     /** The positions that a tick's paths are made from have left the log. */
     final class ExpiredException extends RuntimeException {
-        public ExpiredException(String message) {
+        private final long keptFrom;
+
+        public ExpiredException(String message, long keptFrom) {
             super(message);
+            this.keptFrom = keptFrom;
+        }
+
+        /** The shard has no tick from the one that was asked for until before this one. */
+        public long keptFrom() {
+            return keptFrom;
         }
     }
 
     /** The generation that has the tick cannot be read now. It may come back. */
     final class AwayException extends RuntimeException {
-        public AwayException(String message) {
+        private final long throughTick;
+
+        public AwayException(String message, long throughTick) {
             super(message);
+            this.throughTick = throughTick;
+        }
+
+        /** That generation's last tick that has closed. */
+        public long throughTick() {
+            return throughTick;
         }
     }
 
@@ -110,6 +127,11 @@ public interface PositionLog {
     /** Like {@link #readTick}, but fails with {@link AwayException} rather than wait for a closed tick of an absent shard. */
     default CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
         return readTick(shard, tick);
+    }
+
+    /** Of {@link #readTickUnlessAway}. A standby waits for the newest ticks, and there are few of those. Catching up yields. */
+    default Priority priorityOfReading(long tick) {
+        return Priority.BACKGROUND;
     }
 
     /** CPU nanoseconds that this server has spent answering {@link #readPaths}. */

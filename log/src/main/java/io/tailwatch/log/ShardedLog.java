@@ -213,7 +213,15 @@ public final class ShardedLog implements PositionLog {
 
     @Override
     public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
-        return ask(PathQuestion.positions(shard, tick), reader::readUnlessAway, PathQuestion::positionsIn);
+        PathQuestion question = priorityOfReading(tick) == Priority.LIVE
+                ? PathQuestion.newestPositions(shard, tick)
+                : PathQuestion.positions(shard, tick);
+        return ask(question, reader::readUnlessAway, PathQuestion::positionsIn);
+    }
+
+    @Override
+    public Priority priorityOfReading(long tick) {
+        return tick >= parts.clock().closed() - 1 ? Priority.LIVE : Priority.BACKGROUND;
     }
 
     /** Counts a closed tick's paths, but for those of absent shards. It waits and fails like {@link #readPaths}. */

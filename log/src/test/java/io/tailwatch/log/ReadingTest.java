@@ -135,9 +135,15 @@ class ReadingTest {
         assertThat(cluster.await(log.readTick(0, FIRST + 2)).vehicles()).isEmpty();
         untilCloseOf(FIRST + 220, 0);
         assertThat(cluster.await(log.readTick(0, FIRST)).vehicles().length).isEqualTo(saved.size());
-        untilCloseOf(FIRST + 240, 0);
+        untilCloseOf(FIRST + 240, 300);
         assertThatThrownBy(() -> cluster.await(log.readTick(0, FIRST)))
-                .hasCauseInstanceOf(PositionLog.ExpiredException.class);
+                .cause()
+                .isInstanceOfSatisfying(PositionLog.ExpiredException.class, gone -> {
+                    assertThatThrownBy(() -> cluster.await(log.readTick(0, gone.keptFrom() - 1)))
+                            .hasMessageContaining("expired");
+                    assertThat(cluster.await(log.readTick(0, gone.keptFrom())).vehicles())
+                            .isEmpty();
+                });
     }
 
     private Map<Long, Long> save(long tick, long firstVehicle, int count) {

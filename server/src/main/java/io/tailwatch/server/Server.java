@@ -167,7 +167,8 @@ public final class Server implements AutoCloseable {
                 registry,
                 secrets.keys(),
                 secrets.tokens(),
-                data.resolve("audit"))));
+                data.resolve("audit"),
+                graph)));
 
         secrets.followKeys(network, platform);
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));

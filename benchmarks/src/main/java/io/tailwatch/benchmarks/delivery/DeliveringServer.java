@@ -82,7 +82,8 @@ final class DeliveringServer {
                 registry,
                 new KeyFiles(keys),
                 null,
-                folder.resolve("audit")));
+                folder.resolve("audit"),
+                ""));
     }
 
     boolean seesAll() {

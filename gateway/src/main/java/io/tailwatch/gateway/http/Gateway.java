@@ -51,6 +51,7 @@ public final class Gateway implements AutoCloseable {
      * @param regions the map in force. Its cuts are vehicles and their places, so it is never given out as it is.
      * @param keys turn on TLS
      * @param tokens if null, every request is allowed
+     * @param graph its fingerprint
      */
     public record Parts(
             Platform platform,
@@ -68,7 +69,8 @@ public final class Gateway implements AutoCloseable {
             PrometheusMeterRegistry registry,
             @Nullable KeyFiles keys,
             @Nullable TokenSource tokens,
-            Path auditFolder) {
+            Path auditFolder,
+            String graph) {
         /** The host of {@code self} is where it listens. */
         String calledHost() {
             return liveness.members().stream()

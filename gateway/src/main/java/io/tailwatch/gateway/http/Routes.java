@@ -22,6 +22,7 @@ final class Routes {
     private final GrantedQuery granted;
     private final PositionRoutes positions;
     private final ExportRoutes exports;
+    private final LogRoutes log;
     private final QueryRoutes queries;
     private final QueryListing listing;
     private final OperatorRoutes operator;
@@ -35,6 +36,7 @@ final class Routes {
         Bodies bodies = new Bodies(parts.platform(), memory);
         positions = new PositionRoutes(parts, bodies, audit);
         exports = new ExportRoutes(parts);
+        log = new LogRoutes(parts);
         queries = new QueryRoutes(parts, bodies);
         listing = new QueryListing(parts, queries);
         granted = new GrantedQuery(parts, queries);
@@ -79,6 +81,9 @@ final class Routes {
         Api api = new Api(router);
         api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
         api.get("/v1/positions", "from", "until").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
+        api.get("/v1/log").handler(access.with(Right.EXPORT, json(audit.of(_ -> log.describe()))));
+        api.get("/v1/log/shards/:shard", "from", "until")
+                .handler(access.with(Right.EXPORT, audit.ofStream(log::stream)));
         api.post("/v1/queries", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         api.get("/v1/queries", "after", "limit").handler(access.with(Right.QUERY, json(audit.of(listing::standing))));

@@ -55,7 +55,7 @@ class ExportApiTest {
         api.get("/v1/positions?from=1").assertRefused(404, "left the log");
 
         List<InputStream> open = new ArrayList<>();
-        while (open.size() < ExportRoutes.MOST_AT_ONCE) {
+        while (open.size() < Export.MOST_AT_ONCE) {
             open.add(export("from=1000"));
         }
         api.get("/v1/positions?from=1000").assertRefused(429, "exports open");
@@ -82,7 +82,7 @@ class ExportApiTest {
     void exportsOfTheFutureLeaveThePlacesToOthersAndBeginWhenTheirTickComes() throws IOException {
         api.cluster.book.fix(6);
         List<Socket> waiting = new ArrayList<>();
-        while (waiting.size() < 2 * ExportRoutes.MOST_AT_ONCE) {
+        while (waiting.size() < 2 * Export.MOST_AT_ONCE) {
             long tick = waiting.isEmpty() ? 50 : 5000;
             String request = "GET /v1/positions?from=%d&until=%d".formatted(tick, tick);
             waiting.add(api.sendRaw(request, new byte[0], 1, "Connection: close"));

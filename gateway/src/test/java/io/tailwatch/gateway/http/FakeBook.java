@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http;
 
 import io.tailwatch.control.QueryBook;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ public final class FakeBook implements QueryBook {
     final List<Long> namedVersions = new CopyOnWriteArrayList<>();
 
     volatile long forgottenThrough = -1;
+    volatile Tenure tenure = Tenure.FOUNDER;
 
     /** Stands for the time that it takes to pass over a feed's ended queries. */
     public volatile Runnable onFeedLookup = () -> {};
@@ -43,6 +45,16 @@ public final class FakeBook implements QueryBook {
     private final NavigableMap<Long, CompletableFuture<Void>> waiting = new TreeMap<>();
     private volatile long fixedThrough = -1;
     private volatile long firstTick = -1;
+
+    @Override
+    public Tenure tenure() {
+        return tenure;
+    }
+
+    @Override
+    public String history() {
+        return "founded";
+    }
 
     public synchronized void fix(long tick) {
         fixedThrough = Math.max(fixedThrough, tick);

@@ -45,6 +45,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     Executor loop = Runnable::run;
     public volatile boolean majority = true;
     volatile int secondShardDropsSoonerBy;
+    volatile long secondShardIsAwayThrough = -1;
     volatile boolean ready = true;
     volatile boolean starting;
     volatile long now;
@@ -199,10 +200,18 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public CompletableFuture<TickPositions> readTick(int shard, long tick) {
-        return tick < book.fixedThrough() - Schedule.KEPT_TICKS + (shard == 0 ? 0 : secondShardDropsSoonerBy)
-                ? CompletableFuture.failedFuture(new ExpiredException("tick " + tick + " has left the log"))
+        long keptFrom = book.fixedThrough() - Schedule.KEPT_TICKS + (shard == 0 ? 0 : secondShardDropsSoonerBy);
+        return tick < keptFrom
+                ? CompletableFuture.failedFuture(new ExpiredException("tick " + tick + " has left the log", keptFrom))
                 : book.whenFixed(tick)
                         .thenApplyAsync(_ -> shard == 0 ? savedAt(tick) : new TickPositions(new long[0], new long[0]));
+    }
+
+    @Override
+    public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
+        return shard == 1 && tick <= secondShardIsAwayThrough
+                ? CompletableFuture.failedFuture(new AwayException("away", secondShardIsAwayThrough))
+                : readTick(shard, tick);
     }
 
     private synchronized TickPositions savedAt(long tick) {

@@ -126,7 +126,8 @@ final class TestGateway implements AutoCloseable {
                                 return Optional.ofNullable(tokensOutage);
                             }
                         },
-                scratch.resolve("audit"));
+                scratch.resolve("audit"),
+                "fingerprint");
     }
 
     URI uri(String target) {

@@ -131,7 +131,7 @@ class UnreadRepliesTest {
     void anExportThatIsNotReadGivesItsPlaceToANewOne() throws IOException {
         post(batchOn(fullOf(17))).join();
         api.cluster.book.fix(2);
-        while (deaf.size() < ExportRoutes.MOST_AT_ONCE) {
+        while (deaf.size() < Export.MOST_AT_ONCE) {
             deaf.add(api.sendRaw("GET /v1/positions?from=1", new byte[0], 1));
             assertThat(deaf.getLast().getInputStream().read()).isEqualTo('H');
         }

@@ -65,7 +65,7 @@ public final class PositionBatchCodec {
         return littleEndian(bytes);
     }
 
-    private static PositionBatch records(long tick, long count, ByteBuffer in) {
+    static PositionBatch records(long tick, long count, ByteBuffer in) {
         if (in.remaining() != count * RECORD_BYTES) {
             throw new BadInputException("the batch for tick %d is %s: its %d positions take %d bytes, but %d follow"
                     .formatted(

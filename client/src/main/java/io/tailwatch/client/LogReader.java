@@ -1,0 +1,133 @@
+package io.tailwatch.client;
+
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.ShardTickCodec;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/**
+ * Reads a cluster's log by shard, as an archive or a standby does. Its token needs the right {@code export}. A call tries
+ * one server after another, and fails with a {@link ClientException} once the options' time has passed. Thread-safe.
+ */
+public final class LogReader implements AutoCloseable {
+    private static final Duration DESCRIPTION_PATIENCE = Duration.ofSeconds(3);
+
+    final ClientOptions options;
+    final Http http;
+
+    /** Calls stay with one server until it fails. */
+    private final AtomicInteger turn = new AtomicInteger();
+
+    public LogReader(ClientOptions options) {
+        this.options = options;
+        http = new Http(options);
+    }
+
+    public void useToken(String token) {
+        http.useToken(ClientOptions.checked(token));
+    }
+
+    /** Of whichever cluster answers first at the options' addresses. */
+    public LogDescription describe() throws InterruptedException {
+        return descriptionIn(get(options.servers(), "/v1/log", DESCRIPTION_PATIENCE, any -> true));
+    }
+
+    /** In one attempt. */
+    public LogDescription describe(URI server) throws InterruptedException {
+        return descriptionIn(http.send(server, Call.of("GET", "/v1/log"), DESCRIPTION_PATIENCE)
+                .bodyOfRead());
+    }
+
+    /** The same cluster's newest description, also from servers that it has gained. */
+    public LogDescription describe(LogDescription earlier) throws InterruptedException {
+        return descriptionIn(get(
+                serversOf(earlier),
+                "/v1/log",
+                DESCRIPTION_PATIENCE,
+                body -> descriptionIn(body).cluster().equals(earlier.cluster())));
+    }
+
+    /**
+     * The body of another of that cluster's resources.
+     *
+     * @param isItsOwn tells its replies from those of another cluster, to which the same address may lead
+     */
+    public byte[] get(LogDescription cluster, String path, Duration timeout, Predicate<byte[]> isItsOwn)
+            throws InterruptedException {
+        return get(serversOf(cluster), path, timeout, isItsOwn);
+    }
+
+    /** Makes no connection yet. */
+    public ShardStream open(LogDescription cluster, int shard, long fromTick, long untilTick) {
+        return new ShardStream(this, cluster, shard, fromTick, untilTick);
+    }
+
+    private byte[] get(List<URI> servers, String path, Duration timeout, Predicate<byte[]> isWanted)
+            throws InterruptedException {
+        Backoff backoff = new Backoff(options.giveUpAfter());
+        for (int attempts = 1; ; attempts++) {
+            int at = turn.get();
+            URI server = servers.get(Math.floorMod(at, servers.size()));
+            Reply reply = http.send(server, Call.of("GET", path), timeout);
+            if (reply.isSuccess()) {
+                if (isWanted.test(reply.body())) {
+                    return reply.body();
+                }
+                reply = ofAnotherCluster(server);
+            }
+            turn.compareAndSet(at, at + 1);
+            giveUpOrPause(reply, attempts, servers.size(), backoff);
+        }
+    }
+
+    /** Every server is tried before each pause, since even a refusal may be another cluster's. */
+    static void giveUpOrPause(Reply failure, int attempts, int servers, Backoff backoff) throws InterruptedException {
+        if (attempts % servers == 0 && !(failure.isWorthRepeating() && backoff.pauseAfter(failure))) {
+            throw failure.asException();
+        }
+    }
+
+    static Reply ofAnotherCluster(URI server) {
+        return Reply.problem(server, ClientException.NO_REPLY, "another cluster, or a later tenure, answers", false);
+    }
+
+    private static LogDescription descriptionIn(byte[] body) {
+        LogDescription description;
+        try {
+            description = Json.read(body, LogDescription.class);
+        } catch (UncheckedIOException e) {
+            throw new ClientException(ClientException.NO_REPLY, "the reply to /v1/log is not Tailwatch's: " + e);
+        }
+        if (description.format() != ShardTickCodec.FORMAT) {
+            throw new ClientException(
+                    406,
+                    "the cluster gives its log in format %d, and this release reads format %d"
+                            .formatted(description.format(), ShardTickCodec.FORMAT));
+        }
+        return description;
+    }
+
+    /** A cluster's own names for its servers may mean nothing here, as behind a load balancer, unless one was given. */
+    public List<URI> serversOf(LogDescription cluster) {
+        Set<URI> servers = new LinkedHashSet<>();
+        if (cluster.servers().stream().anyMatch(options.servers()::contains)) {
+            servers.addAll(cluster.servers());
+        }
+        servers.addAll(options.servers());
+        return new ArrayList<>(servers);
+    }
+
+    /** Close its streams first. */
+    @Override
+    public void close() {
+        http.close();
+    }
+}

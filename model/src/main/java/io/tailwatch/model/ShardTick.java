@@ -1,0 +1,24 @@
+package io.tailwatch.model;
+
+import java.util.List;
+
+/**
+ * What a shard's log has for a tick. One without positions to give stands for every tick since the one before it.
+ *
+ * @param batches none is empty, or larger than a cluster takes
+ */
+public record ShardTick(long tick, Mark mark, List<PositionBatch> batches) {
+    public enum Mark {
+        WHOLE,
+        /** Whole, but the shard was not running then. If its disks were rolled back, the tick once had more. */
+        LEAPT,
+        /** The replicas that have it cannot be read now. Ask again later. */
+        AWAY,
+        /** It has left the log, or this cluster never had it. */
+        GONE;
+
+        public boolean isWhole() {
+            return this == WHOLE || this == LEAPT;
+        }
+    }
+}

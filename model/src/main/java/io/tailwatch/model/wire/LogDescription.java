@@ -1,0 +1,68 @@
+package io.tailwatch.model.wire;
+
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reply to {@code GET /v1/log}: what a follower must know before it reads a cluster's shards.
+ *
+ * @param lineage the id of the first of the clusters that have succeeded each other
+ * @param history differs between two foundings from the same files
+ * @param graph its fingerprint
+ * @param clock {@code wall} or {@code manual}
+ * @param oldestTick about how far back the shards keep their ticks. A stream says exactly.
+ * @param leaders by shard, and null for one that has none
+ */
+public record LogDescription(
+        int format,
+        String cluster,
+        String lineage,
+        @Nullable String predecessor,
+        String history,
+        String graph,
+        int shards,
+        int window,
+        long tickMs,
+        long closeDelayMs,
+        String clock,
+        long fixedThrough,
+        long oldestTick,
+        Tenure tenure,
+        List<URI> servers,
+        List<@Nullable URI> leaders) {
+    /** The header in which a shard's stream gives {@link Tenure#name}. */
+    public static final String TENURE_HEADER = "Tailwatch-Tenure";
+
+    /**
+     * Which ticks are the cluster's own.
+     *
+     * @param role {@code following}, {@code owning} or {@code handed_over}
+     * @param firstTick null while it follows
+     * @param knownFrom it has every acknowledged position from this tick on; null if of none yet
+     */
+    public record Tenure(
+            String role,
+            @Nullable Long firstTick,
+            @Nullable Long knownFrom,
+            @Nullable Limit limit) {
+        public boolean hasHandedOver() {
+            return role.equals("handed_over");
+        }
+
+        /** A cluster that has handed over can follow its successor, and take over again under another name. */
+        public String name() {
+            return firstTick == null ? "following" : "from-" + firstTick;
+        }
+    }
+
+    /**
+     * @param tick the first that is the successor's. It is final once the cluster has handed over.
+     * @param urls where the successor can be reached, if that is known
+     */
+    public record Limit(long tick, String successor, List<URI> urls) {}
+
+    public boolean onManualClock() {
+        return clock.equals("manual");
+    }
+}
