@@ -1,5 +1,7 @@
 package io.tailwatch.control;
 
+import java.util.concurrent.CompletionException;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryFile.Life;
@@ -110,7 +112,7 @@ public final class Restorer {
             return;
         }
         CompletableFuture<Void> attempt = isDue()
-                ? control.submit(Command.NOTHING).thenComposeAsync(_ -> restore(loop, file, origin), loop)
+                ? control.submit(Command.NOTHING).thenApplyAsync(_ -> restore(loop, file, origin), loop).thenCompose(done -> done)
                 : CompletableFuture.completedFuture(null);
         loop.when(attempt, (_, failure) -> {
             if (failure != null) {
@@ -135,16 +137,21 @@ public final class Restorer {
 
     private void note(Throwable failure) {
         stillSinceNanos = platform.nanos();
-        mayHurry = failure instanceof ChangeException refusal && refusal.kind() != ChangeException.Kind.TOO_MANY;
-        if (mayHurry) {
-            LOG.info("The restore was interrupted, and will go on: {}", failure.getMessage());
-            return;
+        switch (failure) {
+            case ChangeException passing when passing.kind() != ChangeException.Kind.TOO_MANY ->
+                LOG.debug("The restore was interrupted", passing);
+            case ChangeException _, BadInputException _, UncheckedIOException _ -> report(CANNOT + failure.getMessage());
+            default -> throw new CompletionException(failure);
         }
-        String line = CANNOT + (failure instanceof BadInputException ? failure.getMessage() : failure.toString());
-        if (!line.equals(problem)) {
+    }
+
+    /** Only an operator can mend it, so it is looked at less often. */
+    private void report(String line) {
+        if (isWanted() && !line.equals(problem)) {
             LOG.error("{}", line);
         }
         problem = line;
+        mayHurry = false;
     }
 
     private CompletableFuture<Void> restore(Loop loop, Path file, Origin origin) {
@@ -153,16 +160,15 @@ public final class Restorer {
         }
         if (!Files.exists(file)) {
             stillSinceNanos = platform.nanos();
-            mayHurry = false;
-            problem = "waiting for the backup: copy %s from the folder that init wrote to %s".formatted(FILE, file);
+            report("waiting for the backup: copy %s from the folder that init wrote to %s".formatted(FILE, file));
             return CompletableFuture.completedFuture(null);
         }
         try {
             check(file, origin);
             problem = null;
+            LOG.info("Restoring {}", file);
             QueryFileReader reader = QueryFileReader.of(file);
-            return QueryCopy.run(reader, control, limit.get(), loop)
-                    .whenComplete((_, _) -> close(reader))
+            return Futures.after(QueryCopy.run(reader, control, limit.get(), loop), (_, _) -> close(reader))
                     .thenCompose(_ -> open(reader.header()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -176,8 +182,7 @@ public final class Restorer {
         Command.TakeOver order = takeOver(backup, liveness.nowMillis());
         // On the manual clock the ticks begin with the first that is named.
         return control.submit(order.firstTick() > 0 ? new Command.Name(order.firstTick()) : Command.NOTHING)
-                .thenCompose(_ -> control.submit(order))
-                .thenRun(() -> LOG.info("The backup is restored, and the first tick is {}", order.firstTick()));
+                .thenCompose(_ -> control.submit(order));
     }
 
     /** All of it first, so that a file which will not do costs no memory. */
