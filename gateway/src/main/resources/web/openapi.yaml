@@ -173,6 +173,20 @@ paths:
                   cluster_id: {type: string}
                   history: {type: string, description: 'As in the header Tailwatch-History, and empty until the server knows it.'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/log/queries:
+    get:
+      operationId: getQueryFile
+      summary: All queries with their versions, and the cluster's settings. A backup and a standby read this.
+      security: [{}, token: [export]]
+      parameters:
+        - {name: since, in: query, description: Only the ids that were changed after this version. All come if those are not known., schema: {type: integer, format: int64, minimum: 0}}
+      responses:
+        '200':
+          description: The lines of a backup, with every change that was acknowledged before the request. It is whole only if the last is the end.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+        default: {$ref: '#/components/responses/Error'}
   /v1/queries/version:
     get:
       operationId: getQueriesVersion

@@ -201,7 +201,6 @@ public final class TailwatchClient implements AutoCloseable {
                 .isSuccess();
     }
 
-    /** Ends all subscriptions and abandons unsettled requests. */
     /**
      * The body of a GET from one server, as it comes. The caller closes it. A refusal is a {@link ClientException}, and ten
      * seconds of silence an {@link IOException}.
@@ -210,6 +209,7 @@ public final class TailwatchClient implements AutoCloseable {
         return router.http.download(server, path, mediaType);
     }
 
+    /** Ends all subscriptions and abandons unsettled requests. */
     @Override
     public void close() {
         subscriptions.close();

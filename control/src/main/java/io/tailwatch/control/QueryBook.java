@@ -79,6 +79,9 @@ public interface QueryBook {
     /** Completes when local reads reflect every change acknowledged before the call. */
     CompletableFuture<Void> sync();
 
+    /** All queries as this server knows them now. */
+    QuerySnapshot snapshot();
+
     /** The queries that have had this id and are still known, oldest first. No two cover one tick, and some cover none. */
     List<StandingQuery> lives(long id);
 

@@ -175,6 +175,11 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
+    public QuerySnapshot snapshot() {
+        return QuerySnapshot.of(view);
+    }
+
+    @Override
     public List<StandingQuery> lives(long id) {
         QueryTable table = view.state().queries();
         return table.lives(id).stream().map(table::shown).toList();

@@ -1,12 +1,11 @@
 package io.tailwatch.control;
 
-import java.util.concurrent.CompletionException;
-import io.tailwatch.runtime.Futures;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryFile.Life;
 import io.tailwatch.log.Tenure;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.transport.ClusterConfig;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -112,7 +112,9 @@ public final class Restorer {
             return;
         }
         CompletableFuture<Void> attempt = isDue()
-                ? control.submit(Command.NOTHING).thenApplyAsync(_ -> restore(loop, file, origin), loop).thenCompose(done -> done)
+                ? control.submit(Command.NOTHING)
+                        .thenApplyAsync(_ -> restore(loop, file, origin), loop)
+                        .thenCompose(done -> done)
                 : CompletableFuture.completedFuture(null);
         loop.when(attempt, (_, failure) -> {
             if (failure != null) {
@@ -138,9 +140,10 @@ public final class Restorer {
     private void note(Throwable failure) {
         stillSinceNanos = platform.nanos();
         switch (failure) {
-            case ChangeException passing when passing.kind() != ChangeException.Kind.TOO_MANY ->
-                LOG.debug("The restore was interrupted", passing);
-            case ChangeException _, BadInputException _, UncheckedIOException _ -> report(CANNOT + failure.getMessage());
+            case ChangeException passing
+            when passing.kind() != ChangeException.Kind.TOO_MANY -> LOG.debug("The restore was interrupted", passing);
+            case ChangeException _, BadInputException _, UncheckedIOException _ ->
+                report(CANNOT + failure.getMessage());
             default -> throw new CompletionException(failure);
         }
     }

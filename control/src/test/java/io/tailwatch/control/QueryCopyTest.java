@@ -67,7 +67,11 @@ class QueryCopyTest {
     }
 
     private void addMany(long tick, long from, long until) {
-        old.add(tick, LongStream.range(from, until).mapToObj(id -> Query.of(id, id, 5)).toArray(Query[]::new));
+        old.add(
+                tick,
+                LongStream.range(from, until)
+                        .mapToObj(id -> Query.of(id, id, 5))
+                        .toArray(Query[]::new));
     }
 
     private static List<QueryFile.Life> table(AppliedLog log) {
@@ -110,7 +114,8 @@ class QueryCopyTest {
             if (!cutOff) {
                 assertThat(table(next))
                         .containsAll(table(old))
-                        .filteredOn(life -> life.lastTick() > old.state.queries().forgottenThrough())
+                        .filteredOn(
+                                life -> life.lastTick() > old.state.queries().forgottenThrough())
                         .isSubsetOf(table(old));
                 assertThat(next.state.changes().after(-1))
                         .isEqualTo(old.state.changes().after(-1));

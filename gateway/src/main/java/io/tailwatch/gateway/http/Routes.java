@@ -25,6 +25,7 @@ final class Routes {
     private final LogRoutes log;
     private final QueryRoutes queries;
     private final QueryListing listing;
+    private final QueryFileRoute queryFile;
     private final OperatorRoutes operator;
     private final MapRoutes map;
     private final Pages pages = new Pages();
@@ -39,6 +40,7 @@ final class Routes {
         log = new LogRoutes(parts);
         queries = new QueryRoutes(parts, bodies);
         listing = new QueryListing(parts, queries);
+        queryFile = new QueryFileRoute(parts, audit);
         granted = new GrantedQuery(parts, queries);
         operator = new OperatorRoutes(parts, bodies, loads, positions::canSnap);
         map = new MapRoutes(parts);
@@ -89,6 +91,7 @@ final class Routes {
         api.get("/v1/queries", "after", "limit").handler(access.with(Right.QUERY, json(audit.of(listing::standing))));
         api.get("/v1/queries/history", "from", "after", "limit")
                 .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
+        api.get("/v1/log/queries", "since").handler(access.with(Right.EXPORT, queryFile::get));
         api.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
         api.put("/v1/queries/:id", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::put))));

@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http;
 
 import io.tailwatch.control.QueryBook;
+import io.tailwatch.control.QuerySnapshot;
 import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
@@ -139,6 +140,11 @@ public final class FakeBook implements QueryBook {
     @Override
     public CompletableFuture<Void> sync() {
         return CompletableFuture.runAsync(() -> addNow(unsynced));
+    }
+
+    @Override
+    public QuerySnapshot snapshot() {
+        throw new UnsupportedOperationException("only a real control state has a snapshot");
     }
 
     @Override

@@ -53,7 +53,8 @@ class RetimingTest {
 
     @Test
     void noRiderWaitsForAClockThatWasAhead() {
-        assertThat(to(1000, 500).of(List.of(life(-1, NEVER, 1001, NEVER)))).containsExactly(life(-1, NEVER, 500, NEVER));
+        assertThat(to(1000, 500).of(List.of(life(-1, NEVER, 1001, NEVER))))
+                .containsExactly(life(-1, NEVER, 500, NEVER));
         assertThat(to(1000, 500).of(List.of(life(-1, NEVER, 400, 990)))).containsExactly(life(-1, NEVER, 400, 500));
     }
 }
