@@ -21,8 +21,12 @@ final class Runs {
     private final Run own;
 
     Runs(int self, Liveness liveness) {
+        this(new Run(self, new SecureRandom().nextLong()), liveness);
+    }
+
+    Runs(Run own, Liveness liveness) {
+        this.own = own;
         this.liveness = liveness;
-        own = new Run(self, new SecureRandom().nextLong());
     }
 
     Run own() {

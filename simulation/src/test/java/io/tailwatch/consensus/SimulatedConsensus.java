@@ -1,5 +1,7 @@
 package io.tailwatch.consensus;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
@@ -17,7 +19,7 @@ public final class SimulatedConsensus {
     final World world;
     final Wires wires;
     final ClusterConfig config;
-    final List<SimulatedGroup> groups = new ArrayList<>();
+    final NavigableMap<Integer, SimulatedGroup> groups = new TreeMap<>();
     final double checkpointMillis;
     final double replaceAfterMillis;
     final double steadyMillis;
@@ -32,9 +34,9 @@ public final class SimulatedConsensus {
         replaceAfterMillis = world.spread(2_000, 25_000);
         steadyMillis = world.spread(500, 5_000);
         for (List<Integer> voters : TargetPlacement.founding(config)) {
-            groups.add(new SimulatedGroup(this, groups.size(), voters));
+            groups.put(groups.size(), new SimulatedGroup(this, groups.size(), voters, 0));
         }
-        world.every(HEARTBEAT_MILLIS, () -> groups.forEach(SimulatedGroup::tend));
+        world.every(HEARTBEAT_MILLIS, () -> groups.values().forEach(SimulatedGroup::tend));
     }
 
     public HostedGroups join(Jvm jvm, Liveness liveness) {
@@ -48,6 +50,25 @@ public final class SimulatedConsensus {
         return groups.get(group).leader();
     }
 
+    /** The group of the newest generation that any server has heard of. */
+    public int newestOf(int shard) {
+        return groups.descendingKeySet().stream()
+                .filter(group -> group != Groups.CONTROL && Groups.shardOf(group) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** For how long the group has been able to commit, without a gap. */
+    public long workingMillis(int group) {
+        return groups.get(group).workingMillis();
+    }
+
+    /** Lets none of its messages pass, whatever its servers do otherwise. Returns what ends that. */
+    public Runnable silence(int group) {
+        groups.get(group).silenced++;
+        return () -> groups.get(group).silenced--;
+    }
+
     public List<Integer> votersOf(int group) {
         return groups.get(group).voters();
     }
@@ -59,9 +80,9 @@ public final class SimulatedConsensus {
 
     /** Empties a stopped server's disk, unless another's is still being refilled: that could lose what was saved. */
     public boolean wipe(int server) {
-        boolean safe = groups.stream().allMatch(group -> group.survivesLossOf(server));
+        boolean safe = groups.values().stream().allMatch(group -> group.survivesLossOf(server));
         if (safe) {
-            groups.forEach(group -> group.wipe(server));
+            groups.values().forEach(group -> group.wipe(server));
         }
         return safe;
     }

@@ -24,6 +24,10 @@ final class SimulatedGroup {
     private static final int SILENCE_MILLIS = 700;
 
     final int number;
+
+    /** How many faults keep all its messages from passing. */
+    int silenced;
+
     private final SimulatedConsensus consensus;
     private final World world;
 
@@ -35,12 +39,16 @@ final class SimulatedGroup {
     private final List<Reign> deposed = new ArrayList<>();
     private Reign reign;
     private double electionMillis;
+    private long stuckAtMillis;
+    private boolean forgotten;
 
-    SimulatedGroup(SimulatedConsensus consensus, int number, List<Integer> founders) {
+    /** @param held by each founder at first */
+    SimulatedGroup(SimulatedConsensus consensus, int number, List<Integer> founders, long held) {
         this.consensus = consensus;
         this.number = number;
         world = consensus.world;
-        founders.forEach(server -> voters.put(server, new SimulatedReplica(this, world, 0)));
+        founders.forEach(server -> voters.put(server, new SimulatedReplica(this, world, held)));
+ stuckAtMillis = world.millis();
     }
 
     int leader() {
@@ -74,8 +82,30 @@ final class SimulatedGroup {
         Optional.ofNullable(voters.get(server)).ifPresent(SimulatedReplica::checkpoint);
     }
 
+    void begin(SimulatedGroups founder) {
+        Optional.ofNullable(voters.get(founder.id())).ifPresent(replica -> replica.begin(founder));
+    }
+
+    void forgetAt(SimulatedGroups server) {
+        forgotten = true;
+        Optional.ofNullable(server.reigns.get(number)).ifPresent(Reign::stepDown);
+        wipe(server.id());
+    }
+
+    boolean hasFilesAt(int server) {
+        return voters.containsKey(server) && !isEmptyAt(server);
+    }
+
+    boolean isReplayedAt(int server) {
+        return voters.containsKey(server) && voters.get(server).isReplaying();
+    }
+
+    long workingMillis() {
+        return world.millis() - stuckAtMillis;
+    }
+
     boolean survivesLossOf(int server) {
-        return voters.values().stream().allMatch(replica -> replica.held != SimulatedReplica.EMPTY)
+        return forgotten || !voters.containsKey(server) || voters.size() > 2 && voters.values().stream().allMatch(replica -> replica.held != SimulatedReplica.EMPTY)
                 && voters.keySet().stream().anyMatch(other -> other != server && isWhole(other));
     }
 
@@ -91,7 +121,7 @@ final class SimulatedGroup {
         long now = world.millis();
         deposed.removeIf(Reign::isOver);
         for (Reign old : deposed) {
-            if (consensus.areInTouch(old.server.id(), reign.server.id())) {
+            if (areInTouch(old.server.id(), reign.server.id())) {
                 old.stepDown();
             }
             doubt(old);
@@ -105,14 +135,16 @@ final class SimulatedGroup {
             }
             return;
         }
+        stuckAtMillis = now;
         if (reign != null) {
             doubt(reign);
         }
+        voters.forEach((server, replica) -> replica.proven |= hasWitnesses(server));
         if (electionMillis == 0) {
             electionMillis = now + world.spread(100, 900);
         } else if (now >= electionMillis) {
             List<Integer> candidates = voters.keySet().stream()
-                    .filter(server -> isWhole(server) && hasQuorum(server))
+                    .filter(server -> isWhole(server) && voters.get(server).proven && hasQuorum(server))
                     .toList();
             if (!candidates.isEmpty()) {
                 elect(world.any(candidates));
@@ -146,7 +178,7 @@ final class SimulatedGroup {
     /** A commit waits for the leader's own disk and link, and for the quickest followers that make a majority with it. */
     private double slownessMillis(int leader) {
         double followers = voters.keySet().stream()
-                .filter(server -> server != leader && consensus.areInTouch(leader, server))
+                .filter(server -> server != leader && areInTouch(leader, server))
                 .mapToDouble(consensus::slownessMillis)
                 .sorted()
                 .limit(voters.size() / 2)
@@ -188,11 +220,26 @@ final class SimulatedGroup {
         return leader != null && !leader.isOver() && hasQuorum(leader.server.id());
     }
 
+    private boolean areInTouch(int one, int other) {
+        return silenced == 0
+                && consensus.areInTouch(one, other)
+                && consensus.running(one).hosts(number)
+                && consensus.running(other).hosts(number);
+    }
+
+    /** Whether the others that it reaches include one more member of every majority that it was in. A founding needs none. */
+    private boolean hasWitnesses(int server) {
+        long reached = voters.keySet().stream()
+                .filter(other -> other != server && areInTouch(server, other))
+                .count();
+        return log.isEmpty() || reached >= Math.min(voters.size() - 1, voters.size() - voters.size() / 2);
+    }
+
     private boolean hasQuorum(int server) {
         int reached = 0;
         for (Map.Entry<Integer, SimulatedReplica> voter : voters.entrySet()) {
-            boolean votes = voter.getValue().held != SimulatedReplica.EMPTY;
-            reached += votes && consensus.areInTouch(server, voter.getKey()) ? 1 : 0;
+            boolean votes = voter.getValue().held != SimulatedReplica.EMPTY && voter.getValue().proven;
+            reached += votes && areInTouch(server, voter.getKey()) ? 1 : 0;
         }
         return reached > voters.size() / 2;
     }
@@ -213,7 +260,7 @@ final class SimulatedGroup {
         SimulatedReplica source = voters.get(leader);
         source.held = log.size();
         voters.forEach((server, replica) -> {
-            if (consensus.areInTouch(leader, server)) {
+            if (areInTouch(leader, server)) {
                 replica.copyFrom(source, consensus.running(server));
                 boolean gap = now - replica.heardMillis > SILENCE_MILLIS || replica.followed == null;
                 replica.steadySinceMillis = gap ? now : replica.steadySinceMillis;
@@ -279,6 +326,9 @@ final class SimulatedGroup {
             }
             return;
         }
+        if (changesSeat(ready)) {
+            return;
+        }
         Optional<Integer> successor = others.stream()
                 .filter(server -> Drain.accepts(leader.liveness, server, Drain.Work.LEADS)
                         && now - voters.get(server).steadySinceMillis > consensus.steadyMillis)
@@ -303,11 +353,28 @@ final class SimulatedGroup {
                     wanted.stream()
                             .filter(server -> !voters.containsKey(server)
                                     && leader.liveness.isUp(server)
-                                    && consensus.areInTouch(leader.id(), server))
+                                    && areInTouch(leader.id(), server))
                             .limit(1)
                             .toList(),
                     now);
         }
+    }
+
+    /** Drops a dead voter without whose word none of the living could restart. It is fed like any other when it is back. */
+    private boolean changesSeat(List<Integer> ready) {
+        List<Integer> dead = voters.keySet().stream()
+                .filter(reign.server.placement()::isDead)
+                .toList();
+        boolean drops = voters.size() % 2 == 1
+                && dead.size() == voters.size() / 2
+                && !dead.isEmpty()
+                && !dead.contains(reign.server.id())
+                && voters.keySet().stream().allMatch(server -> dead.contains(server) || (ready.contains(server) && isWhole(server) && areInTouch(reign.server.id(), server)));
+        if (drops) {
+            voters.remove(dead.getFirst()).wipe();
+            changeVoters();
+        }
+        return drops;
     }
 
     /** A joiner is announced at once, and votes only when it has caught up. */

@@ -1,5 +1,7 @@
 package io.tailwatch.consensus;
 
+import java.util.OptionalLong;
+import java.util.TreeSet;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.transport.Liveness;
@@ -25,6 +27,12 @@ final class SimulatedGroups implements HostedGroups {
     private final SimulatedConsensus consensus;
     private final LeaderDirectory directory;
     private final TargetPlacement placement;
+    private final Runs runs;
+
+    /** The groups whose messages it answers. */
+    private final Set<Integer> hosted = new TreeSet<>();
+
+    private Map<Integer, List<Run>> named = Map.of();
     private IntFunction<Machine> newMachine;
     private Set<Integer> withoutRegion = Set.of();
 
@@ -33,6 +41,7 @@ final class SimulatedGroups implements HostedGroups {
         this.jvm = jvm;
         this.liveness = liveness;
         thread = jvm.newLoop("groups");
+        runs = new Runs(new Run(id(), jvm.world.random().nextLong()), liveness);
         directory = new LeaderDirectory(consensus.config, liveness);
         placement =
                 new TargetPlacement(consensus.config, liveness, Duration.ofMillis((long) consensus.replaceAfterMillis));
@@ -41,12 +50,63 @@ final class SimulatedGroups implements HostedGroups {
     @Override
     public void start(IntFunction<Machine> newMachine) {
         this.newMachine = newMachine;
-        consensus.groups.forEach(group -> group.reopen(this));
+        for (SimulatedGroup group : consensus.groups.values()) {
+            if (Groups.generationOf(group.number) == 0 || group.hasFilesAt(id())) {
+                hosted.add(group.number);
+                group.reopen(this);
+            }
+        }
         thread.every(Duration.ofMillis(SimulatedConsensus.HEARTBEAT_MILLIS), this::announce);
         thread.every(Duration.ofMillis(500), () -> placement.refresh(jvm.world.millis()));
         thread.every(
                 Duration.ofMillis((long) consensus.checkpointMillis),
-                () -> consensus.groups.forEach(group -> group.checkpoint(id())));
+                () -> consensus.groups.values().forEach(group -> group.checkpoint(id())));
+    }
+
+    @Override
+    public void host(Map<Integer, List<Run>> foundersByGroup) {
+        if (!foundersByGroup.equals(named)) {
+            named = foundersByGroup;
+            thread.later(jvm.world.between(0.1, 20), this::hostNamed);
+        }
+    }
+
+    private void hostNamed() {
+        directory.keep(named, runs.own());
+        named.forEach((number, founders) -> {
+            List<Integer> servers = founders.stream().map(Run::server).toList();
+            SimulatedGroup group = consensus.groups.computeIfAbsent(
+                    number, _ -> new SimulatedGroup(consensus, number, servers, SimulatedReplica.EMPTY));
+            if (!directory.kept().isForgotten(number) && hosted.add(number) && founders.contains(runs.own())) {
+                group.begin(this);
+            }
+        });
+        for (int number : List.copyOf(hosted)) {
+            if (directory.kept().isForgotten(number)) {
+                hosted.remove(number);
+                consensus.groups.get(number).forgetAt(this);
+            }
+        }
+    }
+
+    @Override
+    public int newestOf(int shard) {
+        return directory.kept().newestOf(shard);
+    }
+
+    @Override
+    public OptionalLong runOf(int server) {
+        return runs.idOf(server);
+    }
+
+    @Override
+    public List<Run> foundersFor(int shard) {
+        return placement.foundersFor(shard, runs::idOf);
+    }
+
+    @Override
+    public boolean isReplaying(int group) {
+        return runs.anyReplays(group);
     }
 
     @Override
@@ -64,7 +124,7 @@ final class SimulatedGroups implements HostedGroups {
 
     @Override
     public OptionalInt leader(int group) {
-        Reign followed = consensus.groups.get(group).followedBy(id());
+        Reign followed = hosts(group) ? consensus.groups.get(group).followedBy(id()) : null;
         return followed != null && followed.term >= directory.term(group)
                 ? OptionalInt.of(followed.server.id())
                 : directory.leader(group);
@@ -103,7 +163,7 @@ final class SimulatedGroups implements HostedGroups {
 
     @Override
     public boolean holdsReplicas(int server) {
-        return consensus.groups.stream().anyMatch(group -> directory.involves(group.number, server));
+        return directory.kept().current().stream().anyMatch(group -> directory.involves(group, server));
     }
 
     @Override
@@ -123,6 +183,14 @@ final class SimulatedGroups implements HostedGroups {
 
     int id() {
         return jvm.host.id;
+    }
+
+    boolean hosts(int group) {
+        return hosted.contains(group);
+    }
+
+    TargetPlacement placement() {
+        return placement;
     }
 
     Machine newMachine(int group) {
@@ -146,5 +214,11 @@ final class SimulatedGroups implements HostedGroups {
             }
         }
         directory.refresh(claims);
+        runs.announce(
+                true,
+                hosted.stream()
+                        .filter(group -> consensus.groups.get(group).isReplayedAt(id())
+                                && directory.leader(group).isEmpty())
+                        .toList());
     }
 }

@@ -22,6 +22,9 @@ final class SimulatedReplica {
     /** The leader that it last heard from, and when, and since when it has without a gap. */
     Reign followed;
 
+    /** After a restart it has no vote until a leader, or enough of the other voters, have vouched for its disk. */
+    boolean proven;
+
     long heardMillis;
     long steadySinceMillis;
 
@@ -42,6 +45,7 @@ final class SimulatedReplica {
 
     /** A restarted replica may know that some of its log is committed, or may have to be told. */
     void reopen(SimulatedGroups server) {
+        proven = false;
         followed = null;
         copy = null;
         if (held != EMPTY) {
@@ -57,6 +61,18 @@ final class SimulatedReplica {
             open(server);
         }
         held = leader.held;
+        proven = true;
+    }
+
+    /** As one of a new generation's founders. */
+    void begin(SimulatedGroups server) {
+        held = 0;
+        proven = true;
+        open(server);
+    }
+
+    boolean isReplaying() {
+        return copy != null && copy.applied < copy.committed;
     }
 
     void learn(long committed) {
@@ -130,6 +146,10 @@ final class SimulatedReplica {
         }
 
         void applySome() {
+            if (group.number == Groups.CONTROL && server.jvm.host.staleViews > 0) {
+                thread.later(LAG_SLICE_MILLIS / 10, this::applySome);
+                return;
+            }
             for (int left = APPLIED_AT_ONCE; left > 0 && applied < committed && !closed; left--) {
                 long index = applied + 1;
                 byte[] entry = group.entry(index);

@@ -104,11 +104,19 @@ final class Availability {
             if (over || (event == null && hasStopped(head, deadline))) {
                 return;
             }
-            if ((event == null || event.atMs() > deadline || event.data().contains("\"stale\""))
+            if ((event == null || event.atMs() > deadline || isStale(event))
                     && isCalm(tick, head.server())) {
                 lapse(tick, "stream %d at server %d had %s".formatted(feed.opened.stream(), head.server(), event));
             }
         }
+    }
+
+    private boolean isStale(Event.Received event) {
+        boolean lacksPast = disturbances.stream()
+                .anyMatch(period -> period.isOfResultsOnly
+                        && schedule.tickAt(period.fromMs) <= event.id()
+                        && event.id() < schedule.tickAt(period.toMs));
+        return event.data().contains(lacksPast ? "\"late\"" : "\"stale\"");
     }
 
     /** A connection to a server that has lost power stays open, and silent. */
@@ -122,7 +130,7 @@ final class Availability {
     private boolean isCalm(long tick, int server) {
         return tick <= lastTick
                 && disturbances.stream()
-                        .noneMatch(disturbance -> disturbance.concerns(server)
+                        .noneMatch(disturbance -> !disturbance.isOfResultsOnly && disturbance.concerns(server)
                                 && disturbance.fromMs <= schedule.deadlineMillis(tick)
                                 && tick < schedule.tickAt(disturbance.toMs) + RECOVERY_TICKS);
     }

@@ -1,5 +1,7 @@
 package io.tailwatch.simulation;
 
+import io.tailwatch.simulation.faults.Disasters;
+import io.tailwatch.simulation.faults.Disaster;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
@@ -46,6 +48,14 @@ record Scenario(
         }
     }
 
+    record Disastrous(Disaster disaster, int lesserFaults) implements Script {
+        @Override
+        public void play(Crew crew, Injector injector) {
+            crew.world.run(crew.world.between(6000, 9000));
+            new Disasters(crew, injector).play(disaster, lesserFaults);
+        }
+    }
+
     /** A run's cost grows with the square of its servers, so most are small. */
     static Scenario of(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
@@ -70,6 +80,22 @@ record Scenario(
                         kinds.isEmpty() ? List.of(Fault.values()) : kinds,
                         random.nextInt(1, lasting ? 60 : 13),
                         lasting ? random.nextInt(120, 200) : random.nextInt(4, 15)));
+    }
+
+    /** Faults that outlast a lease. Such a run takes several times as long. */
+    static Scenario ofDisaster(long seed) {
+        SplittableRandom random = new SplittableRandom(~seed);
+        Disaster disaster = Disaster.values()[(int) (seed % Disaster.values().length)];
+        int servers = disaster.servers(random);
+        return new Scenario(
+                seed,
+                servers,
+                random.nextInt(1, 5),
+                List.of(1, 2, 3, 3, 6, 6, 12, 12, 18, 60).get(random.nextInt(10)),
+                false,
+                random.nextInt(8, 25),
+                servers >= 6 && random.nextBoolean() ? 3 : 0,
+                new Disastrous(disaster, random.nextInt(4)));
     }
 
     ClusterConfig config() {

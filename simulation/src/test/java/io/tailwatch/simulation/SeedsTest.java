@@ -2,6 +2,7 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongFunction;
 import io.tailwatch.simulation.cluster.Seams;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,14 @@ import org.junit.jupiter.api.Test;
 class SeedsTest {
     @Test
     void noSeedBreaksAPromise() {
-        assertThat(sweep(System.getProperty("seeds", "0-199")))
+        assertThat(sweep(System.getProperty("seeds", "0-199"), Scenario::of))
+                .as("failed seeds")
+                .isEmpty();
+    }
+
+    @Test
+    void noDisasterBreaksAPromiseOrNeedsAnOperator() {
+        assertThat(sweep(System.getProperty("seeds", "0-23"), Scenario::ofDisaster))
                 .as("failed seeds")
                 .isEmpty();
     }
@@ -40,13 +48,14 @@ class SeedsTest {
     }
 
     public static void main(String[] arguments) {
-        System.out.println(sweep(System.getProperty("seeds")).size() + " failed");
+        LongFunction<Scenario> kind = Boolean.getBoolean("disasters") ? Scenario::ofDisaster : Scenario::of;
+        System.out.println(sweep(System.getProperty("seeds"), kind).size() + " failed");
     }
 
-    private static List<Long> sweep(String seeds) {
+    private static List<Long> sweep(String seeds, LongFunction<Scenario> kind) {
         return Arrays.stream(parse(seeds))
                 .parallel()
-                .mapToObj(seed -> Simulation.run(Scenario.of(seed)))
+                .mapToObj(seed -> Simulation.run(kind.apply(seed)))
                 .filter(outcome -> !outcome.broken().isEmpty())
                 .peek(System.out::println)
                 .map(outcome -> outcome.scenario().seed())

@@ -2,6 +2,8 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.simulation.clients.Exports;
+import io.tailwatch.simulation.faults.Successions;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.faults.check.Checker;
 import io.tailwatch.faults.check.Evidence;
@@ -43,10 +45,20 @@ final class Simulation {
     /** Long enough after the last fault for some ticks to be calm. */
     private static final double CALM_MILLIS = 6000;
 
+    /** For a renewal that was just being decided to show. */
+    private static final double NEWS_MILLIS = 1000;
+
+    /** Longer than a new generation takes to be whole, or an old one to be forgotten. */
+    private static final double RENEWAL_MILLIS = 300_000;
+
+    /** A server that has relapsed again and again stays drained for 160 s. */
+    private static final double SETTLING_MILLIS = 160_000 + RECOVERY_MILLIS;
+
     private final Scenario scenario;
     private final World world;
     private final SimulatedCluster cluster;
     private final Crew crew;
+    private final Exports exports;
     private final Evidence evidence = new Evidence();
     private final List<Event> history = new ArrayList<>();
     private final Health health = new Health();
@@ -56,6 +68,7 @@ final class Simulation {
         world = new World(scenario.seed(), trace);
         cluster = new SimulatedCluster(world, scenario.config(), seams);
         crew = new Crew(cluster, this::record);
+        exports = new Exports(crew);
     }
 
     static Outcome run(Scenario scenario) {
@@ -75,6 +88,7 @@ final class Simulation {
         try {
             List<String> lapses = simulation.play();
             Findings findings = Checker.check(simulation.evidence, SimulatedCluster.ROADS.graph());
+            simulation.exports.check(simulation.history, findings);
             lapses.forEach(lapse -> findings.breach(Rule.UNAVAILABLE, "%s", lapse));
             return new Outcome(
                     scenario, findings.broken(), findings.report(), simulation.history, simulation.world.digest());
@@ -96,6 +110,7 @@ final class Simulation {
         Clients clients = new Clients(crew, scenario.vehicles());
         Injector injector = new Injector(crew);
         clients.start();
+        exports.start();
         world.every(500, this::observe);
         scenario.script().play(crew, injector);
         injector.heal();
@@ -103,19 +118,24 @@ final class Simulation {
             complain("a server was never added or retired");
         }
 
-        long healedMillis = world.millis();
+        Successions successions = injector.successions();
+        world.run(NEWS_MILLIS);
+        world.runUntil(successions::areWhole, RENEWAL_MILLIS);
+        long healedMillis = Math.max(world.millis() - (long) NEWS_MILLIS, successions.wholeFromMillis());
         long healed = crew.tick();
-        world.run(CALM_MILLIS);
+        world.run(CALM_MILLIS - NEWS_MILLIS);
         world.runUntil(
                 () -> health.firstWell(Math.max(healed, crew.tick() - 10), crew.tick(), cluster.ids())
                         .isPresent(),
                 RECOVERY_MILLIS + 10_000);
         record(new Event.Fault("all", World.START_MILLIS, healedMillis, cluster.ids()));
-        world.runUntil(() -> cluster.unsettled().isEmpty(), 2 * RECOVERY_MILLIS);
+        world.runUntil(() -> cluster.unsettled().isEmpty(), SETTLING_MILLIS);
         cluster.unsettled().ifPresent(this::complain);
 
         long lastTick = crew.tick();
         clients.finish();
+        // What a lost generation left in doubt is settled only when it expires.
+        world.runUntil(() -> crew.unfinished().isEmpty() || !successions.keepALostGeneration(), RENEWAL_MILLIS);
         if (!world.runUntil(() -> crew.unfinished().isEmpty(), RECOVERY_MILLIS)) {
             clients.giveUp();
         }

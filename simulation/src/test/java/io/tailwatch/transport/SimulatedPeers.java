@@ -71,6 +71,9 @@ public final class SimulatedPeers implements Peers, NoteLinks {
 
     @Override
     public CompletableFuture<byte[]> call(int server, Topic topic, byte[] request, Duration timeout) {
+        if (jvm.host.staleViews > 0 && (topic == Topic.CONTROL_FOLLOW || topic == Topic.CONTROL_SNAPSHOT)) {
+            return CompletableFuture.failedFuture(new NotSentException("no news of the control log gets here"));
+        }
         Line line = server == self() ? null : lineTo(server);
         CompletableFuture<byte[]> reply =
                 server == self() ? handlers.handle(server, topic, request) : new CompletableFuture<>();

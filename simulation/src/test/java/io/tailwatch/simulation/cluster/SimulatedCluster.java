@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.cluster;
 
+import java.util.TreeSet;
 import io.tailwatch.consensus.SimulatedConsensus;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.roads.city.CityGenerator;
@@ -28,6 +29,7 @@ public final class SimulatedCluster {
     final Seams seams;
     final Map<Integer, SimulatedPeers> processes = new TreeMap<>();
     private final Map<Integer, SimulatedServer> servers = new TreeMap<>();
+    private final Set<Integer> dead = new TreeSet<>();
     private List<Integer> ids = List.of();
 
     public SimulatedCluster(World world, ClusterConfig config, Seams seams) {
@@ -82,6 +84,13 @@ public final class SimulatedCluster {
         ids = List.copyOf(servers.keySet());
     }
 
+    /** It never returns, and nobody retires it. */
+    public void destroy(int id, boolean losesPower) {
+        server(id).stop(losesPower);
+        remove(id);
+        dead.add(id);
+    }
+
     /** Empty once every server is ready, has a region, and knows exactly these members. */
     public Optional<String> unsettled() {
         return ids.stream()
@@ -95,8 +104,8 @@ public final class SimulatedCluster {
         }
         ClusterState clusterState = server.core().control().view().clusterState();
         List<Integer> members =
-                clusterState.membership().members().stream().map(Member::id).toList();
-        return members.equals(ids) && clusterState.withoutRegion().isEmpty()
+                clusterState.membership().members().stream().map(Member::id).filter(id -> !dead.contains(id)).toList();
+        return members.equals(ids) && dead.containsAll(clusterState.withoutRegion())
                 ? Optional.empty()
                 : Optional.of(" has members %s, and no region on %s".formatted(members, clusterState.withoutRegion()));
     }

@@ -13,6 +13,9 @@ public final class Disturbance {
     /** The servers whose processes ended at its start. */
     public List<Integer> stopped = List.of();
 
+    /** Whether it excuses only results that are incomplete, and no refusal or delay. */
+    public boolean isOfResultsOnly;
+
     private final int server;
 
     Disturbance(String name, int server, long fromMs) {

@@ -41,7 +41,12 @@ public enum Fault {
     CLOCK_LEAP,
     /** A zone is cut off. Without zones that is one server. */
     ZONE_CUT,
-    ZONE_POWER_CUT;
+    ZONE_POWER_CUT,
+    /** The server hears nothing of the control log, and is well otherwise. */
+    STALE_VIEW,
+    /** None of the group's messages passes. */
+    SILENT_CONTROL,
+    SILENT_SHARD;
 
     /** Whether it may cost any position or result while it lasts. A crash at work is injected as a crash. */
     boolean disturbs() {

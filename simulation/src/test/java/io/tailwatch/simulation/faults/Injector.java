@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.faults;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.region.tick.Phase;
 import io.tailwatch.simulation.clients.Crew;
@@ -27,11 +28,13 @@ public final class Injector {
     private final World world;
     private final Wires wires;
     private final Operator operator;
-    private final Witness witness;
+    final Witness witness;
+    private final Successions successions;
     private final Handoffs handoffs;
     private final List<Runnable> cures = new ArrayList<>();
     private boolean healed;
     private int wrongClock = -1;
+    private int faultsOfThatClock;
     private long otherClocksFromMillis;
 
     public Injector(Crew crew) {
@@ -40,6 +43,7 @@ public final class Injector {
         world = cluster.world;
         wires = cluster.wires;
         witness = new Witness(crew);
+        successions = new Successions(crew, witness);
         operator = new Operator(crew, witness);
         handoffs = new Handoffs(crew);
     }
@@ -91,6 +95,10 @@ public final class Injector {
         cures.clear();
     }
 
+    public Successions successions() {
+        return successions;
+    }
+
     public List<Disturbance> disturbances() {
         return witness.disturbances;
     }
@@ -102,7 +110,8 @@ public final class Injector {
 
     /** Half the time a leader, and then often the control group's. */
     private SimulatedServer target() {
-        int group = world.chance(0.5) ? 0 : world.random().nextInt(cluster.config.shards() + 1);
+        int drawn = world.chance(0.5) ? 0 : world.random().nextInt(cluster.config.shards() + 1);
+        int group = drawn == 0 ? Groups.CONTROL : cluster.consensus.newestOf(drawn - 1);
         SimulatedServer leader = cluster.server(cluster.consensus.leaderOf(group));
         return leader != null && world.chance(0.5) ? leader : world.any(cluster.servers());
     }
@@ -213,6 +222,12 @@ public final class Injector {
                 });
                 yield () -> forcing.set(false);
             }
+            case STALE_VIEW ->
+                during(
+                        cluster.consensus.votersOf(Groups.CONTROL).contains(host.id) ? cluster.ids() : List.of(host.id),
+                        set(List.of(target), h -> h.staleViews++, h -> h.staleViews--));
+            case SILENT_CONTROL -> during(cluster.ids(), cluster.consensus.silence(Groups.CONTROL));
+            case SILENT_SHARD -> cluster.consensus.silence(cluster.consensus.newestOf(draw(cluster.config.shards() - 1)));
             case ADD_SERVER -> {
                 operator.addServer();
                 yield () -> {};
@@ -248,10 +263,11 @@ public final class Injector {
         }
         wrongClock = host.id;
         otherClocksFromMillis = Long.MAX_VALUE;
+        faultsOfThatClock++;
         Runnable cure = harm.get();
         return () -> {
             cure.run();
-            if (host.id == wrongClock) {
+            if (--faultsOfThatClock == 0) {
                 otherClocksFromMillis = world.millis() + CLOCK_NEWS_MILLIS;
             }
         };

@@ -19,6 +19,9 @@ public final class Host {
     /** The longest that a replica may take to apply what it knows to be committed. */
     public double applyLagMillis;
 
+    /** How many faults keep it from hearing news of the control log. */
+    public int staleViews;
+
     /** How many times as long as usual matching takes. */
     public double overload = 1;
 
