@@ -272,14 +272,12 @@ public final class ShardedLog implements PositionLog {
                 .orElse(0);
     }
 
-    /** What an operator should know about positions that are being refused, and about the disk. */
+    /** What an operator should know about shards that are away or renewed, and about the disk. */
     public List<String> problems() {
-        Stream<String> leaderless = IntStream.range(0, shards.count())
-                .filter(shard ->
-                        shards.liveness().hasMajority() && leaderOf(shard).isEmpty())
-                .mapToObj(shard -> "shard " + shard + " has no leader, so its vehicles' positions are refused");
         return Stream.of(
-                        heap.problems(), leaderless, scratches.values().stream().flatMap(Scratch::problems))
+                        heap.problems(),
+                        new ShardProblems(shards, config.window()).lines(),
+                        scratches.values().stream().flatMap(Scratch::problems))
                 .flatMap(lines -> lines)
                 .toList();
     }

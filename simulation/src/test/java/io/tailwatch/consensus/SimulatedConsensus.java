@@ -1,16 +1,15 @@
 package io.tailwatch.consensus;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Stands in for Raft, in every group. It sends no messages, but does only what the wires and the servers would allow. */
 public final class SimulatedConsensus {

@@ -48,7 +48,7 @@ final class SimulatedGroup {
         this.number = number;
         world = consensus.world;
         founders.forEach(server -> voters.put(server, new SimulatedReplica(this, world, held)));
- stuckAtMillis = world.millis();
+        stuckAtMillis = world.millis();
     }
 
     int leader() {
@@ -105,8 +105,11 @@ final class SimulatedGroup {
     }
 
     boolean survivesLossOf(int server) {
-        return forgotten || !voters.containsKey(server) || voters.size() > 2 && voters.values().stream().allMatch(replica -> replica.held != SimulatedReplica.EMPTY)
-                && voters.keySet().stream().anyMatch(other -> other != server && isWhole(other));
+        return forgotten
+                || !voters.containsKey(server)
+                || voters.size() > 2
+                        && voters.values().stream().allMatch(replica -> replica.held != SimulatedReplica.EMPTY)
+                        && voters.keySet().stream().anyMatch(other -> other != server && isWhole(other));
     }
 
     boolean isEmptyAt(int server) {
@@ -369,7 +372,11 @@ final class SimulatedGroup {
                 && dead.size() == voters.size() / 2
                 && !dead.isEmpty()
                 && !dead.contains(reign.server.id())
-                && voters.keySet().stream().allMatch(server -> dead.contains(server) || (ready.contains(server) && isWhole(server) && areInTouch(reign.server.id(), server)));
+                && voters.keySet().stream()
+                        .allMatch(server -> dead.contains(server)
+                                || (ready.contains(server)
+                                        && isWhole(server)
+                                        && areInTouch(reign.server.id(), server)));
         if (drops) {
             voters.remove(dead.getFirst()).wipe();
             changeVoters();

@@ -1,7 +1,5 @@
 package io.tailwatch.consensus;
 
-import java.util.OptionalLong;
-import java.util.TreeSet;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.transport.Liveness;
@@ -10,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 

@@ -104,8 +104,7 @@ final class Availability {
             if (over || (event == null && hasStopped(head, deadline))) {
                 return;
             }
-            if ((event == null || event.atMs() > deadline || isStale(event))
-                    && isCalm(tick, head.server())) {
+            if ((event == null || event.atMs() > deadline || isStale(event)) && isCalm(tick, head.server())) {
                 lapse(tick, "stream %d at server %d had %s".formatted(feed.opened.stream(), head.server(), event));
             }
         }
@@ -130,7 +129,8 @@ final class Availability {
     private boolean isCalm(long tick, int server) {
         return tick <= lastTick
                 && disturbances.stream()
-                        .noneMatch(disturbance -> !disturbance.isOfResultsOnly && disturbance.concerns(server)
+                        .noneMatch(disturbance -> !disturbance.isOfResultsOnly
+                                && disturbance.concerns(server)
                                 && disturbance.fromMs <= schedule.deadlineMillis(tick)
                                 && tick < schedule.tickAt(disturbance.toMs) + RECOVERY_TICKS);
     }

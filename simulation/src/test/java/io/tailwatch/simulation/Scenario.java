@@ -1,10 +1,10 @@
 package io.tailwatch.simulation;
 
-import io.tailwatch.simulation.faults.Disasters;
-import io.tailwatch.simulation.faults.Disaster;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
+import io.tailwatch.simulation.faults.Disaster;
+import io.tailwatch.simulation.faults.Disasters;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.world.World;

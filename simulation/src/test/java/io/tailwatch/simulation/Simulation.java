@@ -2,8 +2,6 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.simulation.clients.Exports;
-import io.tailwatch.simulation.faults.Successions;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.faults.check.Checker;
 import io.tailwatch.faults.check.Evidence;
@@ -14,10 +12,12 @@ import io.tailwatch.faults.history.Health;
 import io.tailwatch.faults.history.History;
 import io.tailwatch.simulation.clients.Clients;
 import io.tailwatch.simulation.clients.Crew;
+import io.tailwatch.simulation.clients.Exports;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Injector;
+import io.tailwatch.simulation.faults.Successions;
 import io.tailwatch.simulation.world.World;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -53,7 +53,11 @@ public final class Exports {
             if (read.shard == ShardHash.shardOf(vehicle, shards)
                     && LongStream.of(read.vehicles).noneMatch(exported -> exported == vehicle)) {
                 findings.breach(
-                        Rule.LOST_POSITION, "server %d exported tick %d without vehicle %d", read.server, tick, vehicle);
+                        Rule.LOST_POSITION,
+                        "server %d exported tick %d without vehicle %d",
+                        read.server,
+                        tick,
+                        vehicle);
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.tailwatch.simulation.cluster;
 
-import java.util.TreeSet;
 import io.tailwatch.consensus.SimulatedConsensus;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.roads.city.CityGenerator;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The servers that have been added and not yet taken away, and what they share. */
 public final class SimulatedCluster {
@@ -103,8 +103,10 @@ public final class SimulatedCluster {
             return Optional.of(" is not ready");
         }
         ClusterState clusterState = server.core().control().view().clusterState();
-        List<Integer> members =
-                clusterState.membership().members().stream().map(Member::id).filter(id -> !dead.contains(id)).toList();
+        List<Integer> members = clusterState.membership().members().stream()
+                .map(Member::id)
+                .filter(id -> !dead.contains(id))
+                .toList();
         return members.equals(ids) && dead.containsAll(clusterState.withoutRegion())
                 ? Optional.empty()
                 : Optional.of(" has members %s, and no region on %s".formatted(members, clusterState.withoutRegion()));

@@ -227,7 +227,8 @@ public final class Injector {
                         cluster.consensus.votersOf(Groups.CONTROL).contains(host.id) ? cluster.ids() : List.of(host.id),
                         set(List.of(target), h -> h.staleViews++, h -> h.staleViews--));
             case SILENT_CONTROL -> during(cluster.ids(), cluster.consensus.silence(Groups.CONTROL));
-            case SILENT_SHARD -> cluster.consensus.silence(cluster.consensus.newestOf(draw(cluster.config.shards() - 1)));
+            case SILENT_SHARD ->
+                cluster.consensus.silence(cluster.consensus.newestOf(draw(cluster.config.shards() - 1)));
             case ADD_SERVER -> {
                 operator.addServer();
                 yield () -> {};

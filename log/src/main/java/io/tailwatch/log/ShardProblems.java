@@ -1,0 +1,51 @@
+package io.tailwatch.log;
+
+import io.tailwatch.consensus.Groups;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Tells an operator which shards are away or have been renewed, and when exact results return. */
+record ShardProblems(Shards shards, int window) {
+    /** A server that is cut off knows nothing of the shards. */
+    Stream<String> lines() {
+        Generations generations = shards.generations();
+        return IntStream.range(0, shards.liveness().hasMajority() ? shards.count() : 0)
+                .mapToObj(shard -> describe(shard, generations.of(shard)).map(text -> "shard " + shard + " " + text))
+                .flatMap(Optional::stream);
+    }
+
+    private Optional<String> describe(int shard, ShardLine line) {
+        Generation newest = line.newest();
+        if (shards.leader(Groups.of(shard, newest.number())) == Shards.NOBODY) {
+            return Optional.of("has no leader, so its vehicles' positions are refused" + outlook(line));
+        }
+        long exactFrom = exactFrom(newest.firstTick());
+        if (newest.number() == 0 || shards.clock().closed() >= exactFrom) {
+            return Optional.empty();
+        }
+        return Optional.of("was lost, and generation %d has it from tick %d. Results are exact again from %s"
+                .formatted(newest.number(), newest.firstTick(), name(exactFrom)));
+    }
+
+    private String outlook(ShardLine line) {
+        if (shards.clock().manual()) {
+            return ". On the manual clock it waits for its servers";
+        }
+        return line.isSuspended()
+                ? ". Unless it returns, it gets a new generation by itself, and no result is exact before "
+                        + name(exactFrom(line.leaseEnd() + 1))
+                : "";
+    }
+
+    /** A path can need a position from 2W - 2 ticks before its last. */
+    private long exactFrom(long firstTick) {
+        return firstTick + 2L * window - 2;
+    }
+
+    private String name(long tick) {
+        return "tick " + tick + ", at "
+                + Instant.ofEpochSecond(Math.ceilDiv(shards.clock().schedule().closeMillis(tick), 1000));
+    }
+}
