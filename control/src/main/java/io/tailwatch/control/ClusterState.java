@@ -40,9 +40,6 @@ public record ClusterState(
     /** Regions only run the last few ticks, and a map lasts several. */
     private static final int KEPT_PLANS = 3;
 
-    /** How long a plan outlasts the start of the next, counted by the fixed tick, which is ahead of the regions'. */
-    private static final int PAST_PLAN_TICKS = 4 * LAGGING_TICKS;
-
     /** Checkpoints before format 8 have no generations and no tenure. */
     public ClusterState {
         generations = Objects.requireNonNullElse(generations, Generations.FIRST);
@@ -174,15 +171,6 @@ public record ClusterState(
                 membership,
                 generations,
                 tenure);
-    }
-
-    /** Wall clock: a map is cut at vehicles' places, so it goes once no region can be using it. */
-    ClusterState withoutPastPlans() {
-        if (plans.size() < 2 || plans.get(1).fromTick() > fixedThrough - PAST_PLAN_TICKS) {
-            return this;
-        }
-        List<MapPlan> kept = List.copyOf(plans.subList(1, plans.size()));
-        return new ClusterState(fixedThrough, firstNamed, published, kept, rewoundTo, membership, generations, tenure);
     }
 
     ClusterState with(Membership changed) {

@@ -460,7 +460,6 @@ final class Transition {
     }
 
     private void forget(boolean manual) {
-        clusterState = manual ? clusterState : clusterState.withoutPastPlans();
         int kept = queriesKeptTicks();
         if (!manual && (recentlyFixed.isEmpty() || recentlyFixed.getLast() < clusterState.fixedThrough())) {
             recentlyFixed = Stream.concat(recentlyFixed.stream(), Stream.of(clusterState.fixedThrough()))

@@ -33,11 +33,8 @@ final class MapPlanner {
     /** Regions that hold no path for so long are not just loading. */
     private static final int IDLE_TICKS = 20;
 
-    /** With the wait for a checkpoint, a vehicle's place is then off the disks within five minutes. */
-    private static final Duration RECUT_EVERY = Duration.ofMinutes(2);
-
-    /** Once the fault that brought a new leader has settled. */
-    private static final Duration FIRST_RECUT = Duration.ofSeconds(30);
+    /** The state keeps three maps. With the wait for a checkpoint, a vehicle's place is then off the disks within five minutes. */
+    private static final Duration RECUT_EVERY = Duration.ofSeconds(30);
 
     private final Liveness liveness;
     private final MapMaker maker;
@@ -48,7 +45,7 @@ final class MapPlanner {
     private final Map<Integer, CostProfile> reports = new TreeMap<>();
     private final Map<Integer, Long> upSinceNanos = new HashMap<>();
     private long balancedTick = Long.MIN_VALUE;
-    private long recutTick = TickClock.NEVER;
+    private long cutTick = Long.MAX_VALUE;
     private long idleSinceTick = Long.MAX_VALUE;
 
     MapPlanner(Liveness liveness, MapMaker maker, Overflow overflow, Window window, TickClock clock) {
@@ -191,28 +188,24 @@ final class MapPlanner {
             balancedTick = fromTick - 1;
         }
         Map<Integer, CostProfile> known = new TreeMap<>(reports);
-        boolean recuts = isTimeToRecut(tick)
+        boolean recuts = isTimeToRecut(tick, fromTick)
                 && Arrays.equals(wanted, latest.map().servers())
                 && !MapMaker.isEmpty(latest.map(), reports);
-        recutTick = recuts ? tick + ticksIn(RECUT_EVERY) : recutTick;
+        cutTick = recuts ? tick : cutTick;
         return Optional.of(() -> {
             Optional<RegionMap> better =
                     maker.balance(latest.map(), known, wanted, Cadence.toleratedStrain(window, fromTick));
-            RegionMap next = better.orElse(latest.map());
-            return recuts && !maker.isByRoads(next)
-                    ? plan(state, fromTick, maker.recut(next, known), false)
+            return recuts && !state.plans().stream().map(MapPlan::map).allMatch(maker::isByRoads)
+                    ? plan(state, fromTick, maker.recut(better.orElse(latest.map()), known), false)
                     : better.flatMap(map -> plan(state, fromTick, map, false));
         });
     }
 
-    /** A cut can pass from map to map for ever, so all are moved from time to time. A new leader does not know their age. */
-    private boolean isTimeToRecut(long tick) {
-        recutTick = recutTick == TickClock.NEVER ? tick + ticksIn(FIRST_RECUT) : recutTick;
-        return !clock.manual() && tick >= recutTick;
-    }
-
-    private long ticksIn(Duration time) {
-        return time.toMillis() / clock.schedule().tickMillis();
+    /** A cut could pass from map to map for ever, so all are moved from time to time. That is cheapest as an epoch starts. */
+    private boolean isTimeToRecut(long tick, long fromTick) {
+        cutTick = Math.min(cutTick, tick);
+        long grace = window.epochOf(fromTick) == fromTick ? 0 : Cadence.TICKS_PER_REPORT;
+        return !clock.manual() && (tick - cutTick - grace) * clock.schedule().tickMillis() >= RECUT_EVERY.toMillis();
     }
 
     /** The state keeps the map in force and two more. A server that is leaving does not wait for a planned map, and one that is joining does. */
@@ -231,7 +224,7 @@ final class MapPlanner {
         boolean atOnce = planned < 2 && Cadence.mayFollowAtOnce(window, latest.fromTick(), Cadence.firstTick(tick));
         return (planned == 0 || atOnce)
                 && takeFreshReports(latest.map(), latest.fromTick() - (atOnce ? 1 : 0))
-                && (hasSpareTime(latest.map()) || isTimeToRecut(tick));
+                && (hasSpareTime(latest.map()) || isTimeToRecut(tick, Cadence.firstTick(tick)));
     }
 
     /** While results are at stake, it must have ended its warm-up, and keep its empty region up with the ticks. */

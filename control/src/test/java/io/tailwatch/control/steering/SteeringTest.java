@@ -66,7 +66,7 @@ class SteeringTest {
             }
             assertThat(cluster.clusterState().plans()).allSatisfy(plan -> {
                 assertThat(plan.map().keys()).doesNotContain(Arrays.copyOfRange(old.keys(), 1, old.keys().length));
-                assertThat(plan.map().number()).isBetween(old.number() + 1, old.number() + 2);
+                assertThat(plan.map().number()).isBetween(old.number() + 1, old.number() + 5);
             });
         }
         assertThat(cluster.proposed)
