@@ -72,8 +72,12 @@ final class ServerCommand implements Callable<Integer> {
         }
         // Only now, so that the reason for a failed start is printed as by any command.
         System.setErr(new PrintStream(log, true, System.err.charset()));
-        Thread.sleep(Long.MAX_VALUE);
-        return 0;
+        String cause = server.join().whenStopped().get();
+        LoggerFactory.getLogger(Server.class).error("Stopping: {}", cause);
+        // It has no work to give away, and the shutdown hook would exit with 0.
+        log.drain(LAST_LINES);
+        Runtime.getRuntime().halt(Main.BAD_INPUT);
+        return Main.BAD_INPUT;
     }
 
     /** A command that is killed outright cannot stop its temporary servers. */

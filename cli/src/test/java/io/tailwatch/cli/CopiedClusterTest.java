@@ -19,28 +19,27 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class CopiedClusterTest {
     @Test
-    void aCopyOfOneServerSaysWhichFileLetsItGoOn(@TempDir Path folder) throws IOException, InterruptedException {
+    void aCopyOfAStoppedClusterOpensAndADamagedOneNamesTheCommands(@TempDir Path folder)
+            throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 100 --out @/g");
         var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
         Path first = folder.resolve("first");
+        Path copy = folder.resolve("copy");
         LocalCluster.start(folder.resolve("g"), first, settings, 1).close();
         try (Stream<Path> paths = Files.walk(first)) {
             for (Path path : paths.toList()) {
-                Files.copy(path, folder.resolve("copy").resolve(first.relativize(path)));
+                Files.copy(path, copy.resolve(first.relativize(path)));
             }
         }
-        Path file = folder.resolve("copy/server-0/raft/accept-loss");
+        LocalCluster.start(folder.resolve("g"), copy, settings, 1).close();
+        Files.writeString(copy.resolve("server-0/raft/group-0/checkpoint"), "damaged");
 
         Process cluster = Run.start(folder, "cluster --graph @/g --data @/copy");
         // A read of its output cannot be interrupted.
         CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(cluster.toHandle()::destroy);
         try (BufferedReader console = cluster.inputReader(StandardCharsets.UTF_8)) {
-            assertThat(console.lines().anyMatch(line -> line.contains("create " + file)))
+            assertThat(console.lines().anyMatch(line -> line.contains("backup --data " + copy.resolve("server-0"))))
                     .as("the hint")
-                    .isTrue();
-            Files.createFile(file);
-            assertThat(console.lines().anyMatch(line -> line.startsWith("Ready.")))
-                    .as("ready")
                     .isTrue();
         } finally {
             cluster.destroy();

@@ -149,17 +149,19 @@ class EndToEndTest {
 
     @Test
     void addServerReplacesTheKeysOfAnInterruptedAttempt() throws IOException {
-        int port = Ports.freeRun(4, 0, 0);
-        Run.succeeding(folder, "init --hosts 127.0.0.1:" + port + " --out @/grown");
+        int port = Ports.freeRun(6, 0, 0);
+        Run.succeeding(folder, "init --hosts 127.0.0.1:%d,127.0.0.1:%d --out @/grown".formatted(port, port + 4));
         ClusterFolder grown = new ClusterFolder(folder.resolve("grown"));
-        Path key = Files.writeString(grown.path().resolve("server-1.key"), "cut off");
-        Path cert = Files.writeString(grown.path().resolve("server-1.pem"), "");
-        try (var _ = Server.start(
-                new ServerOptions(grown.configFile(), 0, folder.resolve("g"), folder.resolve("grown-data"), 1, null))) {
+        Path key = Files.writeString(grown.path().resolve("server-2.key"), "cut off");
+        Path cert = Files.writeString(grown.path().resolve("server-2.pem"), "");
+        try (var _ = Server.start(new ServerOptions(
+                        grown.configFile(), 0, folder.resolve("g"), folder.resolve("grown-0"), 1, null));
+                var _ = Server.start(new ServerOptions(
+                        grown.configFile(), 1, folder.resolve("g"), folder.resolve("grown-1"), 1, null))) {
             assertThat(Run.succeeding(folder, "add-server --cluster @/grown --host 127.0.0.1:" + (port + 2)))
-                    .contains("Added server 1");
+                    .contains("Added server 2");
         }
-        assertThat(grown.members()).hasSize(2);
+        assertThat(grown.members()).hasSize(3);
         assertThat(key).content().contains("END PRIVATE KEY");
         assertThat(cert).content().contains("END CERTIFICATE");
     }

@@ -3,10 +3,8 @@ package io.tailwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import io.tailwatch.tools.ClusterFolder;
@@ -17,8 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -109,66 +105,26 @@ class MembersTest {
     }
 
     @Test
-    void aRestoreBringsBackItsOwnMembersThoughAllWereReplaced() throws IOException, InterruptedException {
-        ClusterFolder cluster = replaceAllAndPutTheBackupInPlace();
-        try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
-            start(cluster, 0, 1, 2);
-            awaitReady(client, cluster, 0);
-            start(cluster, 3, 4, 5);
-            for (int id = 3; id < 6; id++) {
-                JsonNode status;
-                do {
-                    Thread.sleep(50);
-                    status = client.status(cluster.url(cluster.everyMember().get(id)));
-                    assertThat(status.path("majority").asBoolean()).isFalse();
-                } while (!status.path("problems").toString().contains("not a member"));
-            }
+    void aClusterOfOneIsToldHowToGrow() {
+        ClusterFolder cluster = startOne();
 
-            assertThat(Run.of(folder, "add-server --cluster @/c --host " + host(4))
-                            .toString())
-                    .contains("Added server 4");
-            assertThat(cluster.members()).extracting(Member::id).containsExactly(0, 1, 2, 4);
-            awaitReady(client, cluster, 4);
-            assertThat(client.status(cluster.url(cluster.members().getLast()))
-                            .path("problems")
-                            .toString())
-                    .doesNotContain("not a member");
-        }
-    }
+        Run refused = Run.of(folder, "add-server --cluster @/c --host " + host(1));
 
-    /** Their disks hold every replica of each group, and would vouch for each other. */
-    @Test
-    void serversThatAreAddedAgainAndStartTogetherGiveUpTheirHistory() throws IOException, InterruptedException {
-        ClusterFolder cluster = replaceAllAndPutTheBackupInPlace();
-        start(cluster, 0, 1, 2);
-        try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
-            awaitReady(client, cluster, 0);
-            for (int id = 3; id < 6; id++) {
-                Run.succeeding(folder, "add-server --cluster @/c --host " + host(id));
-            }
-            start(cluster, 3, 4, 5);
-            for (int id = 3; id < 6; id++) {
-                awaitReady(client, cluster, id);
-            }
-            for (Member server : cluster.everyMember()) {
-                assertThat(client.status(cluster.url(server)).path("retired")).isEmpty();
-            }
-            for (int id = 3; id < 6; id++) {
-                awaitText(client, cluster, id, "/problems", "lost-group-0");
-            }
-        }
+        assertThat(refused.exitCode()).isNotZero();
+        assertThat(refused.err()).contains("--standby-of", "--restore");
+        assertThat(cluster.path()).isDirectoryNotContaining("glob:**/server-1.*");
     }
 
     /** Of two commands at once, the one that is refused deletes the keys that the other wrote under the same id. */
     @Test
-    void aRepeatIssuesTheKeysThatARefusedRivalDeleted() throws IOException {
-        ClusterFolder cluster = startOne();
-        Run.succeeding(folder, "add-server --cluster @/c --host " + host(1));
-        Path key = cluster.path().resolve("server-1.key");
+    void aRepeatIssuesTheKeysThatARefusedRivalDeleted() throws IOException, InterruptedException {
+        ClusterFolder cluster = startThree();
+        Run.succeeding(folder, "add-server --cluster @/c --host " + host(3));
+        Path key = cluster.path().resolve("server-3.key");
         Files.delete(key);
-        Files.delete(cluster.path().resolve("server-1.pem"));
+        Files.delete(cluster.path().resolve("server-3.pem"));
 
-        Run.succeeding(folder, "add-server --cluster @/c --host " + host(1));
+        Run.succeeding(folder, "add-server --cluster @/c --host " + host(3));
         assertThat(key).exists();
     }
 
@@ -188,28 +144,6 @@ class MembersTest {
         return cluster;
     }
 
-    private ClusterFolder replaceAllAndPutTheBackupInPlace() throws IOException, InterruptedException {
-        ClusterFolder cluster = startThree();
-        stop(0, 1, 2);
-        for (int id = 0; id < 3; id++) {
-            copy(raft(id), folder.resolve("backup-" + id));
-        }
-        start(cluster, 0, 1, 2);
-        for (int id = 3; id < 6; id++) {
-            Run.succeeding(folder, "add-server --cluster @/c --host " + host(id));
-            start(cluster, id);
-        }
-        for (int id = 0; id < 3; id++) {
-            Run.succeeding(folder, "retire-server --cluster @/c --id " + id);
-        }
-        stop(0, 1, 2, 3, 4, 5);
-        for (int id = 0; id < 3; id++) {
-            DurableFiles.deleteTree(raft(id));
-            copy(folder.resolve("backup-" + id), raft(id));
-        }
-        return cluster;
-    }
-
     private ClusterFolder startThree() throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 500 --out @/g");
         Run.succeeding(
@@ -223,22 +157,6 @@ class MembersTest {
             }
         }
         return cluster;
-    }
-
-    private void stop(int... ids) {
-        IntStream.of(ids).forEach(id -> servers.remove(id).close());
-    }
-
-    private Path raft(int id) {
-        return folder.resolve("data-" + id).resolve("raft");
-    }
-
-    private static void copy(Path from, Path to) throws IOException {
-        try (Stream<Path> paths = Files.walk(from)) {
-            for (Path path : paths.toList()) {
-                Files.copy(path, to.resolve(from.relativize(path)));
-            }
-        }
     }
 
     private static void awaitReady(TailwatchClient client, ClusterFolder cluster, int server)

@@ -5,8 +5,8 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.transport.Founding;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -29,8 +29,16 @@ import org.slf4j.LoggerFactory;
  * replacement.
  */
 final class DiskCheck {
-    /** @param seen by group, the highest counter that the asker announced while it had a replica of it */
-    record Hello(long disk, @Nullable Map<Integer, Long> founding, boolean wouldFound, Map<Integer, Long> seen) {}
+    /**
+     * @param seen by group, the highest counter that the asker announced while it had a replica of it
+     * @param brokenAtMillis see {@link Groups#brokenAtMillis}
+     */
+    record Hello(
+            long disk,
+            @Nullable Map<Integer, Long> founding,
+            boolean wouldFound,
+            Map<Integer, Long> seen,
+            long brokenAtMillis) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
     private static final String SUBJECT = "disk";
@@ -48,7 +56,7 @@ final class DiskCheck {
     DiskCheck(LocalServer local, Founder founder, List<ReplicaFolder> folders) {
         this.local = local;
         this.diskRecord = local.diskRecord();
-        this.founding = local.history().founding();
+        this.founding = local.founding();
         this.founder = founder;
         this.folders = folders;
     }
@@ -67,22 +75,17 @@ final class DiskCheck {
         Stream.concat(IntStream.range(0, local.groups()).boxed(), diskRecord.groups().stream())
                 .filter(group -> diskRecord.seen(asker, group) > 0)
                 .forEach(group -> seen.put(group, diskRecord.seen(asker, group)));
-        return new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, seen);
+        return new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, seen, diskRecord.brokenAtMillis());
     }
 
-    /**
-     * At the start, and again when a server in {@link Solitude} hears of others.
-     *
-     * @param setAsideFork gives up every replica
-     */
-    void tryToEnter(RatisGroups.Chore setAsideFork) throws IOException {
+    void tryToEnter() throws IOException {
         Optional<String> objection = diskRecord.founding() == null ? founder.objection() : Optional.empty();
         wouldFound = diskRecord.founding() == null && objection.isEmpty();
         List<Integer> members = local.members();
         Map<Integer, Hello> hellos = local.messenger()
                 .survey(members, Messenger.Kind.HELLO, 0, Hello.class)
                 .join();
-        hellos.put(local.self(), new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, Map.of()));
+        hellos.put(local.self(), new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, Map.of(), 0));
 
         Optional<Map<Integer, Long>> known = hellos.values().stream()
                 .map(Hello::founding)
@@ -108,25 +111,7 @@ final class DiskCheck {
                 .flatMap(hello -> hello.seen().entrySet().stream())
                 .filter(seen -> seen.getValue() > diskRecord.counter())
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
-        if (hasForked(ahead.values())) {
-            leaveFork(setAsideFork, ahead.values());
-        }
         enter(disks, hellos, ahead);
-    }
-
-    /** Whether this disk has run alone since others saw a later one. A counter leaps to the time when a solitude ends. */
-    private boolean hasForked(Collection<Long> ahead) {
-        return !ahead.isEmpty() && (admitted || local.solitude().startedAtMillis() > Collections.max(ahead));
-    }
-
-    /** Every part of this process may remember the fork, and its terms and versions are also those of the true history. */
-    private synchronized void leaveFork(RatisGroups.Chore setAsideFork, Collection<Long> ahead) throws IOException {
-        setAsideFork.run();
-        local.history().noteBreak(local.liveness().nowMillis());
-        diskRecord.saveAt(counterPast(ahead));
-        throw new IllegalStateException(
-                "This server has run alone on a disk from before the cluster grew. What it saved"
-                        + " meanwhile is lost, and has been set aside. Start it again, and it catches up");
     }
 
     /** Raises this disk's counter, and saves it with the others' and with the replicas' progress. */
@@ -136,22 +121,11 @@ final class DiskCheck {
         diskRecord.saveAt(nextCounter());
         announce();
         founder.consumeOrder();
-        if (founders().size() == 1 && local.counted().size() > 1) {
-            founder.noteGrowth();
-        }
     }
 
-    /**
-     * It leaps to the time of every {@link UnprovenRestart}, past all that others saw in a history that is given up.
-     * In {@link Solitude} it stands still, so that it never overtakes what others saw of a later disk. Only an
-     * accepted loss does, since the others must then give way.
-     */
+    /** It leaps to the time of every {@link UnprovenRestart}, past all that others saw of disks that were rolled back together. */
     private long nextCounter() {
-        if (!local.solitude().lasts()) {
-            return Math.max(diskRecord.counter() + 1, diskRecord.lastRestartMillis());
-        }
-        long brokenAt = diskRecord.brokenAtMillis();
-        return Math.max(diskRecord.counter(), local.countsOnlyItself() ? brokenAt : 0);
+        return Math.max(diskRecord.counter() + 1, diskRecord.lastRestartMillis());
     }
 
     /** The time also clears any counter of a former disk that only an absent server has seen. */
@@ -183,7 +157,7 @@ final class DiskCheck {
                 .map(_ -> "a server that holds the cluster's data");
     }
 
-    private Optional<String> obstacleToJoining(Map<Integer, Hello> hellos) throws IOException {
+    private Optional<String> obstacleToJoining(Map<Integer, Hello> hellos) {
         List<Integer> counted = local.counted();
         if (counted.stream().filter(hellos::containsKey).count() <= counted.size() / 2) {
             return Optional.of(
@@ -192,23 +166,17 @@ final class DiskCheck {
         if (counted.size() > 1) {
             return Optional.empty();
         }
-        // A disk from before the cluster grew knows of nobody to ask.
-        if (LocalServer.millis() - startedAt < local.tuning().vouchWait().toMillis()) {
-            return Optional.of("a call from any other server");
+        // Earlier releases let a cluster of one grow, and a disk from before that knows of nobody to ask.
+        Optional<Path> growth =
+                local.liveness().memberList().version() == 0 ? founder.signOfGrowth() : Optional.empty();
+        if (growth.isPresent()) {
+            return Optional.of("another disk: this one knows of no other server, but " + growth.get()
+                    + " shows that the cluster has had more. Start this server beside them with an empty data folder. If none"
+                    + " of them ever ran, delete that file");
         }
-        // The configuration may have come back from the same backup as a copy.
-        if (diskRecord.isCopy() || founder.hasGrown()) {
-            local.acceptedLoss().read();
-            if (!local.acceptedLoss().excuses(Groups.CONTROL)) {
-                return Optional.of("a call from any other server: this disk knows of none, but may be from before some"
-                        + " were added. To go on alone, and perhaps lose saved data, create "
-                        + local.acceptedLoss().file());
-            }
-            diskRecord.groups().forEach(group -> diskRecord.doubt(group, Doubt.OLD_COPY));
-            diskRecord.save();
-            founder.forgetGrowth();
-        }
-        return Optional.empty();
+        return LocalServer.millis() - startedAt < local.tuning().vouchWait().toMillis()
+                ? Optional.of("a call from any other server")
+                : Optional.empty();
     }
 
     private synchronized void enter(
@@ -225,17 +193,8 @@ final class DiskCheck {
             }
             diskRecord.setFounding(foundingDisks);
         }
-        Solitude solitude = local.solitude();
-        long now = local.liveness().nowMillis();
-        boolean alone = hellos.size() == 1;
-        if (alone) {
-            solitude.begin(now);
-        }
-        boolean joined = solitude.lasts() && !alone;
-        diskRecord.saveAt(Math.max(counterPast(ahead.values()), joined ? Math.max(now, diskRecord.counter() + 1) : 0));
-        if (joined) {
-            solitude.end();
-        }
+        hellos.values().forEach(hello -> diskRecord.noteBreak(hello.brokenAtMillis()));
+        diskRecord.saveAt(counterPast(ahead.values()));
         founder.consumeOrder();
         founder.noteFounded();
         announce();

@@ -47,7 +47,7 @@ final class DiskRecord {
      * @param seen the highest counter that such a release heard from each other server, which stands for every group
      * @param seenIn the same by server, and by each group that it then had a replica of
      * @param restarts by group; the first release wrote none
-     * @param brokenAtMillis see {@link History}
+     * @param brokenAtMillis see {@link Groups#brokenAtMillis}
      */
     private record Page(
             String cluster,
@@ -75,7 +75,7 @@ final class DiskRecord {
     static final String FILE = "ledger";
     private static final Logger LOG = LoggerFactory.getLogger(DiskRecord.class);
 
-    private static final int RESTARTS_KEPT = 16;
+    private static final int RESTARTS_KEPT = 32;
 
     private final Path file;
     private final String cluster;
@@ -207,9 +207,7 @@ final class DiskRecord {
     }
 
     void noteBreak(long millis) {
-        if (brokenAtMillis.getAndAccumulate(millis, Math::max) < millis) {
-            onUrgent.run();
-        }
+        brokenAtMillis.accumulateAndGet(millis, Math::max);
     }
 
     List<UnprovenRestart> restarts(int group) {
@@ -220,13 +218,7 @@ final class DiskRecord {
         List<UnprovenRestart> all = Stream.concat(restarts(group).stream(), Stream.of(restart))
                 .distinct()
                 .toList();
-        // Each kind has its own room, or power cuts would push out a restore that a late server has yet to hear of.
-        List<UnprovenRestart> alike = all.stream()
-                .filter(other -> other.wasChosen() == restart.wasChosen())
-                .toList();
-        List<UnprovenRestart> oldest = alike.subList(0, Math.max(0, alike.size() - RESTARTS_KEPT));
-        restarts.put(
-                group, all.stream().filter(other -> !oldest.contains(other)).toList());
+        restarts.put(group, all.subList(Math.max(0, all.size() - RESTARTS_KEPT), all.size()));
         onUrgent.run();
     }
 
@@ -240,12 +232,6 @@ final class DiskRecord {
 
     void forgetRestarts(int group) {
         restarts.remove(group);
-    }
-
-    /** The terms and counters of a history that is given up may be ahead of the true one's. */
-    void forgetHistory(int group) {
-        forgetRestarts(group);
-        seenIn.values().forEach(counters -> counters.remove(group));
     }
 
     /** Is told of changes that should not wait for the next turn to be saved. */

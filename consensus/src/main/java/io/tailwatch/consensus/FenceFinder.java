@@ -9,10 +9,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,6 @@ final class FenceFinder {
     private final TargetPlacement placement;
     private final Executor thread;
     private final RepeatedFailure failures;
-    private final Patience patience;
 
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
     private long askAllAt;
@@ -55,8 +54,7 @@ final class FenceFinder {
             LeaderDirectory directory,
             TargetPlacement placement,
             Executor thread,
-            RepeatedFailure failures,
-            Patience patience) {
+            RepeatedFailure failures) {
         this.local = local;
         this.group = group;
         this.keeper = keeper;
@@ -64,7 +62,6 @@ final class FenceFinder {
         this.placement = placement;
         this.thread = thread;
         this.failures = failures;
-        this.patience = patience;
         restartWait();
     }
 
@@ -75,10 +72,6 @@ final class FenceFinder {
     void tend() {
         long now = LocalServer.millis();
         Replica replica = keeper.replica();
-        if (!local.isMember(local.self())) {
-            // A restore has left it out. It must not come back with a lost history that is still at work.
-            keeper.gate().setFence(null);
-        }
         boolean unfenced = replica != null && !keeper.gate().hasFence();
         int quietMillis = directory.involves(group, local.self()) ? LEADERLESS_MILLIS : DROPPED_MILLIS;
         boolean content = replica != null
@@ -93,29 +86,21 @@ final class FenceFinder {
         } else if (asking.isDone() && !stranger && (unfenced || now >= askAllAt)) {
             Set<Integer> servers = new HashSet<>(replica == null ? List.of() : replica.voters());
             boolean alone = servers.equals(Set.of(local.self()));
-            Fence.Leeway leeway = now >= askAllAt ? widen(servers, now) : Fence.Leeway.NONE;
+            boolean asksAll = now >= askAllAt;
+            if (asksAll) {
+                // The voters may have changed.
+                local.members().stream().filter(local.liveness()::isUp).forEach(servers::add);
+                askAllAt = now + RECHECK_MILLIS;
+            }
             directory.leader(group).ifPresent(servers::add);
             if (alone || (unfenced && (wouldResume || !local.isMember(local.self())))) {
                 servers.addAll(local.members());
             }
-            long brokenAt = local.listBrokenAtMillis();
             asking = Futures.after(
                     local.messenger().survey(servers, Messenger.Kind.STATUS, group, ReplicaStatus.class),
                     thread,
-                    (answers, _) -> {
-                        // Answers from before a break may be a lost history's.
-                        if (brokenAt == local.listBrokenAtMillis()) {
-                            failures.watch(() -> weigh(replica, answers, leeway));
-                        }
-                    });
+                    (answers, _) -> failures.watch(() -> weigh(replica, answers, asksAll)));
         }
-    }
-
-    /** The voters may have changed, so only when every server has been asked may anything stand in for proof. */
-    private Fence.Leeway widen(Set<Integer> servers, long now) {
-        local.members().stream().filter(local.liveness()::isUp).forEach(servers::add);
-        askAllAt = now + RECHECK_MILLIS;
-        return patience.leeway();
     }
 
     /** The wait for proof starts anew, as when the replica has just been opened. */
@@ -126,49 +111,48 @@ final class FenceFinder {
         problem = null;
     }
 
-    private void weigh(@Nullable Replica asked, Map<Integer, ReplicaStatus> statuses, Fence.Leeway leeway) {
+    private void weigh(@Nullable Replica asked, Map<Integer, ReplicaStatus> statuses, boolean askedAll) {
         Optional<ReplicaStatus> own = keeper.status();
-        try {
-            if (asked == keeper.replica()
-                    && keeper.setAsideIfUndone(statuses.values().stream()
-                            .flatMap(other -> other.restarts().stream())
-                            .toList())) {
-                return;
-            }
-            if (asked == keeper.replica()
-                    && !keeper.isEmpty()
-                    && !keeper.gate().hasFence()
-                    && working(statuses).haveAnotherHistory()) {
-                keeper.setAsideFork();
-                return;
-            }
-            if (asked == keeper.replica()
-                    && !keeper.isEmpty()
-                    && statuses.values().stream().anyMatch(other -> dropsUs(other, statuses))) {
-                keeper.delete();
-                return;
-            }
-        } catch (IOException e) {
-            LOG.warn("Cannot delete the replica of {}: {}", Groups.name(group), e.toString());
-        }
-        if (asked != keeper.replica() || own.isEmpty() || !local.isMember(local.self())) {
+        if (asked != keeper.replica()
+                || local.tripwire().isTripped()
+                || keeper.isUndoneBy(statuses.values().stream()
+                        .flatMap(other -> other.restarts().stream())
+                        .toList())) {
             return;
         }
-        statuses.put(local.self(), own.get());
-        statuses.values().forEach(status -> patience.noteTerm(status.term()));
-        try {
-            decide(asked, statuses, leeway == Fence.Leeway.EXPIRED ? patience.leeway() : leeway);
-        } catch (IOException e) {
-            failures.note(e);
+        if (!keeper.isEmpty() && !keeper.gate().hasFence() && worksInEarlierTerms(statuses)) {
+            keeper.stopAsUndone();
+        } else if (!keeper.isEmpty() && statuses.values().stream().anyMatch(other -> dropsUs(other, statuses))) {
+            try {
+                keeper.delete();
+            } catch (IOException e) {
+                LOG.warn("Cannot delete the replica of {}: {}", Groups.name(group), e.toString());
+            }
+        } else if (own.isPresent() && local.isMember(local.self())) {
+            statuses.put(local.self(), own.get());
+            decide(asked, statuses, askedAll);
         }
     }
 
-    private WorkingReplicas working(Map<Integer, ReplicaStatus> statuses) {
-        return new WorkingReplicas(statuses, local.diskRecord().mark(group).term());
+    /**
+     * In one history every majority has a voter that took part in the election of a committed term, or knows of later voters.
+     * So a group that works only in earlier terms has another history, which this replica would overrule by its term alone.
+     */
+    private boolean worksInEarlierTerms(Map<Integer, ReplicaStatus> statuses) {
+        long committedTerm = local.diskRecord().mark(group).term();
+        List<ReplicaStatus> working =
+                statuses.values().stream().filter(ReplicaStatus::fenced).toList();
+        Predicate<Integer> vouches = voter -> {
+            ReplicaStatus status = statuses.getOrDefault(voter, ReplicaStatus.ABSENT);
+            return status.fenced() && status.doubt() == Doubt.NONE;
+        };
+        return !working.isEmpty()
+                && working.stream().allMatch(status -> status.term() < committedTerm)
+                && Fence.newest(working).voterSets().stream()
+                        .allMatch(voters -> voters.stream().filter(vouches).count() > voters.size() / 2);
     }
 
-    private void decide(@Nullable Replica replica, Map<Integer, ReplicaStatus> statuses, Fence.Leeway offered)
-            throws IOException {
+    private void decide(@Nullable Replica replica, Map<Integer, ReplicaStatus> statuses, boolean askedAll) {
         List<Integer> voters = Fence.newest(statuses.values()).voters();
         long waited = LocalServer.millis() - contentAt;
         // A voter whose server is up is most likely still opening its files.
@@ -178,8 +162,7 @@ final class FenceFinder {
                                 !statuses.containsKey(voter) && local.liveness().isUp(voter));
         boolean leaderless = statuses.values().stream().noneMatch(ReplicaStatus::settledLeader);
         boolean voter = voters.contains(local.self());
-        Fence.Leeway leeway = voter && leaderless && !proofIsNear ? offered : Fence.Leeway.NONE;
-        Optional<Fence> fence = Fence.from(local.self(), local.counted(), statuses, leeway);
+        Optional<Fence> fence = Fence.from(local.self(), local.counted(), statuses);
         if (replica != null) {
             if (fence.isPresent() && !keeper.gate().caughtUp(replica)) {
                 adopt(replica, fence.get(), statuses);
@@ -190,15 +173,15 @@ final class FenceFinder {
             }
         }
         if (keeper.isDamaged() && fence.isPresent()) {
-            keeper.setAsideDamaged(
-                    fence.get().proven() || fence.get().leeway() == Fence.Leeway.EXPIRED,
-                    fence.get().term());
+            keeper.setAsideDamaged();
         }
-        if (offered == Fence.Leeway.NONE || waited <= LEADERLESS_MILLIS) {
+        if (!askedAll || waited <= LEADERLESS_MILLIS) {
             return;
         }
-        if (voters.isEmpty()) {
-            decideWithoutReplicas(statuses, offered);
+        if (voters.isEmpty()
+                && statuses.keySet().containsAll(local.counted())
+                && placement.of(group).contains(local.self())) {
+            complain(statuses, List.of());
         } else if (fence.isEmpty()
                 && voter
                 && !proofIsNear
@@ -212,57 +195,17 @@ final class FenceFinder {
         }
     }
 
-    /** One server acts for all, and only once each has said that it has nothing. */
-    private void decideWithoutReplicas(Map<Integer, ReplicaStatus> statuses, Fence.Leeway leeway) throws IOException {
-        if (!statuses.keySet().containsAll(local.counted())
-                || placement.of(group).getFirst() != local.self()) {
-            problem = null;
-        } else if (leeway == Fence.Leeway.COPIES) {
-            complain(statuses, List.of());
-        } else {
-            keeper.beginAnew(leeway);
-        }
-    }
-
-    private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) throws IOException {
+    private void adopt(Replica replica, Fence fence, Map<Integer, ReplicaStatus> statuses) {
         LOG.debug("The replica of {} has {}", Groups.name(group), fence);
-        if (fence.proven()) {
-            boolean resumes = resumesFromDisks(fence, statuses);
-            if (resumes ? !goesOnNowhereElse(statuses) : mayHaveAnotherHistory(statuses)) {
-                wouldResume = true;
-            } else if (!resumes) {
-                keeper.gate().setFence(fence);
-            } else {
-                Fence leapt =
-                        fence.leapt(directory.term(group), local.liveness().nowMillis());
-                raiseTerm(replica, leapt.term());
-                keeper.gate().setFence(leapt);
-            }
-            return;
+        if (!resumesFromDisks(fence, statuses)) {
+            keeper.gate().setFence(fence);
+        } else if (goesOnNowhereElse(statuses)) {
+            Fence leapt = fence.leapt(directory.term(group), local.liveness().nowMillis());
+            raiseTerm(replica, leapt.term());
+            keeper.gate().setFence(leapt);
+        } else {
+            wouldResume = true;
         }
-        if (keeper.gate().fence().filter(held -> held.reachedBy(fence.last())).isPresent()) {
-            // It is only waiting to be sent that log.
-            return;
-        }
-        long now = local.liveness().nowMillis();
-        Fence leapt = fence.leapt(directory.term(group), now);
-        keeper.giveUpAfter(leapt);
-        if (fence.leeway() != Fence.Leeway.EXPIRED) {
-            // A dated break would overrule the servers that a lone disk may have forgotten, which only the operator
-            // may.
-            boolean repairedAlone = local.solitude().lasts()
-                    && fence.leeway() == Fence.Leeway.COPIES
-                    && statuses.values().stream().noneMatch(status -> status.doubt() == Doubt.OLD_COPY);
-            local.history().noteBreak(repairedAlone ? 0 : now);
-        }
-        raiseTerm(replica, leapt.term());
-        keeper.gate().setFence(leapt);
-        LOG.warn(
-                "The replica of {} goes on from entry {} without proof from servers {}, since {}",
-                Groups.name(group),
-                fence.last().getIndex(),
-                unheard(replica.voters(), statuses),
-                fence.leeway().reason());
     }
 
     /**
@@ -274,19 +217,12 @@ final class FenceFinder {
                 && fence.last().getIndex() > 0;
     }
 
-    /**
-     * Voters that a restore has left behind are proof for each other too, and their leap would beat the restored group on
-     * other servers.
-     */
+    /** Former voters with old disks are proof for each other too, and their leap would beat the group on other servers. */
     private boolean goesOnNowhereElse(Map<Integer, ReplicaStatus> statuses) {
         Liveness liveness = local.liveness();
         return haveAllAnswered(statuses)
                 && (liveness.hasMajority() || liveness.standsAside(local.self()))
                 && directory.leader(group).isEmpty();
-    }
-
-    private boolean mayHaveAnotherHistory(Map<Integer, ReplicaStatus> statuses) {
-        return !keeper.gate().hasFence() && working(statuses).includeOneBehind() && !haveAllAnswered(statuses);
     }
 
     /** A server that is up and silent is awaited for a while only, since its disk may hang. */
@@ -374,20 +310,13 @@ final class FenceFinder {
 
     private void complain(Map<Integer, ReplicaStatus> statuses, List<Integer> servers) {
         Doubt doubt = statuses.getOrDefault(local.self(), ReplicaStatus.ABSENT).doubt();
-        OptionalLong left = patience.millisLeft();
-        String message =
-                "nothing vouches for the replica of %s: %s. %s%s; to go on now, and perhaps lose saved data, create %s"
-                        .formatted(
-                                Groups.name(group),
-                                doubt.reason(),
-                                servers.isEmpty()
-                                        ? "No other server has one, so it waits"
-                                        : "It waits for servers " + servers + " with their own disks",
-                                left.isEmpty()
-                                        ? ", however long"
-                                        : ", at most %d s more, until the positions in doubt have expired"
-                                                .formatted(Math.ceilDiv(left.getAsLong(), 1_000)),
-                                local.acceptedLoss().file());
+        String message = "nothing vouches for the replica of %s: %s. %s"
+                .formatted(
+                        Groups.name(group),
+                        doubt.reason(),
+                        servers.isEmpty()
+                                ? "No other server has one, so it waits"
+                                : "It waits for servers " + servers + " with their own disks");
         if (problem == null || !servers.equals(awaited)) {
             LOG.warn("{}", message);
         }

@@ -21,8 +21,6 @@ final class Founder {
     /** A founding that fails on a full disk must be able to try again. */
     private boolean wroteRecord;
 
-    private boolean notedGrowth;
-
     Founder(FoundingRecord record, Path dataDir) {
         this.record = record;
         order = dataDir.resolve("new-cluster");
@@ -68,24 +66,7 @@ final class Founder {
         }
     }
 
-    void noteGrowth() {
-        try {
-            if (!notedGrowth) {
-                notedGrowth = true;
-                record.writeGrown();
-            }
-        } catch (IOException readOnly) {
-            LOG.debug("Cannot record the growth in {}", record.folder(), readOnly);
-        }
-    }
-
-    boolean hasGrown() {
-        return record.saysGrown();
-    }
-
-    void forgetGrowth() throws IOException {
-        if (record.isWritable()) {
-            record.forgetGrown();
-        }
+    Optional<Path> signOfGrowth() {
+        return record.fileNamed("{grown,server-[0-9]*.json}");
     }
 }

@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,7 +38,6 @@ final class Group {
     private final ThreadPoolExecutor thread;
     private final ReplicaKeeper keeper;
     private final LeaderDirectory directory;
-    private final Patience patience;
     private final FenceFinder fenceFinder;
     private final Succession succession;
     private final ReplicaMover mover;
@@ -68,8 +66,7 @@ final class Group {
         this.directory = directory;
         thread = OwnThread.named("group-" + number);
         failures = new RepeatedFailure(Groups.name(number), LocalServer::millis);
-        patience = new Patience(local, number, directory);
-        fenceFinder = new FenceFinder(local, number, keeper, directory, placement, this::submit, failures, patience);
+        fenceFinder = new FenceFinder(local, number, keeper, directory, placement, this::submit, failures);
         succession = new Succession(local, number, keeper, this::submit, failures, () -> placement.of(number));
         mover = new ReplicaMover(local, number, placement, directory, feeding);
     }
@@ -82,14 +79,6 @@ final class Group {
         return Optional.ofNullable(keeper.replica())
                 .filter(replica -> replica.leads() && keeper.gate().hasFence())
                 .map(mover::claim);
-    }
-
-    /** Voters of which most do not count can commit nothing, so the group loses no time by this. Never waits. */
-    void dropFenceIfLeftOut() {
-        Replica replica = keeper.replica();
-        if (replica != null && !replica.voterSets().stream().allMatch(local::countsMostOf)) {
-            keeper.gate().setFence(null);
-        }
     }
 
     Optional<String> problem() {
@@ -110,7 +99,6 @@ final class Group {
         if (replica != null) {
             replica.withdrawProposalsUnlessLeading();
         }
-        patience.review(keeper.isVouchedFor());
         // Most groups of a large cluster are elsewhere, and then need no thread here.
         if (keeper.isEmpty()
                 && !keeper.holdsReplacedFiles()
@@ -162,19 +150,6 @@ final class Group {
         }));
     }
 
-    /** See {@link ReplicaKeeper#setAsideFork}. */
-    void setAsideFork() throws IOException {
-        try {
-            thread.submit(() -> {
-                        keeper.setAsideFork();
-                        return true;
-                    })
-                    .get();
-        } catch (ExecutionException | InterruptedException e) {
-            throw new IOException("cannot set the replica of " + Groups.name(number) + " aside", e);
-        }
-    }
-
     /** Stops the group, and returns what to wait for. */
     CompletableFuture<Void> close() {
         closed = true;
@@ -195,7 +170,7 @@ final class Group {
 
     private void tend() {
         try {
-            if (closed) {
+            if (closed || local.tripwire().isTripped()) {
                 return;
             }
             keeper.tend();
@@ -206,7 +181,7 @@ final class Group {
                 fenceFinder.restartWait();
             }
             if (keeper.isEmpty() && directory.leader(number).isPresent() && !directory.involves(number, local.self())) {
-                keeper.releaseReplacedFiles(directory.term(number));
+                keeper.releaseReplacedFiles();
             }
             fenceFinder.tend();
             mover.forgetStepUnlessLeading(replica);
@@ -214,9 +189,7 @@ final class Group {
                 directory.assumeVoters(number, replica.voters());
                 replica.keepAlive();
                 succession.tend(replica);
-                if (!local.solitude().lasts()) {
-                    mover.tend(replica);
-                }
+                mover.tend(replica);
                 if (keeper.needsNewLeader(replica) && keeper.gate().silentMillis() < HURRY_FOR_MILLIS) {
                     hurry.cancel(false);
                     hurry = timer.schedule(this::poke, HURRY_MILLIS, TimeUnit.MILLISECONDS);

@@ -90,25 +90,14 @@ public interface Groups {
         return false;
     }
 
-    /**
-     * Changes whenever the cluster is founded, is restored, or goes on after an accepted loss. Empty until this server has
-     * heard of the founding. Never waits.
-     */
+    /** Names the cluster's founding. Empty until this server has heard of it. Never waits. */
     default Optional<String> history() {
         return Optional.empty();
     }
 
-    /** When any group was last restored or accepted a loss, or 0. Never waits. */
+    /** When an earlier release last restored the cluster in place or accepted a loss, or 0. Never waits. */
     default long brokenAtMillis() {
         return 0;
-    }
-
-    /**
-     * When the group last resumed from restarted replicas only, as far as this server's has applied, or 0. That may have been
-     * a power cut or any kind of restore. Never waits.
-     */
-    default long resumedAtMillis(int group) {
-        return UnprovenRestart.millisOf(applied(group).term());
     }
 
     /** What an operator should know, such as a disk that nothing vouches for. Empty when all is well. */

@@ -200,48 +200,10 @@ final class LeaderDirectory {
             liveness.announced(server, SUBJECT).ifPresent(bytes -> {
                 ByteBuffer announced = ByteBuffer.wrap(bytes);
                 if (!announced.equals(lastAnnounced.put(server, announced))) {
-                    Claim[] heard = Json.read(bytes, Claim[].class);
-                    Claim[] credible = Stream.of(heard)
-                            .filter(claim -> !areMostlyStrangers(claim.voters()))
-                            .toArray(Claim[]::new);
-                    take(server, credible);
-                    if (credible.length < heard.length) {
-                        // It may be this server's list of members that is behind.
-                        lastAnnounced.remove(server);
-                    }
+                    take(server, Json.read(bytes, Claim[].class));
                 }
             });
         }
-    }
-
-    /** A leader needs most of its voters, and reaches only members. So one with these is of a history that has been given up. */
-    boolean areMostlyStrangers(List<Integer> voters) {
-        long members = liveness.members().stream()
-                .filter(member -> voters.contains(member.id()))
-                .count();
-        return 2 * members < voters.size();
-    }
-
-    /** For a server that is no member. If it is added again, the leaders may be in earlier terms than it has heard. */
-    void forget() {
-        groups.clear();
-        lastAnnounced.clear();
-        if (!List.of().equals(own)) {
-            own = List.of();
-            liveness.announce(SUBJECT, Json.write(own));
-        }
-    }
-
-    /** The next refresh takes in every leader's word again. */
-    void forgetLeadersUnless(Predicate<List<Integer>> votersCount) {
-        groups.values().removeIf(heard -> !votersCount.test(heard.claim().voters()));
-        lastAnnounced.clear();
-    }
-
-    /** In {@link Solitude}, whose terms others must not remember. */
-    void refreshInSilence(int self, List<Claim> claims) {
-        logNew(claims);
-        take(self, claims.toArray(Claim[]::new));
     }
 
     private void logNew(List<Claim> claims) {

@@ -1,9 +1,10 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.ListVersion;
+import io.tailwatch.transport.Founding;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Tripwire;
 import java.util.List;
 
 /** What every part of this server's consensus shares. */
@@ -13,9 +14,8 @@ record LocalServer(
         Liveness liveness,
         Messenger messenger,
         DiskRecord diskRecord,
-        History history,
-        AcceptedLoss acceptedLoss,
-        Solitude solitude,
+        Founding founding,
+        Tripwire tripwire,
         Tuning tuning,
         Runnable onLeadChange) {
     static long millis() {
@@ -35,22 +35,8 @@ record LocalServer(
         return liveness.counted().stream().map(Member::id).toList();
     }
 
-    boolean countsMostOf(List<Integer> voters) {
-        return voters.stream().filter(counted()::contains).count() > voters.size() / 2;
-    }
-
-    /** The last restore or accepted loss that the list of members shows. */
-    long listBrokenAtMillis() {
-        return ListVersion.brokenAtMillis(liveness.memberList().version());
-    }
-
     boolean countsOnlyItself() {
         return counted().equals(List.of(self));
-    }
-
-    /** It has run alone, has now heard of other servers, and they have yet to vouch for its disk. */
-    boolean awaitsWitnesses() {
-        return solitude.lasts() && !countsOnlyItself();
     }
 
     /** How many the cluster is founded with. */

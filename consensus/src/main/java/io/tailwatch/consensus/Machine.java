@@ -12,8 +12,8 @@ public interface Machine {
     byte[] apply(long index, ByteBuffer entry);
 
     /**
-     * Comes between two entries. The group went on at that time without proof that its log was whole, so whatever was old
-     * enough to expire by then must expire now.
+     * Comes between two entries, and only in the logs of release 0.4.0. The group went on at that time without proof, so
+     * whatever was old enough to expire by then must expire now.
      */
     default void expireAsOf(long millis) {}
 

@@ -12,6 +12,7 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,8 +75,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private Map<Integer, List<Run>> hosted = Map.of();
     private final AtomicBoolean pokeDue = new AtomicBoolean();
     private final AtomicBoolean recordDue = new AtomicBoolean();
-    private volatile List<Path> lost;
-    private long listBrokenAtMillis;
+    private volatile long controlLedAt = LocalServer.millis();
     private long complainAt = LocalServer.millis() + COMPLAIN_MILLIS;
 
     /**
@@ -99,18 +99,20 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         directory = new LeaderDirectory(config, liveness);
         try {
             DiskRecord diskRecord = new DiskRecord(folder, config.clusterId(), network.self());
+            String onDisk = diskRecord.foundingId();
+            if (onDisk != null && !network.founding().adopt(onDisk)) {
+                throw new IllegalStateException("the network was started without this disk's founding");
+            }
             local = new LocalServer(
                     config,
                     network.self(),
                     liveness,
                     new Messenger(peers, liveness, directory::allowsFromAside),
                     diskRecord,
-                    new History(network.founding(), diskRecord, liveness),
-                    new AcceptedLoss(folder, config.shards() + 1),
-                    new Solitude(folder, liveness),
+                    network.founding(),
+                    network.tripwire(),
                     tuning,
                     this::pokeSoon);
-            lost = ReplicaFolder.setAsideIn(folder);
             foundAtStart = ReplicaFolder.groupsIn(folder);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use " + folder + ": " + e, e);
@@ -126,7 +128,16 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     /** The founding that the replicas in a data folder come from, if it has any. */
     public static Founding foundingIn(Path dataDir) {
         try {
-            return new Founding(DiskRecord.foundingIdIn(dataDir.resolve(FOLDER)));
+            String id = DiskRecord.foundingIdIn(dataDir.resolve(FOLDER));
+            // Release 0.4.0 noted here what now stops a server.
+            Path displaced = dataDir.resolve(FOLDER).resolve("displaced");
+            if (Files.exists(displaced) && Files.readString(displaced).equals(id)) {
+                throw new BadInputException(
+                        ("the cluster was founded twice, and the other founding has counted this server as"
+                                        + " its own. Start it with an empty data folder or, if its history is the one to keep, delete %s")
+                                .formatted(displaced));
+            }
+            return new Founding(id);
         } catch (IOException e) {
             throw new BadInputException("cannot read the data folder " + dataDir + ": " + e, e);
         }
@@ -144,7 +155,6 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         repeat(poker, "tend the groups", POKE_MILLIS, this::poke);
         local.liveness().onVerdict(this::pokeSoon);
         local.liveness().onAnnouncement(LeaderDirectory.SUBJECT, this::pokeSoon);
-        local.liveness().onAnnouncement(History.SUBJECT, this::pokeSoon);
         local.liveness().onAnnouncement(Drain.SUBJECT, this::pokeSoon);
         // Reading the logs overlaps the wait for other servers.
         if (local.diskRecord().founding() != null) {
@@ -239,7 +249,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public boolean leads(int group) {
         Replica replica = replica(group);
-        return replica != null && replica.leads() && !local.awaitsWitnesses();
+        return replica != null && replica.leads() && !local.tripwire().isTripped();
     }
 
     @Override
@@ -256,9 +266,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public List<Integer> replicas(int group) {
-        return directory.replicas(group).stream()
-                .filter(server -> server == local.self() || !local.solitude().isAnnouncedBy(server))
-                .toList();
+        return directory.replicas(group);
     }
 
     @Override
@@ -292,7 +300,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public Optional<String> history() {
-        return Optional.ofNullable(local.history().name());
+        // Archives of earlier releases know the cluster by both parts.
+        return Optional.ofNullable(local.founding().id()).map(founded -> founded + "-" + brokenAtMillis());
     }
 
     @Override
@@ -300,21 +309,19 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         return local.diskRecord().brokenAtMillis();
     }
 
-    /** In {@link Solitude} this server must still take the list of members of any that it has forgotten. */
-    @Override
-    public long resumedAtMillis(int group) {
-        return local.solitude().lasts() ? 0 : HostedGroups.super.resumedAtMillis(group);
-    }
-
     @Override
     public List<String> problems() {
         List<String> problems = new ArrayList<>(failingChores.values());
-        if (!takesPart()) {
+        if (!diskCheck.admitted()) {
             problems.add("waiting for " + diskCheck.waitingFor());
         }
-        local.history().founding().problem().ifPresent(problems::add);
-        lost.forEach(files -> problems.add("saved data was lost: its group went on without entries that are in " + files
-                + ". Results since then may be wrong; move the folder away to end this report"));
+        local.founding().problem().ifPresent(problems::add);
+        if (local.founding().id() != null && LocalServer.millis() - controlLedAt >= COMPLAIN_MILLIS) {
+            problems.add(Advice.withoutControl(
+                    voters(CONTROL),
+                    folder.resolveSibling(".").toAbsolutePath().normalize(),
+                    keeperOf(CONTROL).flatMap(ReplicaKeeper::lastKnownEntry)));
+        }
         List<Integer> current = directory.kept().current();
         current.stream()
                 .map(groups::get)
@@ -401,44 +408,28 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         if (Messenger.kind(request) == Messenger.Kind.HELLO) {
             return CompletableFuture.completedFuture(Json.write(diskCheck.hello(caller)));
         }
-        // A server that a restore has left out may have later terms. It may only ask.
-        boolean heeded = local.isMember(caller) || Messenger.kind(request) == Messenger.Kind.STATUS;
+        // A retired server may run on from an old disk, in later terms. It may only ask, and not a server that is
+        // alone.
+        boolean heeded = local.isMember(caller)
+                || (Messenger.kind(request) == Messenger.Kind.STATUS && !local.countsOnlyItself());
         Group group = groups.get(Messenger.group(request));
-        return group != null
-                        && heeded
-                        && diskCheck.admitted()
-                        && !local.solitude().lasts()
+        return group != null && heeded && takesPart()
                 ? group.handle(request)
                 : CompletableFuture.completedFuture(Messenger.REFUSED);
     }
 
     private boolean takesPart() {
-        return diskCheck.admitted() && !local.awaitsWitnesses();
-    }
-
-    /** A server that is added again before it meets the restored cluster is never without membership, yet its history is lost. */
-    private void leaveLostHistory() {
-        long brokenAt = local.listBrokenAtMillis();
-        if (brokenAt > listBrokenAtMillis) {
-            listBrokenAtMillis = brokenAt;
-            groups.values().forEach(Group::dropFenceIfLeftOut);
-            directory.forgetLeadersUnless(local::countsMostOf);
-        }
+        return diskCheck.admitted() && !local.tripwire().isTripped();
     }
 
     private void poke() {
-        local.history().refresh();
-        leaveLostHistory();
         hostNamed();
         var claims = groups.values().stream()
                 .flatMap(group -> group.claim().stream())
                 .toList();
-        if (!local.isMember(local.self())) {
-            directory.forget();
-        } else if (local.solitude().lasts()) {
-            directory.refreshInSilence(local.self(), claims);
-        } else {
-            directory.refresh(claims);
+        directory.refresh(claims);
+        if (directory.leader(CONTROL).isPresent() || isReplaying(CONTROL)) {
+            controlLedAt = LocalServer.millis();
         }
         if (takesPart()) {
             placement.refresh(LocalServer.millis());
@@ -457,39 +448,18 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private void enter() {
-        boolean wasAdmitted = diskCheck.admitted();
-        if (!takesPart()) {
-            attempt("write to " + folder, () -> diskCheck.tryToEnter(this::setAsideFork));
-            if (takesPart()) {
-                pokeSoon();
-            }
+        attempt("write to " + folder, diskCheck::tryToEnter);
+        if (diskCheck.admitted()) {
+            pokeSoon();
+            repeat(chores, "write to " + folder, RECORD_MILLIS, diskCheck::advance);
+            local.diskRecord().onUrgent(() -> soon(chores, recordDue, "write to " + folder, diskCheck::advance));
+            return;
         }
-        if (diskCheck.admitted() && !wasAdmitted) {
-            repeat(chores, "write to " + folder, RECORD_MILLIS, this::record);
-            local.diskRecord().onUrgent(() -> soon(chores, recordDue, "write to " + folder, this::record));
-        }
-        if (takesPart()) {
-            complainAt = LocalServer.millis() + COMPLAIN_MILLIS;
-        } else if (LocalServer.millis() >= complainAt) {
+        if (LocalServer.millis() >= complainAt) {
             LOG.warn("Waiting for {}", diskCheck.waitingFor());
             complainAt = LocalServer.millis() + COMPLAIN_AGAIN_MILLIS;
         }
-        if (!diskCheck.admitted() || local.solitude().lasts()) {
-            var _ = chores.schedule(this::enter, DISK_CHECK_MILLIS, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    private void setAsideFork() throws IOException {
-        for (Group group : groups.values()) {
-            group.setAsideFork();
-        }
-        lost = ReplicaFolder.setAsideIn(folder);
-    }
-
-    private void record() throws IOException {
-        diskCheck.advance();
-        local.acceptedLoss().read();
-        lost = ReplicaFolder.setAsideIn(folder);
+        var _ = chores.schedule(this::enter, DISK_CHECK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void checkpoint() {

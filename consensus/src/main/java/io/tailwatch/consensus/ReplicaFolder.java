@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** One replica's files: our checkpoint, and beside it the folder in which Ratis keeps its log and its vote. */
 final class ReplicaFolder {
     private static final String PREFIX = "group-";
-    private static final String DAMAGED_PREFIX = "damaged-in-term-";
-    private static final String LOST_PREFIX = "lost-";
-
     private final Path root;
     private final Path checkpoint;
     private final Path log;
@@ -45,12 +41,7 @@ final class ReplicaFolder {
         return list(parent, PREFIX + "*");
     }
 
-    /** The folders of {@link #setAside}. */
-    static List<Path> setAsideIn(Path parent) throws IOException {
-        return list(parent, LOST_PREFIX + "*");
-    }
-
-    /** The groups that have any files there, but for those that were set aside. */
+    /** The groups that have any files there. */
     static Set<Integer> groupsIn(Path parent) throws IOException {
         return list(parent, "{,new-,replaced-}" + PREFIX + "*").stream()
                 .map(files -> String.valueOf(files.getFileName()).replaceFirst(".*?" + PREFIX, ""))
@@ -167,34 +158,9 @@ final class ReplicaFolder {
         syncedSegment = null;
     }
 
-    /** Keeps the files for the operator, out of the replica's way. */
-    void setAside(long term) throws IOException {
-        DurableFiles.publish(root, lost(term));
-    }
-
-    /** Keeps for the operator what was cut off or replaced, if anything. The folder itself reports the loss. */
-    void setAsideReplaced(long term) throws IOException {
-        DurableFiles.createFolder(replaced);
-        DurableFiles.publish(replaced, lost(term));
-    }
-
-    private Path lost(long term) {
-        return root.resolveSibling(LOST_PREFIX + root.getFileName() + "-term-" + term);
-    }
-
-    /** For files that cannot be read, once other replicas are known to hold all that they did, as of that term. */
-    void moveDamagedToReplaced(long term) throws IOException {
-        moveToReplaced(DAMAGED_PREFIX + term + "-");
-    }
-
-    /** The earliest term of {@link #moveDamagedToReplaced}. */
-    OptionalLong damagedInTerm() throws IOException {
-        return Files.notExists(replaced)
-                ? OptionalLong.empty()
-                : list(replaced, DAMAGED_PREFIX + "*").stream()
-                        .mapToLong(files -> Long.parseLong(
-                                String.valueOf(files.getFileName()).replaceAll("\\D*(\\d+).*", "$1")))
-                        .min();
+    /** For files that cannot be read, once other replicas are known to hold all that they did. */
+    void moveDamagedToReplaced() throws IOException {
+        moveToReplaced("damaged-");
     }
 
     private void moveToReplaced(String prefix) throws IOException {

@@ -28,14 +28,14 @@ final class ReplicaGate {
     private final LocalServer local;
     private final ReplicaFolder folder;
     private final Takeover takeover;
-    private final Predicate<List<UnprovenRestart>> undone;
+    private final Predicate<List<TermIndex>> undone;
     private volatile @Nullable Fence fence;
     private volatile long heardAt = LocalServer.millis();
     private volatile long followedAt = LocalServer.millis() - Appender.KEPT_UP_MILLIS;
     private volatile CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
 
     /** {@code undone} is asked before a leader's entries replace any here, and true refuses them. */
-    ReplicaGate(LocalServer local, ReplicaFolder folder, Takeover takeover, Predicate<List<UnprovenRestart>> undone) {
+    ReplicaGate(LocalServer local, ReplicaFolder folder, Takeover takeover, Predicate<List<TermIndex>> undone) {
         this.takeover = takeover;
         this.undone = undone;
         this.local = local;
@@ -73,18 +73,14 @@ final class ReplicaGate {
         return caughtUp(replica) && writing.isDone();
     }
 
-    /** Whether all that the fence asks for is on disk. One without proof vouches for nothing until the group has gone on. */
+    /** Whether all that the fence asks for is on disk. */
     boolean secured(Replica replica) {
         Fence now = fence;
         long flushed = replica.log().getFlushIndex();
         TermIndex last = flushed >= replica.last().getIndex()
                 ? replica.last()
                 : replica.log().getTermIndex(flushed);
-        return writing.isDone()
-                && now != null
-                && last != null
-                && now.reachedBy(last)
-                && (now.proven() || replica.machine().getLastAppliedTermIndex().getTerm() >= now.term());
+        return writing.isDone() && now != null && last != null && now.reachedBy(last);
     }
 
     /** A write that was under way when the last replica closed never ends. */
@@ -187,7 +183,7 @@ final class ReplicaGate {
                             || !writing.isDone()
                             || !replica.isFlushed()
                             || (!TermIndex.valueOf(request.getPreviousLog()).equals(replica.last())
-                                    && undone.test(termsIn(request))))) {
+                                    && undone.test(entriesIn(request))))) {
                 return REFUSED;
             }
         }
@@ -212,12 +208,10 @@ final class ReplicaGate {
         });
     }
 
-    /** Any entry of the leader's marks a place by which its term had begun. */
-    private static List<UnprovenRestart> termsIn(AppendEntriesRequestProto request) {
+    private static List<TermIndex> entriesIn(AppendEntriesRequestProto request) {
         return Stream.concat(
                         Stream.of(TermIndex.valueOf(request.getPreviousLog())),
                         request.getEntriesList().stream().map(TermIndex::valueOf))
-                .map(entry -> new UnprovenRestart(entry.getTerm(), entry.getIndex()))
                 .toList();
     }
 

@@ -2,12 +2,12 @@ package io.tailwatch.consensus;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,7 +68,7 @@ final class ReplicaKeeper {
         this.group = group;
         this.folder = folder;
         this.newMachine = newMachine;
-        this.gate = new ReplicaGate(local, folder, takeover, this::setAsideIfUndone);
+        this.gate = new ReplicaGate(local, folder, takeover, this::wouldBeUndoneBy);
     }
 
     @Nullable
@@ -112,6 +112,16 @@ final class ReplicaKeeper {
         return Optional.ofNullable(trouble);
     }
 
+    /** The end of the log or, while its files are closed, the last entry that they are known to hold. */
+    Optional<TermIndex> lastKnownEntry() {
+        Replica open = replica;
+        TermIndex committed = local.diskRecord().mark(group).entry();
+        if (open == null || open.failure().isPresent()) {
+            return isEmpty() || committed.getTerm() == 0 ? Optional.empty() : Optional.of(committed);
+        }
+        return Optional.of(open.last());
+    }
+
     /** Empty while the files are being opened. */
     Optional<ReplicaStatus> status() {
         Replica open = replica;
@@ -121,7 +131,7 @@ final class ReplicaKeeper {
         TermIndex last = open.last();
         Optional<Fence> fence = gate.fence();
         return Optional.of(new ReplicaStatus(
-                doubtWith(last),
+                local.diskRecord().mark(group).doubt(),
                 Math.max(open.info().getCurrentTerm(), fence.map(Fence::term).orElse(0L)),
                 last.getTerm(),
                 last.getIndex(),
@@ -132,14 +142,6 @@ final class ReplicaKeeper {
                 missesLeader(open),
                 open.isReplaying(),
                 local.diskRecord().restarts(group)));
-    }
-
-    /** A log that has gone on from a restore is an outdated copy no more, though a power cut came before the ledger said so. */
-    private Doubt doubtWith(TermIndex last) {
-        DiskRecord.Mark mark = local.diskRecord().mark(group);
-        boolean restored = UnprovenRestart.millisOf(last.getTerm()) > UnprovenRestart.millisOf(mark.term())
-                && new UnprovenRestart(last.getTerm(), last.getIndex()).wasChosen();
-        return mark.doubt() == Doubt.OLD_COPY && restored ? Doubt.UNPROVEN : mark.doubt();
     }
 
     /**
@@ -198,7 +200,7 @@ final class ReplicaKeeper {
                 gate.noteHeard();
             }
             if (local.diskRecord().mark(group).doubt() == Doubt.NONE && gate.caughtUp(open)) {
-                releaseReplacedFiles(open.info().getCurrentTerm());
+                releaseReplacedFiles();
             }
         }
     }
@@ -220,7 +222,7 @@ final class ReplicaKeeper {
         local.diskRecord().setMark(group, DiskRecord.Mark.FOUNDED);
         local.diskRecord().save();
         open();
-        gate.setFence(new Fence(founding.at().getTerm(), founding.at(), Fence.Leeway.NONE));
+        gate.setFence(new Fence(founding.at().getTerm(), founding.at()));
     }
 
     /** Applies what this disk knows to be committed, without waiting for a leader. Only a fence vouches for the disk. */
@@ -237,91 +239,71 @@ final class ReplicaKeeper {
 
     /** For a replica that is about to start from a snapshot, which does not show the restarts before it. */
     void learnOf(List<UnprovenRestart> restarts) {
-        setAsideIfUndone(restarts);
+        if (isUndoneBy(restarts) && local.tripwire().isTripped()) {
+            return;
+        }
         if (isEmpty()) {
-            // Those of a former replica may be of a history that was given up, and would undo this one.
+            // Those of a former replica may be of another history, and would undo this one.
             local.diskRecord().forgetRestarts(group);
         }
         restarts.forEach(restart -> local.diskRecord().noteRestart(group, restart));
     }
 
     /**
-     * True if the group has gone on without entries that this replica knows were committed. Its files are then kept, unless
-     * the group had waited until those entries expired.
+     * Whether the group has gone on without entries that this replica knows were committed. The server then stops, unless
+     * they had expired first.
      */
-    boolean setAsideIfUndone(List<UnprovenRestart> restarts) {
+    boolean isUndoneBy(List<UnprovenRestart> restarts) {
         TermIndex committed = local.diskRecord().mark(group).entry();
-        List<UnprovenRestart> undoing =
-                restarts.stream().filter(restart -> restart.undid(committed)).toList();
-        if (undoing.isEmpty()) {
+        Optional<UnprovenRestart> first = restarts.stream()
+                .filter(restart -> restart.undid(committed))
+                .min(Comparator.comparingLong(UnprovenRestart::index));
+        if (first.isEmpty()) {
             return false;
         }
-        // What had expired was not lost to a power cut that came later.
-        long firstIndex =
-                undoing.stream().mapToLong(UnprovenRestart::index).min().orElseThrow();
-        Optional<UnprovenRestart> loss = undoing.stream()
-                .filter(restart ->
-                        !restart.followsExpiry() && (!restart.wasVouchedFor() || restart.index() == firstIndex))
-                .findFirst();
+        if (!first.get().followsExpiry()) {
+            stopAsUndone();
+            return true;
+        }
+        LOG.warn(
+                "Rebuilding the replica of {}, which went on once entry {} had expired", Groups.name(group), committed);
         try {
-            close();
-            if (loss.isEmpty()) {
-                LOG.warn(
-                        "Rebuilding the replica of {}, which went on once entry {} had expired",
-                        Groups.name(group),
-                        committed);
-            } else {
-                logLoss(committed);
-                if (folder.exists()) {
-                    folder.setAside(loss.get().term());
-                }
-            }
             delete();
         } catch (IOException e) {
-            failed("cannot be set aside", e, isDiskFull());
+            failed("cannot be deleted", e, isDiskFull());
         }
         return true;
     }
 
-    /** The cluster goes on in another history than this replica's. Its files are kept for the operator. */
-    void setAsideFork() throws IOException {
-        close();
-        if (folder.exists()) {
-            logLoss(local.diskRecord().mark(group).entry());
-            folder.setAside(UnprovenRestart.leap(0, local.liveness().nowMillis(), false));
+    /** The same for entries of a leader's log. Each marks a place by which its term had begun. */
+    private boolean wouldBeUndoneBy(List<TermIndex> entries) {
+        if (isUndoneBy(entries.stream()
+                .map(entry -> new UnprovenRestart(entry.getTerm(), entry.getIndex()))
+                .toList())) {
+            return true;
         }
-        local.diskRecord().forgetHistory(group);
-        delete();
+        Replica open = replica;
+        long committed = local.diskRecord().mark(group).committed();
+        // The other history may also have the earlier term there. Only a log that still holds its mark can tell.
+        boolean differs = open != null
+                && open.holds(local.diskRecord().mark(group).entry())
+                && entries.stream()
+                        .filter(entry -> entry.getIndex() <= committed)
+                        .anyMatch(entry -> open.log().getTermIndex(entry.getIndex()) != null
+                                && !open.log().contains(entry));
+        if (differs) {
+            stopAsUndone();
+        }
+        return differs;
     }
 
-    /** The group is to go on from a fence without proof. Reports it if this disk shows that entries are lost by that. */
-    void giveUpAfter(Fence fence) throws IOException {
-        DiskRecord.Mark mark = local.diskRecord().mark(group);
-        if (mark.committed() > fence.last().getIndex()) {
-            if (fence.leeway() != Fence.Leeway.EXPIRED) {
-                logLoss(mark.entry());
-                folder.setAsideReplaced(fence.term());
-            }
-            local.diskRecord().setMark(group, DiskRecord.Mark.LOST);
-        }
-    }
-
-    private void logLoss(TermIndex committed) {
-        LOG.error(
-                "SAVED DATA WAS LOST: {} goes on without entry {}, which this server had seen committed. A backup was restored, a disk was rolled back, or a loss was accepted",
-                Groups.name(group),
-                committed);
-    }
-
-    /** No server has a replica, so the group starts from nothing, with this server as its sole voter. */
-    void beginAnew(Fence.Leeway leeway) throws IOException {
-        long term = UnprovenRestart.leap(0, local.liveness().nowMillis(), false);
-        if (isDamaged()) {
-            setAsideDamaged(false, term);
-        } else if (leeway != Fence.Leeway.EXPIRED) {
-            folder.setAsideReplaced(term);
-        }
-        var _ = install(Snapshot.founding(List.of(local.self())));
+    void stopAsUndone() {
+        gate.setFence(null);
+        local.tripwire()
+                .trip("%s has gone on without entry %d, which this server had seen committed"
+                        .formatted(
+                                Groups.name(group),
+                                local.diskRecord().mark(group).committed()));
     }
 
     /** The applied entry is on disk with its term, which the current term and the last entry may not be yet. */
@@ -347,7 +329,7 @@ final class ReplicaKeeper {
         if (open != null && working && open.holds(snapshot.at())) {
             return true;
         }
-        if ((!working && !isEmpty()) || isDiskFull()) {
+        if ((!working && !isEmpty()) || isDiskFull() || local.tripwire().isTripped()) {
             return false;
         }
         if (working) {
@@ -365,43 +347,24 @@ final class ReplicaKeeper {
         return replica != null;
     }
 
-    /**
-     * Makes way for a new replica, now that the other voters have given this one a fence.
-     *
-     * @param proven whether they hold all that the damaged files did; if not, those are kept for the operator
-     */
-    void setAsideDamaged(boolean proven, long term) {
+    /** Makes way for a new replica, now that the other voters have shown that they hold all that the damaged files did. */
+    void setAsideDamaged() {
         LOG.warn("Rebuilding the replica of {}, which does not work", Groups.name(group));
         try {
-            if (proven) {
-                holdsReplacedFiles = true;
-                folder.moveDamagedToReplaced(term);
-            } else {
-                folder.setAside(term);
-            }
+            holdsReplacedFiles = true;
+            folder.moveDamagedToReplaced();
             becomeEmpty();
         } catch (IOException e) {
             failed("cannot be set aside", e, isDiskFull());
         }
     }
 
-    /**
-     * For when a new replica has caught up, or the group's leader wants none here. If the group has meanwhile gone on without
-     * proof, damaged files may be the last copy of something, and are kept for the operator.
-     */
-    void releaseReplacedFiles(long term) throws IOException {
-        if (!holdsReplacedFiles) {
-            return;
-        }
-        long damagedIn = folder.damagedInTerm().orElse(Long.MAX_VALUE);
-        if (Stream.concat(local.diskRecord().restarts(group).stream(), Stream.of(new UnprovenRestart(term, 0)))
-                .filter(restart -> restart.term() - damagedIn >= UnprovenRestart.LEAST_LEAP)
-                .anyMatch(UnprovenRestart::wasChosen)) {
-            folder.setAsideReplaced(term);
-        } else {
+    /** For when a new replica has caught up, or the group's leader wants none here. */
+    void releaseReplacedFiles() throws IOException {
+        if (holdsReplacedFiles) {
             folder.deleteReplaced();
+            holdsReplacedFiles = false;
         }
-        holdsReplacedFiles = false;
     }
 
     /** The group has gone on without this replica. */

@@ -226,8 +226,7 @@ final class ReplicaMover {
     }
 
     private void add(Replica replica, List<Integer> voters, int server) throws IOException {
-        if (directory.areMostlyStrangers(voters)
-                || (group != Groups.CONTROL && directory.joining(server) >= MAX_JOINING_ONE_SERVER)
+        if ((group != Groups.CONTROL && directory.joining(server) >= MAX_JOINING_ONE_SERVER)
                 || !feeding.tryToBegin(group, directory.kept())) {
             return;
         }

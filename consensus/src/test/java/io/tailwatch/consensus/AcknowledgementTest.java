@@ -9,6 +9,7 @@ import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Founding;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Tripwire;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -65,9 +66,8 @@ class AcknowledgementTest {
                 allUp,
                 new Messenger(new NoPeers(SELF), allUp, (_, _, _) -> false),
                 record,
-                new History(new Founding(null), record, allUp),
-                new AcceptedLoss(disk, 2),
-                new Solitude(disk, allUp),
+                new Founding(null),
+                new Tripwire(),
                 tuning,
                 () -> {});
         folder = new ReplicaFolder(disk, cluster, 1);
@@ -411,7 +411,7 @@ class AcknowledgementTest {
 
     private void open() throws IOException {
         keeper.tend();
-        keeper.gate().setFence(new Fence(1, TermIndex.valueOf(1, 0), Fence.Leeway.NONE));
+        keeper.gate().setFence(new Fence(1, TermIndex.valueOf(1, 0)));
     }
 
     private Replica replica() {

@@ -109,7 +109,7 @@ class DiskErrorTest {
 
     @Test
     @Execution(CONCURRENT)
-    void damagedFilesAreKeptIfALossIsAcceptedBeforeTheNewReplicaHasCaughtUp() throws IOException {
+    void damagedFilesAreKeptWhileTheNewReplicaWaitsForProof() throws IOException {
         try (var cluster = started()) {
             int leader = cluster.leader(SHARD);
             int damaged = followers(cluster)[0];
@@ -127,9 +127,7 @@ class DiskErrorTest {
                             .toString()
                             .contains("nothing vouches for the replica of shard 0"));
 
-            Files.createFile(cluster.disk(damaged).resolve("accept-loss"));
-            await("the report", () -> cluster.get(damaged).problems().toString().contains("lost-group-" + SHARD));
-            assertThat(ReplicaFolder.setAsideIn(cluster.disk(damaged)).getFirst())
+            assertThat(cluster.disk(damaged).resolve("replaced-group-" + SHARD))
                     .isDirectoryRecursivelyContaining("glob:**/log_*");
         }
     }

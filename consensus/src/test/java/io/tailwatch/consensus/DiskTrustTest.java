@@ -82,7 +82,7 @@ class DiskTrustTest {
 
     @Test
     @Execution(CONCURRENT)
-    void aMajorityWithItsOwnLogsWaitsForTheThirdAndSaysForHowLong() {
+    void aMajorityWithItsOwnLogsWaitsForTheThird() {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             cluster.commit(SHARD, 50, 1_000);
@@ -90,8 +90,7 @@ class DiskTrustTest {
 
             cluster.start(1, 2);
             await("complaints", () -> cluster.waits(1) && cluster.waits(2));
-            assertThat(cluster.get(1).problems())
-                    .anyMatch(line -> line.matches(".* shard 0: .* servers \\[0] .* at most \\d+ s more.*"));
+            assertThat(cluster.get(1).problems()).anyMatch(line -> line.matches(".* shard 0: .* servers \\[0] .*"));
             assertThat(cluster.findLeader(SHARD)).isEmpty();
             cluster.start(0);
             cluster.commit(SHARD, 1, 8);
@@ -122,7 +121,7 @@ class DiskTrustTest {
 
     @Test
     @Execution(CONCURRENT)
-    void aLoneServerThatKnowsOfALossWaitsAndThenReportsIt() throws Exception {
+    void aLoneServerThatKnowsOfALossWaitsAndKeepsWhatItCutOff() throws Exception {
         try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             cluster.commit(SHARD, 50, 100);
@@ -135,10 +134,7 @@ class DiskTrustTest {
             cluster.start(0);
             await("a complaint", () -> cluster.waits(0));
             assertThat(cluster.findLeader(SHARD)).isEmpty();
-            Files.createFile(cluster.disk(0).resolve("accept-loss"));
-            assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isBetween(1L, 49L);
-            await("the report", () -> cluster.reports(0, "saved data was lost"));
-            assertThat(ReplicaFolder.setAsideIn(cluster.disk(0)).getFirst()).isNotEmptyDirectory();
+            assertThat(cluster.disk(0).resolve("replaced-group-" + SHARD)).isNotEmptyDirectory();
         }
     }
 
@@ -171,7 +167,7 @@ class DiskTrustTest {
 
     @Test
     @Execution(CONCURRENT)
-    void twoLostDisksWaitForTheOperator() throws IOException {
+    void twoLostDisksWaitAndEveryServerNamesTheCommands() throws IOException {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             cluster.commit(SHARD, 50, 100);
@@ -186,10 +182,14 @@ class DiskTrustTest {
             cluster.start(0);
             await("complaints", () -> cluster.waits(0) && cluster.waits(1) && cluster.waits(2));
             assertThat(cluster.findLeader(SHARD)).isEmpty();
-            Files.createFile(cluster.disk(0).resolve("accept-loss"));
-            Files.createFile(cluster.disk(1).resolve("accept-loss"));
-            Files.createFile(cluster.disk(2).resolve("accept-loss"));
-            cluster.awaitWhole(SHARD, 0, 1, 2);
+
+            String backup = "`tailwatch backup --data %s --out FILE`";
+            await(
+                    "the commands",
+                    () -> cluster.reports(0, backup.formatted(cluster.disk(0).getParent()))
+                            && cluster.reports(1, backup.formatted("DIR"))
+                            && cluster.reports(2, "--restore FILE"));
+            assertThat(cluster.findLeader(Groups.CONTROL)).isEmpty();
         }
     }
 

@@ -2,7 +2,6 @@ package io.tailwatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.consensus.Fence.Leeway;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,10 +15,10 @@ class FenceTest {
         ReplicaStatus joint = status(Doubt.NONE, 20, List.of(List.of(0, 1, 2), List.of(0, 1, 2, 3)));
         ReplicaStatus later = status(Doubt.NONE, 90, List.of(List.of(0, 1, 2)));
 
-        assertThat(Fence.from(1, MEMBERS, Map.of(1, ReplicaStatus.ABSENT, 2, joint, 3, joint), Leeway.COPIES))
+        assertThat(Fence.from(1, MEMBERS, Map.of(1, ReplicaStatus.ABSENT, 2, joint, 3, joint)))
                 .isEmpty();
-        assertThat(Fence.from(1, MEMBERS, Map.of(0, later, 1, ReplicaStatus.ABSENT, 2, joint, 3, joint), Leeway.NONE))
-                .contains(new Fence(3, later.last(), Leeway.NONE));
+        assertThat(Fence.from(1, MEMBERS, Map.of(0, later, 1, ReplicaStatus.ABSENT, 2, joint, 3, joint)))
+                .contains(new Fence(3, later.last()));
     }
 
     @Test
@@ -27,41 +26,40 @@ class FenceTest {
         ReplicaStatus own = status(Doubt.NONE, 20, List.of(List.of(0)));
         ReplicaStatus none = ReplicaStatus.ABSENT;
 
-        assertThat(Fence.from(0, MEMBERS, Map.of(0, own, 1, none, 2, none), Leeway.EXPIRED))
-                .isEmpty();
-        assertThat(Fence.from(0, MEMBERS, Map.of(0, own, 1, none, 2, none, 3, none), Leeway.NONE))
-                .contains(new Fence(3, own.last(), Leeway.NONE));
+        assertThat(Fence.from(0, MEMBERS, Map.of(0, own, 1, none, 2, none))).isEmpty();
+        assertThat(Fence.from(0, MEMBERS, Map.of(0, own, 1, none, 2, none, 3, none)))
+                .contains(new Fence(3, own.last()));
     }
 
     @Test
-    void copiesFromDifferentTimesNeedTheOperatorIfALaterOneMayLieElsewhere() {
+    void copiesGoOnOnlyIfEveryVoterAnswersAndNoneIsOutdated() {
         List<List<Integer>> voters = List.of(List.of(0, 1, 2));
+        ReplicaStatus copy = status(Doubt.UNPROVEN, 20, voters);
         ReplicaStatus newest = status(Doubt.UNPROVEN, 30, voters);
-        var copies = Map.of(0, status(Doubt.OLD_COPY, 10, voters), 1, status(Doubt.UNPROVEN, 20, voters), 2, newest);
+        ReplicaStatus outdated = status(Doubt.OLD_COPY, 10, voters);
 
-        assertThat(Fence.from(2, MEMBERS, copies, Leeway.COPIES)).isEmpty();
-        assertThat(Fence.from(2, voters.getFirst(), copies, Leeway.COPIES))
-                .contains(new Fence(3, newest.last(), Leeway.COPIES));
+        assertThat(Fence.from(2, MEMBERS, Map.of(0, copy, 1, copy, 2, newest))).contains(new Fence(3, newest.last()));
+        assertThat(Fence.from(2, MEMBERS, Map.of(1, copy, 2, newest))).isEmpty();
+        assertThat(Fence.from(2, MEMBERS, Map.of(0, outdated, 1, copy, 2, newest)))
+                .isEmpty();
     }
 
     @Test
     void serversWithoutAReplicaProveNothing() {
-        assertThat(Fence.from(0, List.of(0), Map.of(0, ReplicaStatus.ABSENT), Leeway.COPIES))
-                .isEmpty();
+        assertThat(Fence.from(0, List.of(0), Map.of(0, ReplicaStatus.ABSENT))).isEmpty();
     }
 
     @Test
-    void aLeapClearsEveryEarlierOneAndKeepsItsKindThroughElections() {
+    void aLeapClearsEveryEarlierOneAndIsNoExpiry() {
         long now = 1_800_000_000_000L;
-        long forgotten = UnprovenRestart.leap(3, now, true) + 100_000;
-        long afterARestore = UnprovenRestart.leap(3, now + 1, false);
-        long withASlowClock = UnprovenRestart.leap(forgotten, now - 60_000, false);
+        long expiry = ((2 * now + 1) << 19) + 100_000;
+        long later = UnprovenRestart.leap(3, now + 1);
+        long withASlowClock = UnprovenRestart.leap(expiry, now - 60_000);
 
-        assertThat(List.of(afterARestore, withASlowClock))
-                .allMatch(term -> term > forgotten + UnprovenRestart.LEAST_LEAP);
-        assertThat(UnprovenRestart.millisOf(forgotten)).isEqualTo(now);
-        assertThat(new UnprovenRestart(forgotten, 5).followsExpiry()).isTrue();
-        assertThat(new UnprovenRestart(afterARestore + 7, 5).followsExpiry()).isFalse();
+        assertThat(List.of(later, withASlowClock)).allMatch(term -> term > expiry + UnprovenRestart.LEAST_LEAP);
+        assertThat(UnprovenRestart.millisOf(expiry)).isEqualTo(now);
+        assertThat(new UnprovenRestart(expiry, 5).followsExpiry()).isTrue();
+        assertThat(new UnprovenRestart(later + 7, 5).followsExpiry()).isFalse();
         assertThat(new UnprovenRestart(600_003, 5).followsExpiry()).isFalse();
     }
 

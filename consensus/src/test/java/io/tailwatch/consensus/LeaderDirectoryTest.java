@@ -8,7 +8,6 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.LocalNetworks;
 import io.tailwatch.transport.Member;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,21 +56,6 @@ class LeaderDirectoryTest {
 
     private LeaderDirectory directoryOf(int server) {
         return new LeaderDirectory(config, new Healthy(config.members(), server, board));
-    }
-
-    @Test
-    void aLeaderCountsOnlyOnceMostOfItsVotersAreMembers() {
-        List<Member> all = LocalNetworks.config(5, 1, 6, Schedule.WALL).members();
-        List<Member> known = new ArrayList<>(all.subList(0, 3));
-        var own = new LeaderDirectory(config, new Healthy(known, 0, board));
-        List<Integer> voters = List.of(2, 3, 4);
-        directoryOf(2).refresh(List.of(new LeaderDirectory.Claim(GROUP, 5, 2, voters, voters, List.of(), false)));
-
-        own.refresh(List.of());
-        assertThat(own.leader(GROUP)).isEmpty();
-        known.add(all.get(3));
-        own.refresh(List.of());
-        assertThat(own.leader(GROUP)).hasValue(2);
     }
 
     @Test

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.disk.DurableFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -76,52 +77,69 @@ class RollbackTest {
         }
     }
 
+    /** Release 0.4.0 let a shard go on without proof, in a term that says as of when its positions had expired. */
     @Test
     @Execution(CONCURRENT)
-    void aTermFromAClockThatWasAheadExpiresNoLivePosition() throws Exception {
-        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG, new Schedule(false, 25, 10))) {
+    void anExpiryOfAnEarlierReleaseIsReplayedAndStopsNoServerThatMissedIt() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             begin(cluster);
             cluster.stop(0, 1, 2);
-            long ahead = UnprovenRestart.leapVouchedFor(0, System.currentTimeMillis() + 15_000);
-            new ReplicaFolder(cluster.disk(1), cluster.config.clusterId(), SHARD).restoreVote(ahead);
+            Path[] snapshots = {cluster.snapshot(0), cluster.snapshot(1), cluster.snapshot(2)};
+            cluster.startAll();
+            cluster.commit(SHARD, 10, 8);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            cluster.stop(0, 1, 2);
+            Path missedIt = cluster.snapshot(0);
+            for (int server = 0; server < 3; server++) {
+                cluster.rollBack(server, snapshots[server]);
+            }
 
-            cluster.start(1, 2);
+            long expiredAt = System.currentTimeMillis();
+            long term = (2 * expiredAt + 1) << 19;
+            cluster.lose((_, request) -> Messenger.kind(request) == Messenger.Kind.STATUS);
+            cluster.startAll();
+            for (RatisGroups server : cluster.all()) {
+                await("the replica", () -> server.replica(SHARD) != null);
+                server.replica(SHARD).raiseTerm(term);
+                server.keeper(SHARD).gate().setFence(new Fence(term, TermIndex.valueOf(1, 0)));
+            }
+            cluster.lose((_, _) -> false);
+            cluster.forgetAfter(SHARD, 20);
             cluster.commit(SHARD, 1, 8);
-            assertThat(cluster.tally(cluster.leader(SHARD), SHARD).expiredAsOf())
-                    .isBetween(1L, System.currentTimeMillis() + 1_000);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+
+            cluster.stop(0);
+            DurableFiles.deleteTree(missedIt.resolve("group-0"));
+            var ledger = new DiskRecord(missedIt, cluster.config.clusterId(), 0);
+            ledger.setMark(Groups.CONTROL, DiskRecord.Mark.LOST);
+            ledger.save();
+            cluster.rollBack(0, missedIt);
+            cluster.start(0);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            assertThat(cluster.tally(0, SHARD).expiredAsOf()).isEqualTo(expiredAt);
         }
     }
 
     /** Nothing tells this from a power cut that server 0 did not survive. */
     @Test
     @Execution(CONCURRENT)
-    void aShardGoesOnOnceAllInDoubtHasExpiredAndTheControlGroupDoesNot() throws Exception {
-        var quick = new Schedule(false, 25, 10);
+    void aShardWaitsOnThoughAllThatIsInDoubtHasExpired() throws Exception {
+        var quick = new Schedule(false, 5, 2);
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG, quick)) {
             begin(cluster);
-            Optional<String> history = cluster.get(0).history();
             cluster.stop(2);
             Path snapshot = cluster.snapshot(1);
-            long kept = cluster.acknowledged(SHARD);
             cluster.commit(SHARD, 40, 100);
-            cluster.commit(Groups.CONTROL, 5, 100);
             cluster.stop(0, 1);
             cluster.rollBack(1, snapshot);
-            long lastInDoubt = quick.tickAt(System.currentTimeMillis()) + 2;
 
             cluster.start(1, 2);
-            await("the time left", () -> cluster.reports(1, " s more"));
-            cluster.forgetAfter(SHARD, kept);
-            cluster.commit(SHARD, 5, 8);
-            long expiredAsOf = cluster.tally(cluster.leader(SHARD), SHARD).expiredAsOf();
-            assertThat(quick.lastClosedAt(expiredAsOf) - Schedule.KEPT_TICKS - 2L * cluster.config.window())
-                    .isGreaterThanOrEqualTo(lastInDoubt);
-            assertThat(cluster.findLeader(Groups.CONTROL)).isEmpty();
+            await("a complaint", () -> cluster.waits(1));
+            Thread.sleep(600 * quick.tickMillis());
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
 
             cluster.start(0);
-            cluster.awaitWhole(Groups.CONTROL, 0, 1, 2);
             cluster.awaitWhole(SHARD, 0, 1, 2);
-            assertThat(cluster.get(1).history()).isEqualTo(history);
         }
     }
 

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -103,7 +102,7 @@ class StandstillTest {
 
     @Test
     @Execution(CONCURRENT)
-    void aBusyLeaderThatOutlivesItsFollowersLetsTheirWaitEnd() throws IOException {
+    void aBusyLeaderThatOutlivesItsFollowersGivesUpItsLead() {
         var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofSeconds(1));
         try (var cluster = new TestCluster(folder, 5, 1, tuning)) {
             cluster.startAll();
@@ -125,7 +124,7 @@ class StandstillTest {
                 return !cluster.get(leader).leads(SHARD);
             });
             await("the wait", () -> cluster.waits(followers[0]));
-            Files.createFile(cluster.disk(followers[0]).resolve("accept-loss"));
+            cluster.start(followers[1]);
             cluster.commit(SHARD, 1, 8);
             assertThat(cluster.tally(cluster.leader(SHARD), SHARD).count()).isEqualTo(6);
         }

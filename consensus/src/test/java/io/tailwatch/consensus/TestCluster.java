@@ -59,6 +59,8 @@ final class TestCluster implements AutoCloseable {
     private final Map<Integer, Long> acknowledged = new ConcurrentHashMap<>();
 
     private final Map<Integer, CompletableFuture<Void>> closing = new ConcurrentHashMap<>();
+    private final Set<Integer> expectedTrips = ConcurrentHashMap.newKeySet();
+    private final List<String> strayTrips = new CopyOnWriteArrayList<>();
     private final Relays relays = new Relays();
     private boolean relayed;
     private volatile Runnable beforeOpening = () -> {};
@@ -136,6 +138,21 @@ final class TestCluster implements AutoCloseable {
 
     boolean reports(int server, String problem) {
         return get(server).problems().toString().contains(problem);
+    }
+
+    /** Waits until the server has stopped itself, and gives the cause. */
+    String awaitTrip(int server) {
+        await("the stop of server " + server, () -> hasTripped(server));
+        expectedTrips.add(server);
+        return causeOfTrip(server);
+    }
+
+    private String causeOfTrip(int server) {
+        return networks.get(server).tripwire().whenTripped().join();
+    }
+
+    boolean hasTripped(int server) {
+        return networks.get(server).tripwire().isTripped();
     }
 
     boolean waits(int server) {
@@ -262,6 +279,9 @@ final class TestCluster implements AutoCloseable {
 
     /** The sockets close first, so the others see a crash. */
     void stop(int... servers) {
+        Arrays.stream(servers)
+                .filter(server -> hasTripped(server) && !expectedTrips.remove(server))
+                .forEach(server -> strayTrips.add(causeOfTrip(server)));
         Arrays.stream(servers).forEach(networks::stop);
         for (int server : servers) {
             closing.put(
@@ -350,6 +370,7 @@ final class TestCluster implements AutoCloseable {
         closing.keySet().forEach(this::disk);
         networks.close();
         relays.close();
+        assertThat(strayTrips).as("servers that stopped themselves").isEmpty();
         assertThat(everyTally)
                 .extracting(Tally::wrong)
                 .as("entries that came after a gap")

@@ -57,6 +57,20 @@ public final class Control {
 
     public void start() {
         view.start();
+        here.loop().every(Timing.CALL, this::checkMembers);
+    }
+
+    /** Every list of members was once committed. So one that is newer than a view which has caught up has been undone. */
+    private void checkMembers() {
+        long heard = here.liveness().memberList().version();
+        BooleanSupplier isAhead = () -> heard > view.clusterState().membership().version();
+        if (isAhead.getAsBoolean() && here.liveness().hasMajority()) {
+            Futures.ifSucceeds(submit(Command.NOTHING), _ -> {
+                if (isAhead.getAsBoolean()) {
+                    view.noteUndone();
+                }
+            });
+        }
     }
 
     public ControlView view() {
@@ -126,8 +140,8 @@ public final class Control {
     }
 
     /**
-     * The sender goes by the reply's version, which a view that a restore has undone has passed long ago. It would take
-     * itself for up to date, so it gets no such reply. A new leader may learn of the restore only as it commits.
+     * The sender goes by the reply's version, which a view that a rollback has undone has passed long ago. It would take
+     * itself for up to date, so it gets no such reply. A new leader may learn of the rollback only as it commits.
      */
     private CompletableFuture<byte[]> lead(LogPlace sendersView, byte[] command) {
         BooleanSupplier undone = () -> here.groups().wasUndone(Groups.CONTROL, sendersView);
@@ -137,7 +151,7 @@ public final class Control {
         return entries.add(command)
                 .thenCompose(reply -> undone.getAsBoolean()
                         ? CompletableFuture.failedFuture(
-                                new ChangeException(ChangeException.Kind.UNKNOWN, "the cluster has been restored"))
+                                new ChangeException(ChangeException.Kind.UNKNOWN, "the control group was rolled back"))
                         : CompletableFuture.completedFuture(
                                 inTerm(here.groups().applied(Groups.CONTROL).term(), reply)))
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof Groups.NotProposedException

@@ -68,7 +68,7 @@ final class ControlNews {
                             CompletableFuture<byte[]> snapshot = snapshot();
                             return here.groups().wasUndone(Groups.CONTROL, LogPlace.read(new ByteReader(request)))
                                     ? CompletableFuture.failedFuture(new ChangeException(
-                                            ChangeException.Kind.UNAVAILABLE, "the cluster has been restored"))
+                                            ChangeException.Kind.UNAVAILABLE, "the control group was rolled back"))
                                     : snapshot;
                         }));
         here.loop().every(Timing.CALL.dividedBy(2), this::answerAll);

@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
  * This server's copy of the control state. It follows a voter outside Raft, so a cluster of any size costs the
  * control group only a request for each server and change. Any thread may read it, with no lock. Listeners and futures
  * run on the control loop.
- *
  */
 public final class ControlView {
     private static final Logger LOG = LoggerFactory.getLogger(ControlView.class);
@@ -80,11 +79,6 @@ public final class ControlView {
                         && here.groups().leader(Groups.CONTROL).isPresent());
     }
 
-    /** In the form of a voter's checkpoint. It can take seconds. */
-    public byte[] snapshot() {
-        return shown.snapshot();
-    }
-
     public ClusterState clusterState() {
         return shown.clusterState();
     }
@@ -122,11 +116,15 @@ public final class ControlView {
     }
 
     /**
-     * Completes if the control group has gone on without some of what this view has shown, as after a restore. The view
-     * then stands still, since nothing that reads it can go back.
+     * Completes if the control group has gone on without changes that this server has seen, as after a rollback of its
+     * disks. The view then stands still, and the server must stop.
      */
     public CompletableFuture<Void> whenUndone() {
         return undone;
+    }
+
+    void noteUndone() {
+        undone.complete(null);
     }
 
     public long closed() {
@@ -155,7 +153,7 @@ public final class ControlView {
     /** Whether to take news from a voter that has got that far. One in an earlier term may hold what has been undone. */
     private boolean goesOnTo(LogPlace applied, boolean wasUndone) {
         if (wasUndone) {
-            undone.complete(null);
+            noteUndone();
         }
         if (undone.isDone() || applied.term() < reached.term()) {
             return false;

@@ -1,9 +1,6 @@
 package io.tailwatch.control;
 
-import io.tailwatch.consensus.Groups;
-import io.tailwatch.transport.ListVersion;
 import io.tailwatch.transport.Member;
-import io.tailwatch.transport.MemberList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +14,7 @@ import java.util.stream.Stream;
 /**
  * The cluster's servers.
  *
- * @param version rises with each change to {@code members}, and leaps when the cluster resumes
+ * @param version rises with each change to {@code members}
  * @param retiring members that are handing over their work
  * @param retired ids that may not be used again
  */
@@ -42,6 +39,14 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
                 .filter(member -> member.id() != joiner.id() && member.clashesWith(joiner))
                 .findFirst()
                 .map(member -> "server %d has one of those ports on %s".formatted(member.id(), member.host()));
+    }
+
+    /** The same for a new request. A server that is alone cannot tell that its disk is from before others came. */
+    public Optional<String> objectionToAdding(Member joiner) {
+        return members.stream().filter(member -> !member.joining()).count() == 1 && !isMember(joiner)
+                ? Optional.of("a cluster of one server does not grow. Found a larger one with --standby-of and switch"
+                        + " to it, or with --restore from a backup")
+                : objectionTo(joiner);
     }
 
     private boolean isMember(Member joiner) {
@@ -125,36 +130,9 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
                 plus(retired, id));
     }
 
-    /**
-     * The command that puts these members ahead of any list from a history that may have been given up. A restore from
-     * volume snapshots looks like a power cut, so that counts too.
-     */
-    public Optional<Command> reconciliation(MemberList heard, Groups groups) {
-        long least = leastVersion(groups);
-        return isOutdated(heard.version(), least)
-                ? Optional.of(new Command.ReconcileMembers(heard.version(), heard.members(), least))
-                : Optional.empty();
-    }
-
-    /** Whether no list from before the cluster last resumed can outdate this one, as far as this server knows. */
-    public boolean isSettled(Groups groups) {
-        return version >= leastVersion(groups);
-    }
-
-    /** A history that was given up may resume after the restore, so a known restore or loss counts before any resume. */
-    private long leastVersion(Groups groups) {
-        // The list may have taken over the break of a history that it outranked.
-        long brokenAtMillis = Math.max(groups.brokenAtMillis(), ListVersion.brokenAtMillis(version));
-        return ListVersion.of(brokenAtMillis, groups.resumedAtMillis(Groups.CONTROL));
-    }
-
-    private boolean isOutdated(long heardVersion, long leastVersion) {
-        return heardVersion > version || leastVersion > version;
-    }
-
-    /** A server that has just been added stays, though no list has it yet. */
+    /** For the entries of release 0.4.0, which must apply as they did. */
     Membership reconciled(Command.ReconcileMembers newest) {
-        if (!isOutdated(newest.heardVersion(), newest.brokenAtMillis())) {
+        if (newest.heardVersion() <= version && newest.brokenAtMillis() <= version) {
             return this;
         }
         Map<Integer, Member> kept = new TreeMap<>();

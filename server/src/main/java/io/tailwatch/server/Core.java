@@ -210,10 +210,9 @@ public final class Core implements Admin {
         return caughtUp && !view.isLeftBehind();
     }
 
-    /** Servers that were not restored are started once the others are ready, so the restored members must have won by then. */
     private boolean hasCaughtUp() {
         ClusterState state = view.clusterState();
-        return groups.ready() && !state.plans().isEmpty() && state.membership().isSettled(groups);
+        return groups.ready() && !state.plans().isEmpty();
     }
 
     /** Whether this server has had a region since it started, or has waited for one long enough. */
@@ -247,7 +246,7 @@ public final class Core implements Admin {
 
     @Override
     public CompletableFuture<Void> addMember(Member member) {
-        view.clusterState().membership().objectionTo(member).ifPresent(objection -> {
+        view.clusterState().membership().objectionToAdding(member).ifPresent(objection -> {
             throw new BadInputException(objection);
         });
         return control.submit(new Command.AddMember(member.withJoining(true)));

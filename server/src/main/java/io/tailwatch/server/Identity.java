@@ -54,14 +54,14 @@ record Identity(
                 secured || Files.exists(tokens) ? Tokens.read(tokens) : null);
     }
 
-    /** The added servers whose files lie beside the configuration. Only this server's own is needed. */
+    /** The added servers whose files lie beside the configuration. Others than its own are needed only after a move. */
     static List<Member> addedServers(Path configFile, ClusterConfig config, int self) {
         List<Member> added = new ArrayList<>();
         for (int id = config.members().size(); id <= self || Files.exists(memberFile(configFile, id)); id++) {
             try {
                 added.add(read(memberFile(configFile, id), Member.class));
             } catch (BadInputException _) {
-                // That server says itself where it is.
+                // The list of members has its address.
             }
         }
         return added;

@@ -22,9 +22,8 @@ final class Retirement {
 
     private static final Logger LOG = LoggerFactory.getLogger(Retirement.class);
 
-    private static final String LEFT_OUT = "this server is not a member: the cluster has gone on from a restore or an"
-            + " accepted loss that does not know it. It serves nothing, and its files are kept. Run add-server for its"
-            + " host, or switch it off";
+    private static final String LEFT_OUT =
+            "this server is not a member, and serves nothing. Run add-server for its host, or switch it off";
 
     /** What a member's view of the control state says of the caller. */
     private enum Standing {
@@ -53,7 +52,7 @@ final class Retirement {
         });
     }
 
-    /** Asks the next server in turn, while this one has no majority. A restore can undo a retirement. */
+    /** Asks the next server in turn, while this one has no majority. */
     void ask() {
         if (liveness.hasMajority()) {
             standing = Standing.MEMBER;

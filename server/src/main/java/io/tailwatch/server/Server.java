@@ -2,10 +2,10 @@ package io.tailwatch.server;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tailwatch.consensus.Advice;
 import io.tailwatch.consensus.DataLock;
 import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.consensus.RatisGroups;
-import io.tailwatch.control.ControlView;
 import io.tailwatch.control.steering.Warmth;
 import io.tailwatch.gateway.http.Gateway;
 import io.tailwatch.log.ShardedLog;
@@ -17,7 +17,6 @@ import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
-import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.transport.ClusterConfig;
@@ -25,8 +24,8 @@ import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Network;
+import io.tailwatch.transport.Tripwire;
 import io.vertx.core.Vertx;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -52,8 +51,9 @@ public final class Server implements AutoCloseable {
     /** What has been started, newest first. */
     private final ArrayDeque<AutoCloseable> started = new ArrayDeque<>();
 
+    private final CompletableFuture<String> stopped = new CompletableFuture<>();
+
     private volatile @Nullable Core core;
-    private boolean closed;
 
     private Server() {}
 
@@ -172,37 +172,33 @@ public final class Server implements AutoCloseable {
 
         secrets.followKeys(network, platform);
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));
+        Tripwire tripwire = network.tripwire();
         var _ = parts.control()
                 .view()
                 .whenUndone()
-                .thenRun(() -> Thread.ofPlatform().name("restart").start(() -> startAfresh(options)));
+                .thenRun(
+                        () -> tripwire.trip("the control group has gone on without changes that this server had seen"));
+        var _ = tripwire.whenTripped()
+                .thenAcceptAsync(
+                        cause -> {
+                            closeInTime();
+                            stopped.complete(Advice.afterTrip(cause, data));
+                        },
+                        Thread::startVirtualThread);
     }
 
-    /** Queries, maps, regions, results and streams all come from a control state that is lost, and none can go back. */
-    private synchronized void startAfresh(ServerOptions options) {
-        if (!closed) {
-            LOG.error("The control group has gone on without changes that this server had seen. It starts afresh");
-            closeParts();
-            own(DataLock.forServer(options.data()));
-            setAside(core().control().view(), options.data());
-            assemble(Identity.read(options), options);
-        }
-    }
-
-    /** Beside the lost replicas, so that it is reported as they are: in {@code problems}, until it is moved away. */
-    private static void setAside(ControlView lost, Path data) {
-        Path folder = data.resolve("raft").resolve("lost-queries-" + System.currentTimeMillis());
-        try {
-            DurableFiles.createFolder(folder);
-            DurableFiles.replace(folder.resolve("control-state"), lost.snapshot());
-        } catch (IOException failure) {
-            LOG.error("The lost queries could not be kept in {}", folder, failure);
-        }
+    /** Completes if this server has met another history, and has closed itself. It gives the cause, and what to do. */
+    public CompletableFuture<String> whenStopped() {
+        return stopped.copy();
     }
 
     /** Gives this server's work to the others, and closes it. Returns in time to exit within 25 s, even if its disk hangs. */
     public void stop() {
         core().leave().completeOnTimeout(null, LEAVE_SECONDS, TimeUnit.SECONDS).join();
+        closeInTime();
+    }
+
+    private void closeInTime() {
         CompletableFuture.runAsync(this::close, Thread::startVirtualThread)
                 .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)
                 .join();
@@ -221,11 +217,6 @@ public final class Server implements AutoCloseable {
     /** Stops at once, which the others take for a crash. */
     @Override
     public synchronized void close() {
-        closed = true;
-        closeParts();
-    }
-
-    private void closeParts() {
         while (!started.isEmpty()) {
             try {
                 started.pop().close();

@@ -14,15 +14,17 @@ final class Callers implements Connection.Listener {
     private final Hello hello;
     private final Founding founding;
     private final FailureDetector detector;
+    private final Tripwire tripwire;
     private final Handlers handlers;
     private final Map<Connection, Hello> open = new HashMap<>();
 
-    Callers(Context thread, Hello hello, Founding founding, Handlers handlers, FailureDetector detector) {
+    Callers(Context thread, Hello hello, Links links, Handlers handlers) {
         this.handlers = handlers;
         this.thread = thread;
         this.hello = hello;
-        this.founding = founding;
-        this.detector = detector;
+        founding = links.founding;
+        detector = links.detector;
+        tripwire = links.tripwire;
     }
 
     void accept(NetSocket socket) {
@@ -41,7 +43,9 @@ final class Callers implements Connection.Listener {
         }
         if (founding.objectionTo(theirs).isPresent()) {
             if (Objects.equals(theirs.misses(), hello.server())) {
-                founding.noteDisplaced();
+                // It ran in that cluster before. A stray server, or a cluster that only tries to add it, stops nothing.
+                tripwire.trip("the cluster was founded twice, and server %d counts this one in the other founding"
+                        .formatted(theirs.server()));
             }
             return false;
         }

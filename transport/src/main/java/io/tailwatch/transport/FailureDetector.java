@@ -107,11 +107,6 @@ public final class FailureDetector implements Liveness {
         }
     }
 
-    /** A member is sought at another address. */
-    void relocate() {
-        newestList.updateAndGet(this::located);
-    }
-
     @Override
     public boolean hasMajority() {
         return nanos.getAsLong() - majorityUntil < 0 && !time.hasGoneBack();
@@ -230,28 +225,17 @@ public final class FailureDetector implements Liveness {
         stalls.expect(2 * SILENCE / 3 + STEP);
     }
 
-    /** A retired server runs on, and its list may be from a history that a restore has given up. */
-    void offer(int sender, MemberList offered) {
-        if (offered.has(sender)) {
-            outrankIfUndone(sender, offered.version(), offered.joining().contains(self));
-            setMembers(offered.version(), offered.members());
+    private void offer(int sender, MemberList offered) {
+        if (!offered.has(sender)) {
+            return;
         }
-    }
-
-    /**
-     * Going back to volume snapshots notes no break, yet it undoes the breaks that came after them. It shows in a server
-     * that our history never had, though its list resumed before ours. Our list then takes over that break.
-     *
-     * @param addsThisServer the sender's cluster is adding this server, so the operator has chosen that history
-     */
-    void outrankIfUndone(int sender, long version, boolean addsThisServer) {
         MemberList own = newestList();
-        long raised = ListVersion.of(ListVersion.brokenAtMillis(version), ListVersion.resumedAtMillis(own.version()));
-        // A server with a lower id may have been retired before this one was added.
-        boolean isStranger = !setup.links().knewAtStart(sender)
-                && (own.has(sender) ? own.joining().contains(sender) : sender > self);
-        if (version > own.version() && raised > version && isStranger && !addsThisServer) {
-            setMembers(raised, own.members());
+        boolean isBlank = own.version() == 0 && !setup.links().hadHistory();
+        if (!isBlank && own.countsOnly(self)) {
+            // It may have run alone, and its logs then differ from the others' under the same terms.
+            setup.links().trip("this disk is from before the cluster grew, as server " + sender + " shows");
+        } else if (isBlank || own.heeds(sender, offered, self)) {
+            setMembers(offered.version(), offered.members());
         }
     }
 
@@ -274,7 +258,9 @@ public final class FailureDetector implements Liveness {
         peer.timeRoundTrip(stalls.listeningSince(now));
         time.hear(peer, now);
         announcements.read(beat.news());
-        for (int i = 0; i < beat.ages().length && beat.membersVersion() == list.version(); i++) {
+        boolean sameList = beat.membersVersion() == list.version()
+                && beat.ages().length == list.members().size();
+        for (int i = 0; i < beat.ages().length && sameList; i++) {
             PeerWatch other = byId.get(list.members().get(i).id());
             int age = Byte.toUnsignedInt(beat.ages()[i]);
             if (other != null && age != UNKNOWN_AGE) {
@@ -404,8 +390,7 @@ public final class FailureDetector implements Liveness {
         long age = ages[Math.min(list.majority() - 1, peers.size())];
         boolean enough = age < LEASE
                 && peers.size() < list.members().size()
-                && setup.links().knowsTheMembers()
-                && !setup.links().isDisplaced();
+                && !setup.links().isTripped();
         if (enough) {
             time.update(now, peers, list.majority(), turn || !report.hasMajority());
         }

@@ -18,9 +18,6 @@ public final class Founding {
 
     private final AtomicReference<@Nullable String> id;
     private final Map<Integer, Long> strangerMetAt = new ConcurrentSkipListMap<>();
-    private volatile boolean displaced;
-    private volatile long displacedAt;
-    private volatile Runnable onDisplacedChange = () -> {};
 
     public Founding(@Nullable String id) {
         this.id = new AtomicReference<>(id);
@@ -41,47 +38,11 @@ public final class Founding {
                 .filter(met -> now - met.getValue() < REMEMBERED_NANOS)
                 .map(Map.Entry::getKey)
                 .toList();
-        return strangers.isEmpty() && !isDisplaced()
+        return strangers.isEmpty()
                 ? Optional.empty()
-                : Optional.of((strangers.isEmpty() ? "other servers" : "servers " + strangers)
-                        + " have another history: the cluster was founded twice, and the"
+                : Optional.of("servers " + strangers + " have another history: the cluster was founded twice, and the"
                         + " two take nothing from each other. Stop the servers of the one that is not wanted, and"
-                        + " start them with empty data folders"
-                        + (isDisplaced()
-                                ? ". This server serves nothing, since it was one of theirs. If its history is the one to keep, delete "
-                                        + DisplacedFile.PATH + " in its data folder and restart it"
-                                : ""));
-    }
-
-    /**
-     * Whether a working cluster of another founding has counted this server, at this address, as its own. The server ran there
-     * before, so its present founding is most likely the mistake. A stray server, or a cluster that only tries to add it, stops nothing.
-     */
-    boolean isDisplaced() {
-        return displaced;
-    }
-
-    void noteDisplaced() {
-        displacedAt = System.nanoTime();
-        setDisplaced(true);
-    }
-
-    /** Staying out then protects nothing. So a true disk that returned among servers founded by mistake serves again with the others. */
-    void noteMajorityServes() {
-        if (System.nanoTime() - displacedAt >= REMEMBERED_NANOS) {
-            setDisplaced(false);
-        }
-    }
-
-    void onDisplacedChange(Runnable listener) {
-        onDisplacedChange = listener;
-    }
-
-    private void setDisplaced(boolean now) {
-        if (displaced != now) {
-            displaced = now;
-            onDisplacedChange.run();
-        }
+                        + " start them with empty data folders");
     }
 
     /** Takes the other's founding if this server has none. */

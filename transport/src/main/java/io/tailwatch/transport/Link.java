@@ -38,7 +38,6 @@ final class Link implements Connection.Listener {
     private @Nullable Connection connection;
 
     private boolean dialling;
-    private boolean hasOpened;
     private boolean refused;
     private boolean retired;
     private long nextDialNanos;
@@ -59,10 +58,6 @@ final class Link implements Connection.Listener {
 
     boolean isOpen() {
         return connection != null;
-    }
-
-    boolean hasOpened() {
-        return hasOpened;
     }
 
     boolean isQuietFor(long nanos) {
@@ -169,14 +164,10 @@ final class Link implements Connection.Listener {
         }
         links.detector.connected(peer.id());
         connection = fresh;
-        hasOpened = true;
         dialling = false;
         lastObjection = "";
         openedNanos = links.nanos();
         List.copyOf(calls.values()).forEach(call -> fresh.send(call.request()));
-        if (!hello.bulk()) {
-            links.rollCall.ask(peer.id(), this);
-        }
         return true;
     }
 

@@ -18,13 +18,13 @@ import java.util.function.LongSupplier;
 final class Links implements NoteLinks {
     final FailureDetector detector;
     final Founding founding;
-    final RollCall rollCall;
-    final Whereabouts whereabouts;
+    final Tripwire tripwire = new Tripwire();
 
     private final Vertx vertx;
     private final NetClient client;
     private final Hello hello;
-    private final List<Member> known;
+    private final Relocations relocations;
+    private final boolean hadHistory;
     private final LongSupplier nanos;
     private final Map<Integer, Route> byServer = new HashMap<>();
     private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
@@ -35,8 +35,7 @@ final class Links implements NoteLinks {
             NetClient client,
             Hello hello,
             Founding founding,
-            Whereabouts whereabouts,
-            List<Member> known,
+            Relocations relocations,
             LongSupplier nanos,
             Function<NoteLinks, FailureDetector> newDetector) {
         this.vertx = vertx;
@@ -44,17 +43,14 @@ final class Links implements NoteLinks {
         this.hello = hello;
         this.nanos = nanos;
         this.founding = founding;
-        this.whereabouts = whereabouts;
-        this.known = known;
+        this.relocations = relocations;
+        hadHistory = founding.id() != null;
         detector = newDetector.apply(this);
-        rollCall = new RollCall(this, hello, known);
     }
 
     @Override
     public void send(int server, byte[] note) {
-        if (!rollCall.doubtsTheMembers()) {
-            to(server).ifPresent(route -> route.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
-        }
+        to(server).ifPresent(route -> route.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
     }
 
     @Override
@@ -78,24 +74,24 @@ final class Links implements NoteLinks {
     }
 
     @Override
-    public boolean isDisplaced() {
-        return founding.isDisplaced();
+    public boolean hadHistory() {
+        return hadHistory;
     }
 
     @Override
-    public boolean knowsTheMembers() {
-        return rollCall.hasHeardEnough();
+    public void trip(String why) {
+        tripwire.trip(why);
     }
 
     @Override
-    public boolean knewAtStart(int server) {
-        return known.stream().anyMatch(member -> member.id() == server);
+    public boolean isTripped() {
+        return tripwire.isTripped();
     }
 
     /** On any thread. */
     @Override
     public Member locate(Member member) {
-        return whereabouts.locate(member);
+        return relocations.locate(member);
     }
 
     /** Whether this server has a majority of members among which that one is counted. */
@@ -112,15 +108,6 @@ final class Links implements NoteLinks {
         follow(detector.members());
         long now = nanos();
         byServer.forEach((server, route) -> route.step(now, overdue.remove(server) && detector.isUp(server)));
-        rollCall.step(members);
-        if (founding.isDisplaced() && majorityServes()) {
-            founding.noteMajorityServes();
-        }
-    }
-
-    private boolean majorityServes() {
-        List<Member> counted = detector.counted();
-        return counted.stream().filter(member -> detector.isUp(member.id())).count() > counted.size() / 2;
     }
 
     Optional<Route> to(int server) {

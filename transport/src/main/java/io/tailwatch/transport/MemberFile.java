@@ -8,14 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the newest member list with the replicas, which are all that a backup needs. Peers repeat it if it is lost. */
+/** Keeps the newest member list with the replicas. Peers repeat it if it is lost. */
 final class MemberFile {
     private record Stored(int format, String clusterId, MemberList list, long checksum) {}
 
@@ -25,10 +23,7 @@ final class MemberFile {
     private final Path folder;
     private final Path file;
 
-    /** Every server that has been in a list, for {@link RollCall}. */
-    private final Path knownFile;
-
-    /** The added servers that were found at other addresses than the list's, for {@link Whereabouts}. */
+    /** Release 0.4.0 searched for added servers that had moved, and kept here where it found them. */
     private final Path movedFile;
 
     /** Where releases up to 0.3.0 kept it. */
@@ -40,7 +35,6 @@ final class MemberFile {
     MemberFile(Path dataDir, ClusterConfig config) {
         folder = dataDir.resolve("raft");
         file = folder.resolve("members.json");
-        knownFile = folder.resolve("known-servers.json");
         movedFile = folder.resolve("moved-servers.json");
         formerFile = dataDir.resolve("members.json");
         this.config = config;
@@ -55,29 +49,8 @@ final class MemberFile {
         return former;
     }
 
-    /** The founders, and the servers of every list that was saved, retired or not. */
-    List<Member> everyKnown() {
-        return knownWith(List.of());
-    }
-
     List<Member> moved() {
         return readIfSound(movedFile).map(MemberList::members).orElse(List.of());
-    }
-
-    synchronized void saveMoved(List<Member> servers) {
-        try {
-            DurableFiles.createFolder(folder);
-            DurableFiles.replace(movedFile, Json.write(stored(new MemberList(0, servers))));
-        } catch (IOException e) {
-            LOG.warn("Could not write {}: {}", movedFile, e.toString());
-        }
-    }
-
-    private List<Member> knownWith(List<Member> later) {
-        Map<Integer, Member> byId = new TreeMap<>();
-        List.of(read(knownFile).members(), read(file).members(), later, config.members())
-                .forEach(members -> members.forEach(member -> byId.put(member.id(), member)));
-        return List.copyOf(byId.values());
     }
 
     private MemberList read(Path from) {
@@ -105,10 +78,6 @@ final class MemberFile {
         }
         try {
             DurableFiles.createFolder(folder);
-            List<Member> known = knownWith(list.members());
-            if (known.size() > list.members().size()) {
-                DurableFiles.replace(knownFile, Json.write(stored(new MemberList(list.version(), known))));
-            }
             DurableFiles.replace(file, Json.write(stored(list)));
             savedVersion = list.version();
             Files.deleteIfExists(formerFile);

@@ -15,6 +15,19 @@ public record MemberList(long version, List<Member> members) {
         return members.stream().anyMatch(member -> member.id() == id);
     }
 
+    /**
+     * Whether a server with this list takes a newer one from that sender. A retired server may run on from an old snapshot,
+     * so the sender must be a member, unless every other member has been replaced by a later one.
+     */
+    boolean heeds(int sender, MemberList newer, int self) {
+        int latest = members.getLast().id();
+        return has(sender) || newer.members.stream().allMatch(member -> member.id() == self || member.id() > latest);
+    }
+
+    boolean countsOnly(int id) {
+        return members.stream().allMatch(member -> member.joining() == (member.id() != id));
+    }
+
     int majority() {
         return (int) members.stream().filter(member -> !member.joining()).count() / 2 + 1;
     }

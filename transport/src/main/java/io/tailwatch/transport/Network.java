@@ -75,7 +75,7 @@ public final class Network implements Peers, AutoCloseable {
             String graphFingerprint,
             @Nullable Keys keys,
             InstantSource wall) {
-        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, new Founding(null), List.of(member));
+        this(vertx, config, member, dataDir, graphFingerprint, keys, wall, new Founding(null), List.of());
     }
 
     /**
@@ -117,7 +117,6 @@ public final class Network implements Peers, AutoCloseable {
         loop.exceptionHandler(bug ->
                 Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), bug));
         Consumer<MemberList> save = list -> memberWriter.execute(() -> memberFile.save(list));
-        DisplacedFile.keep(founding, dataDir, memberWriter);
         // Vert.x would look a name up again at every dial, on the network thread.
         InetAddress own = ListenAddress.resolve(member.host());
         server = vertx.createNetServer(SocketOptions.listening(own, member.peerPort(), keys));
@@ -127,13 +126,7 @@ public final class Network implements Peers, AutoCloseable {
                 client,
                 hello,
                 founding,
-                new Whereabouts(
-                        hello,
-                        config.members(),
-                        described,
-                        memberFile.moved(),
-                        moved -> memberWriter.execute(() -> memberFile.saveMoved(moved))),
-                memberFile.everyKnown(),
+                Relocations.of(config, described, memberFile, id -> founding.id() == null || saved.has(id)),
                 nanos,
                 notes -> new FailureDetector(
                         new FailureDetector.Setup(
@@ -143,10 +136,9 @@ public final class Network implements Peers, AutoCloseable {
                         ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)));
         detector = links.detector;
         handlers = new Handlers(self);
-        callers = new Callers(loop, hello, founding, handlers, detector);
+        callers = new Callers(loop, hello, links, handlers);
         Route.serveDetours(this);
         Bridges.serve(handlers);
-        links.rollCall.serve(handlers);
         try {
             await(this::listen);
         } catch (CompletionException e) {
@@ -173,6 +165,10 @@ public final class Network implements Peers, AutoCloseable {
 
     public Founding founding() {
         return links.founding;
+    }
+
+    public Tripwire tripwire() {
+        return links.tripwire;
     }
 
     public Liveness liveness() {
@@ -235,8 +231,6 @@ public final class Network implements Peers, AutoCloseable {
             thread.owner().cancelTimer(stepTimer);
             detector.stop();
             links.follow(List.of());
-            links.rollCall.close();
-            links.whereabouts.close();
             return server.close().eventually(client::close).onComplete(_ -> callers.closeAll());
         });
         CompletableFuture.runAsync(() -> {}, memberWriter)

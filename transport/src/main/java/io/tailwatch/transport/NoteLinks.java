@@ -8,19 +8,16 @@ public interface NoteLinks {
     /** Whether that server's machine turns connections away, as it does once the process has ended. */
     boolean refuses(int server);
 
-    /** See {@link Founding#isDisplaced}. */
-    default boolean isDisplaced() {
+    /** Whether this server's disk had a history when it started. */
+    default boolean hadHistory() {
         return false;
     }
 
-    /** See {@link RollCall#hasHeardEnough}. */
-    default boolean knowsTheMembers() {
-        return true;
-    }
+    /** See {@link Tripwire#trip}. */
+    default void trip(String why) {}
 
-    /** Whether that server had been in any of this one's lists of members when this one started. */
-    default boolean knewAtStart(int server) {
-        return true;
+    default boolean isTripped() {
+        return false;
     }
 
     /** The member at the address where this server finds it. */

@@ -25,8 +25,7 @@ public enum Topic {
     CONTROL_SNAPSHOT(true),
     IS_RETIRED(false),
     BRIDGED(false),
-    BULK_BRIDGED(true),
-    MEMBERS(false);
+    BULK_BRIDGED(true);
 
     private final boolean bulk;
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,50 +46,17 @@ class FoundingTest {
     }
 
     @Test
-    void aSecondFoundingStaysOutOnceTheFirstHasCountedItsServer() throws IOException {
+    void aSecondFoundingStopsOnceTheFirstHasCountedItsServer() {
         Network second = startAlone();
         Network first = networks.start(config, config.members().get(1), new Founding("first"));
         await("the report", () -> second.founding().problem().isPresent());
-        assertThat(second.founding().isDisplaced()).as("by a stray server").isFalse();
+        assertThat(second.tripwire().isTripped()).as("by a stray server").isFalse();
 
         networks.start(config, config.members().get(2), new Founding("first"));
         await("its stop", () -> !second.liveness().hasMajority());
-        assertThat(second.founding().problem().orElseThrow()).contains("serves nothing");
+        assertThat(second.tripwire().whenTripped().getNow("")).contains("founded twice");
         await("the first goes on", () -> first.liveness().hasMajority());
-        networks.stop(1);
-        networks.stop(2);
-        assertNoMajorityFor(second, Duration.ofSeconds(6));
-
-        networks.stop(0);
-        Network restarted = networks.start(config, config.members().get(0), new Founding("alone"));
-        assertNoMajorityFor(restarted, Duration.ofSeconds(1));
-        assertThat(restarted.founding().problem().orElseThrow()).contains("serves nothing", "raft/displaced");
-
-        networks.stop(0);
-        Files.delete(networks.dataDir(0).resolve("raft/displaced"));
-        startAlone();
-    }
-
-    @Test
-    void aTrueDiskThatReturnedAmongServersFoundedByMistakeServesAgainWithTheOthers() {
-        List<Member> others = config.members().subList(1, 3);
-        others.forEach(member -> networks.start(config, member, new Founding("mistake")));
-        Network returned = networks.start(config, config.members().get(0), new Founding("true"));
-        Path file = networks.dataDir(0).resolve("raft/displaced");
-        await("its stop", () -> Files.exists(file));
-
-        others.forEach(member -> networks.stop(member.id()));
-        others.forEach(member -> networks.start(config, member, new Founding("true")));
-
-        await("its return", () -> returned.liveness().hasMajority() && Files.notExists(file));
-    }
-
-    private static void assertNoMajorityFor(Network server, Duration time) {
-        long until = System.nanoTime() + time.toNanos();
-        await("that time", () -> {
-            assertThat(server.liveness().hasMajority()).isFalse();
-            return System.nanoTime() - until > 0;
-        });
+        assertThat(first.tripwire().isTripped()).isFalse();
     }
 
     @Test
@@ -104,7 +70,7 @@ class FoundingTest {
 
         long until = System.nanoTime() + Duration.ofSeconds(3).toNanos();
         await("some more calls", () -> {
-            assertThat(real.founding().isDisplaced()).isFalse();
+            assertThat(real.tripwire().isTripped()).isFalse();
             return real.founding().problem().isPresent() && System.nanoTime() - until > 0;
         });
     }

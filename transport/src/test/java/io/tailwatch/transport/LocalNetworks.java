@@ -74,14 +74,10 @@ public final class LocalNetworks implements AutoCloseable {
     }
 
     public Network start(ClusterConfig config, Member self, Founding founding) {
-        return start(config, self, founding, List.of(self));
+        return start(config, self, founding, List.of());
     }
 
-    Network start(ClusterConfig config, Member self, List<Member> described) {
-        return start(config, self, new Founding(null), described);
-    }
-
-    private Network start(ClusterConfig config, Member self, Founding founding, List<Member> described) {
+    Network start(ClusterConfig config, Member self, Founding founding, List<Member> described) {
         return run(new Network(
                 vertx(self.id()),
                 config,
@@ -108,7 +104,7 @@ public final class LocalNetworks implements AutoCloseable {
                 null,
                 wall,
                 new Founding(null),
-                List.of(self),
+                List.of(),
                 clock::nanos));
     }
 

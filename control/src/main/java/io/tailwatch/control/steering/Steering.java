@@ -159,14 +159,7 @@ public final class Steering {
     }
 
     private void lead(ClusterState state) {
-        // First, so that a server which has a region after a restart also has the members.
-        attend(
-                Duty.MEMBERS,
-                () -> state.membership()
-                        .reconciliation(parts.liveness.memberList(), parts.groups)
-                        .or(() -> joined(state))
-                        .or(() -> retired(state))
-                        .map(this::commit));
+        attend(Duty.MEMBERS, () -> joined(state).or(() -> retired(state)).map(this::commit));
         attend(Duty.MAPS, () -> maps.next(state, parts.platform.nanos()).map(this::makeMap));
         // Before the ticks, since each of those extends the leases.
         attend(Duty.SHARDS, () -> commitAll(renewals.next(state, parts.platform.nanos())));

@@ -4,7 +4,6 @@ import static io.tailwatch.transport.LocalNetworks.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tailwatch.control.ControlView;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.GraphFolder;
@@ -19,14 +18,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -34,8 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Whole servers on real sockets and disks, of which two are restored from a backup while the third runs on. */
-class RestoredClusterTest {
+/** Whole servers on real sockets and disks, whose disks go back to copies while something remembers what came later. */
+class UndoneClusterTest {
     private ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.MANUAL);
     private final Map<Integer, Server> running = new TreeMap<>();
     private final Relays relays = new Relays();
@@ -52,52 +49,8 @@ class RestoredClusterTest {
     }
 
     @Test
-    void aServerThatWasOnlyCutOffEndsOnTheSurvivingHistory() throws IOException {
-        GraphFolder.write(CityGenerator.generate(200, 3), folder.resolve("graph"));
-        start(0, 1, 2);
-        addQuery(0, 1);
-        String before = get(2, "/v1/status").path("history").asText();
-        stop(0, 1, 2);
-        for (int server = 0; server < 2; server++) {
-            copy(raft(server), folder.resolve("backup-" + server));
-        }
-        start(0, 1, 2);
-        for (int query = 100; query < 130; query++) {
-            addQuery(2, query);
-        }
-        assertThat(get(2, "/v1/status").path("history").asText()).isEqualTo(before);
-
-        stop(0, 1);
-        for (int server = 0; server < 2; server++) {
-            relays.cut(server, 2);
-            relays.cut(2, server);
-            DurableFiles.deleteTree(raft(server));
-            copy(folder.resolve("backup-" + server), raft(server));
-            Files.createFile(raft(server).resolve("accept-loss"));
-        }
-        start(0, 1);
-        addQuery(0, 2);
-        relays.heal();
-
-        // Not by HTTP, where each read commits an entry, until the versions have met.
-        await("a view without the lost queries", () -> {
-            ControlView view = running.get(2).core().control().view();
-            return view.isRider(2) && !view.isRider(100);
-        });
-        await("the new query on server 2", () -> get(2, "/v1/queries/2").has("rider"));
-        assertThat(get(2, "/v1/queries").findValuesAsText("query")).containsExactlyInAnyOrder("1", "2");
-        addQuery(2, 3);
-        await("one new history", () -> {
-            JsonNode history = get(2, "/v1/status").path("history");
-            return history.equals(get(0, "/v1/status").path("history"))
-                    && !history.asText().equals(before);
-        });
-        await("the report", () -> get(2, "/v1/status").toString().contains("saved data was lost"));
-    }
-
-    @Test
     @Timeout(300)
-    void aServerWithNoReplicaReportsItsLostQueriesAndEndsTheirStreams() throws IOException, InterruptedException {
+    void aServerWithNoReplicaStopsAndEndsTheStreamsOfItsLostQueries() throws IOException, InterruptedException {
         config = LocalNetworks.config(6, 1, 6, Schedule.MANUAL);
         GraphFolder.write(CityGenerator.generate(200, 3), folder.resolve("graph"));
         int[] all = IntStream.range(0, 6).toArray();
@@ -108,58 +61,46 @@ class RestoredClusterTest {
                 .filter(server -> Files.notExists(raft(server).resolve("group-0")))
                 .findFirst()
                 .orElseThrow();
-        int[] restored = IntStream.of(all).filter(id -> id != bystander).toArray();
-        for (int server : restored) {
-            copy(raft(server), folder.resolve("backup-" + server));
+        int[] others = IntStream.of(all).filter(id -> id != bystander).toArray();
+        for (int server : others) {
+            copy(raft(server), folder.resolve("copy-" + server));
         }
         start(all);
         for (int query = 100; query < 130; query++) {
             addQuery(bystander, query);
         }
-        assertThat(get(bystander, "/v1/status").path("restored_ms").asLong(-1)).isZero();
         HttpRequest results = request(bystander, "/v1/queries/100/results").build();
         HttpResponse<Stream<String>> stream = http.send(results, HttpResponse.BodyHandlers.ofLines());
         assertThat(stream.statusCode()).isEqualTo(200);
 
-        stop(restored);
-        for (int server : restored) {
+        stop(others);
+        for (int server : others) {
+            // Or it would tell them that their copies are outdated.
+            relays.cut(server, bystander);
+            relays.cut(bystander, server);
             DurableFiles.deleteTree(raft(server));
-            copy(folder.resolve("backup-" + server), raft(server));
-            Files.createFile(raft(server).resolve("accept-loss"));
+            copy(folder.resolve("copy-" + server), raft(server));
         }
-        start(restored);
+        start(others);
+        addQuery(others[0], 2);
+        relays.heal();
 
-        // 204 would say that the query had run its course.
-        await("the stream's refusal", () -> {
-            int status = http.sendAsync(results, HttpResponse.BodyHandlers.discarding())
-                    .handle((reply, failure) -> failure == null ? reply.statusCode() : 503)
-                    .join();
-            assertThat(status).isIn(404, 503, 504);
-            return status == 404;
-        });
+        assertThat(running.get(bystander).whenStopped().join())
+                .contains("has gone on without", "backup --data " + folder.resolve("data-" + bystander));
         assertThat(stream.body()).noneMatch(line -> line.startsWith("data:"));
-        Supplier<String> problems =
-                () -> get(bystander, "/v1/status").path("problems").toString();
-        await("the report", () -> problems.get().matches(".*saved data was lost[^\"]*lost-queries-.*"));
-        await(
-                "the time of the restore",
-                () -> get(bystander, "/v1/status").path("restored_ms").asLong() > 0);
-
-        try (var kept = Files.newDirectoryStream(raft(bystander), "lost-*")) {
-            for (Path lost : kept) {
-                Files.move(lost, folder.resolve(lost.getFileName()));
-            }
-        }
-        await("the end of the report", () -> problems.get().equals("[]"));
+        assertThat(get(bystander, "/v1/status").isMissingNode()).isTrue();
+        assertThat(IntStream.of(others))
+                .noneMatch(id -> running.get(id).whenStopped().isDone());
     }
 
     @Test
-    void theControlGroupTakesUpMembersThatOnlyTheServersRemember() throws IOException {
+    @Timeout(300)
+    void aListOfMembersThatTheControlGroupHasForgottenStopsItsServer() throws IOException {
         GraphFolder.write(CityGenerator.generate(200, 3), folder.resolve("graph"));
         start(0, 1, 2);
         addQuery(0, 1);
         stop(0, 1, 2);
-        // As a server that was not restored would have spread it.
+        // As a server that was not rolled back would have spread it.
         List<Member> remembered = Stream.concat(
                         config.members().stream(),
                         Stream.of(LocalNetworks.member(3).withJoining(true)))
@@ -171,11 +112,7 @@ class RestoredClusterTest {
         }
 
         start(0, 1, 2);
-        String added = new String(Json.write(LocalNetworks.member(4)), StandardCharsets.UTF_8);
-        await("server 4 among the members", () -> {
-            var _ = call(request(0, "/v1/members").POST(HttpRequest.BodyPublishers.ofString(added)));
-            return get(1, "/v1/status").path("servers").findValuesAsText("id").equals(List.of("0", "1", "2", "3", "4"));
-        });
+        assertThat(running.get(0).whenStopped().join()).contains("the control group has gone on without changes");
     }
 
     private void addQuery(int server, int query) {

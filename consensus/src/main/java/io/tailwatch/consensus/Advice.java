@@ -1,0 +1,33 @@
+package io.tailwatch.consensus;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** What an operator is told where only a new cluster can go on. */
+public final class Advice {
+    private Advice() {}
+
+    public static String afterTrip(String cause, Path dataDir) {
+        return ("%s. A server never chooses between two histories, and its files are kept. To go on with the other servers'"
+                        + " history, start this one with an empty data folder. To go on with its own, or if they all stop, %s")
+                .formatted(cause, restoreFrom(dataDir.toString()));
+    }
+
+    /** @param last of this server's replica, if it has one */
+    static String withoutControl(List<Integer> voters, Path dataDir, Optional<TermIndex> last) {
+        return "the control group waits for enough of its voters %s with their own disks. If those are gone for good, %s. %s"
+                .formatted(
+                        voters,
+                        restoreFrom(last.isPresent() ? dataDir.toString() : "DIR"),
+                        last.map(entry -> "Back up the survivor that is furthest: this one is at term %d, entry %d"
+                                        .formatted(entry.getTerm(), entry.getIndex()))
+                                .orElse("This server has no replica of it, so DIR is a surviving voter's data folder"));
+    }
+
+    private static String restoreFrom(String dataDir) {
+        return "stop every server, run `tailwatch backup --data %s --out FILE`,".formatted(dataDir)
+                + " and found a new cluster with `tailwatch init … --restore FILE` or `tailwatch cluster … --restore FILE`";
+    }
+}
