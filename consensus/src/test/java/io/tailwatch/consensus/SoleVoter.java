@@ -17,6 +17,9 @@ public final class SoleVoter implements HostedGroups {
     /** Groups that have no leader, and no replica that answers. */
     public final Set<Integer> leaderless;
 
+    /** Groups that this server is taken to lead, and does not. */
+    public final Set<Integer> deposed = new HashSet<>();
+
     public boolean leads;
     public final Set<Integer> replaying = new HashSet<>();
     public List<Run> founders = List.of();
@@ -68,7 +71,7 @@ public final class SoleVoter implements HostedGroups {
 
     @Override
     public boolean leads(int group) {
-        return leads && !leaderless.contains(group);
+        return leads && !leaderless.contains(group) && !deposed.contains(group);
     }
 
     @Override

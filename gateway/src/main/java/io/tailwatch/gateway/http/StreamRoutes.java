@@ -160,10 +160,13 @@ final class StreamRoutes {
         }
         String opening = EventSources.sent(request) ? EventSources.RECONNECT_SOON : "";
         OptionalLong next = parts.streams().nextTick();
-        new Ownership(parts)
-                .requireStream(Math.max(
-                        subscription.fromTick().orElse(next.orElse(0)),
-                        subscription.subject().firstTick()));
+        long firstTick = Math.max(
+                subscription.fromTick().orElse(next.orElse(0)),
+                subscription.subject().firstTick());
+        new Ownership(parts).requireStream(firstTick);
+        if (parts.streams().standsStillAt(firstTick, subscription.subject())) {
+            throw new Refusal(503, "this server has no results to stream; try another server");
+        }
         // A subscriber that named a tick names it again when it reconnects. Any other has to be told which it got.
         if (subscription.fromTick().isEmpty() && next.isPresent()) {
             Subject subject = subscription.subject();

@@ -24,6 +24,7 @@ final class StreamMeters {
         TOO_SLOW,
         TOO_LARGE,
         NO_MAJORITY,
+        NO_TICKS,
         MOVED
     }
 

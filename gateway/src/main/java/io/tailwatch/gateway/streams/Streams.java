@@ -55,6 +55,7 @@ public final class Streams {
     private final List<Subscriber> all = new ArrayList<>();
     private Loop.@Nullable Timer sweeps;
     private long sweptNanos;
+    private volatile long lastToBeHad = Long.MAX_VALUE;
 
     /** @param loop the one that the source works on */
     public Streams(
@@ -84,6 +85,20 @@ public final class Streams {
                 : OptionalLong.of(Math.max(
                         parts.schedule().lastClosedAt(parts.liveness().nowMillis()) + 1,
                         parts.book().tenure().firstTick()));
+    }
+
+    /**
+     * Says that no later tick can be had here for now, so that a stream which needs one ends and is not left silent.
+     *
+     * @param tick the greatest of all, once they can again
+     */
+    public void standStillAfter(long tick) {
+        lastToBeHad = tick;
+    }
+
+    /** Whether a stream of the subject that begins at the tick would be silent, and not because it is finished. */
+    public boolean standsStillAt(long tick, Subject subject) {
+        return tick > lastToBeHad && tick <= subject.lastTick(parts.book());
     }
 
     /** Empty if no tick is left to send. The sink is then not used. */
@@ -205,6 +220,8 @@ public final class Streams {
                 end(stream, Ending.FINISHED);
             } else if (!tenure.streams(stream.nextTick) && dispatcher.remove(stream)) {
                 end(stream, Ending.MOVED);
+            } else if (stream.nextTick > lastToBeHad && !outbox.isWriting(stream)) {
+                end(stream, Ending.NO_TICKS);
             } else if (now - stream.lastWriteMillis + SWEEP.toMillis() / 2 >= stream.subscription.keepAliveMillis()
                     && !stream.ended
                     && !outbox.isWriting(stream)) {

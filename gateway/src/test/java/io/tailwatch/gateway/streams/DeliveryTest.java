@@ -326,6 +326,18 @@ class DeliveryTest {
         assertThat(resumed.statuses()).startsWith("lll lll");
     }
 
+    @Test
+    void aServerThatStandsStillEndsEachStreamOnceItHasHadAllThatThereIs() {
+        begin(3);
+        Client live = gateway.feed("a", START + 1);
+        gateway.run(START + 1, START + 1);
+        Client resumed = gateway.feed("a", START - 1);
+        gateway.streams.standStillAfter(START + 1);
+        gateway.pass(200);
+        assertThat(resumed.ticks()).containsExactly(START - 1, START, START + 1);
+        assertThat(List.of(live, resumed)).allMatch(client -> client.ended && !client.aborted);
+    }
+
     private void assertEndsAsItsLeaseDoes(Client client) {
         assertThat(client.ended).isFalse();
         gateway.cluster.majority = false;

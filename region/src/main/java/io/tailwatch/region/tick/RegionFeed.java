@@ -42,7 +42,7 @@ final class RegionFeed {
     private static final int UNEVEN_SHARDS = 2;
 
     private final TickParts parts;
-    private final Loop loop;
+    private final Absentees absentees;
     private final Runnable onReplies;
     private final List<Integer> allShards;
     private @Nullable Region region;
@@ -53,8 +53,8 @@ final class RegionFeed {
 
     RegionFeed(TickParts parts, Loop loop, Runnable onReplies) {
         this.parts = parts;
-        this.loop = loop;
-        this.onReplies = onReplies;
+        this.onReplies = () -> loop.execute(onReplies);
+        absentees = new Absentees(parts.log(), this.onReplies);
         allShards = IntStream.range(0, parts.config().shards()).boxed().toList();
     }
 
@@ -133,8 +133,8 @@ final class RegionFeed {
         var reads = new ShardReads(
                 shards,
                 shard -> parts.log().readPaths(shard, tick, requestOf.apply(shard)),
-                shard -> parts.log().isAbsent(shard, tick) || hasNewGeneration(shard, tick),
-                () -> loop.execute(onReplies));
+                shard -> absentees.includes(shard, tick) || hasNewGeneration(shard, tick),
+                onReplies);
         read = new Read(tick, reads, loader);
     }
 

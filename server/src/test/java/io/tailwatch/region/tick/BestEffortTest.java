@@ -58,6 +58,17 @@ class BestEffortTest {
     }
 
     @Test
+    void aLeaderThatSealsNothingIsNotAwaited() {
+        assertExactFor(3);
+        cores.voter.leaderless.add(SHARD_ZERO);
+        next();
+        assertBestEffortFor(2);
+        cores.voter.leaderless.clear();
+        cores.voter.deposed.add(SHARD_ZERO);
+        assertBestEffortFor(3);
+    }
+
+    @Test
     void anElectionThatEndsInTimeCostsNoResult() {
         assertExactFor(3);
         save();
