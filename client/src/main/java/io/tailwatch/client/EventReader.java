@@ -65,7 +65,7 @@ abstract class EventReader {
         byte[] next() throws IOException {
             String data = "";
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-                if (line.isEmpty()) {
+                if (line.isEmpty() || (line.startsWith(":") && data.isEmpty())) {
                     return data.getBytes(StandardCharsets.UTF_8);
                 }
                 if (line.startsWith(DATA)) {

@@ -2,13 +2,16 @@ package io.tailwatch.log;
 
 import io.tailwatch.model.Outcome;
 import io.tailwatch.paths.store.PositionTable;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Whether an offered position equals the saved one tells where the vehicle is. So a shard's leader, whom every guess must
@@ -17,6 +20,10 @@ import java.util.function.LongSupplier;
  *
  * <p>A conflict is <i>blind</i> if its sender has had no position accepted for that vehicle and tick. A device's conflicts
  * follow its own first report, and a stranger's never do, so blind ones have a second ration that hardly renews.
+ *
+ * <p>There is room for one account a vehicle. Past that, a sender's lightest accounts are folded into its <i>floor</i>,
+ * which has spent as much as any of them, and stands for all its vehicles that have none. So no ration is renewed, and
+ * no sender pays for another's conflicts. See journal/bug-rations-not-charged.md.
  */
 final class ConflictRation {
     /** Twice what a device needs that reports ten times a second, so that its backlog drains too. */
@@ -30,46 +37,62 @@ final class ConflictRation {
     /** One for each tick that is kept by default, and some for ticks that were accepted under another leader. */
     private static final long BLIND_SAVED_UP_NANOS = 300 * NANOS_A_BLIND_CONFLICT;
 
+    private static final long LEAST_ROOM = 1024;
+
     private final LongSupplier nanos;
+    private final LongSupplier room;
     private final LongPredicate isInLog;
 
-    /**
-     * By sender and vehicle, from a conflict until both rations are whole again. Senders share no bound, since one that
-     * found it reached would lose its honest repeats' outcomes: journal/bug-rations-not-charged.md.
-     */
-    private final Map<Long, Long2ObjectMap<Account>> accounts = new HashMap<>();
-
+    private final Map<Long, Ledger> ledgers = new HashMap<>();
+    private long accounts;
+    private long newestTick;
     private long sweptAt;
 
-    ConflictRation(LongSupplier nanos, LongPredicate isInLog) {
+    /** @param room how many accounts the memory has room for */
+    ConflictRation(LongSupplier nanos, LongPredicate isInLog, LongSupplier room) {
         this.nanos = nanos;
         this.isInLog = isInLog;
+        this.room = room;
         sweptAt = nanos.getAsLong();
     }
 
     /** What the sender may learn of the outcomes that the table gave. */
     Outcomes disclose(long sender, PackedPositions batch, Outcomes found) {
         long now = nanos.getAsLong();
-        boolean stranger = sender != PositionLog.TRUSTED && sender != PositionLog.COPIER;
-        if (!found.any(ConflictRation::compares) && !(stranger && accounts.containsKey(sender))) {
+        boolean stranger = sender != PositionLog.TRUSTED;
+        if (!found.any(ConflictRation::compares) && !(stranger && ledgers.containsKey(sender))) {
             return found;
         }
-        Long2ObjectMap<Account> own = accounts.computeIfAbsent(sender, _ -> new Long2ObjectOpenHashMap<>());
+        newestTick = Math.max(newestTick, batch.tick());
+        Ledger own = ledgers.computeIfAbsent(sender, _ -> new Ledger(now));
         long[] vehicles = Save.unpack(batch).vehicles();
         byte[] codes = found.forEachOf(vehicles.length);
         for (int i = 0; i < codes.length; i++) {
-            Account account = codes[i] == Outcome.CONFLICT.code()
-                    ? own.computeIfAbsent(vehicles[i], (long _) -> new Account(now))
-                    : own.get(vehicles[i]);
-            boolean told = account == null || account.tells(batch.tick(), codes[i], stranger, now);
+            Account account = own.byVehicle.get(vehicles[i]);
+            boolean told =
+                    Objects.requireNonNullElse(account, own.floor).mayTell(batch.tick(), codes[i], stranger, now);
+            if (told && account == null && codes[i] == Outcome.CONFLICT.code()) {
+                account = new Account(now);
+                account.spendAsMuchAs(own.floor);
+                own.byVehicle.put(vehicles[i], account);
+                accounts++;
+            }
+            if (told && account != null) {
+                account.count(batch.tick(), codes[i], stranger, now);
+            }
             codes[i] = !told
                     ? Overload.TOO_MANY_CONFLICTS.code()
                     : codes[i] == PositionTable.REPEATED ? Outcome.ACCEPTED.code() : codes[i];
         }
-        if (own.isEmpty()) {
-            accounts.remove(sender);
+        if (own.isWhole(now)) {
+            ledgers.remove(sender);
         }
+        keepToRoom(now);
         return Outcomes.decided(codes, codes.length);
+    }
+
+    long accounts() {
+        return accounts;
     }
 
     private static boolean compares(int code) {
@@ -80,11 +103,68 @@ final class ConflictRation {
     void sweep() {
         long now = nanos.getAsLong();
         if (now - sweptAt > SAVED_UP_NANOS) {
-            accounts.values()
-                    .forEach(own -> own.long2ObjectEntrySet()
-                            .removeIf(each -> each.getValue().isWhole(now) || !isInLog.test(each.getLongKey())));
-            accounts.values().removeIf(Map::isEmpty);
+            for (Ledger own : ledgers.values()) {
+                own.byVehicle
+                        .long2ObjectEntrySet()
+                        .removeIf(each -> each.getValue().isWhole(now) || !isInLog.test(each.getLongKey()));
+                own.byVehicle.trim();
+            }
+            ledgers.values().removeIf(own -> own.isWhole(now));
+            recount();
+            keepToRoom(now);
             sweptAt = now;
+        }
+    }
+
+    /** The sender with the most accounts for vehicles that it does not report gives way, so a fleet's own token does last. */
+    private void keepToRoom(long now) {
+        while (accounts > Math.max(LEAST_ROOM, room.getAsLong())) {
+            Predicate<Account> unreported = account -> !account.hasAcceptedNear(newestTick);
+            boolean many = ledgers.values().stream()
+                            .mapToLong(own -> own.count(unreported))
+                            .sum()
+                    > accounts / 8;
+            Predicate<Account> spare = many ? unreported : _ -> true;
+            Collections.max(ledgers.values(), Comparator.comparingLong(own -> own.count(spare)))
+                    .foldLighter(spare, now);
+            recount();
+        }
+    }
+
+    private void recount() {
+        accounts =
+                ledgers.values().stream().mapToLong(own -> own.byVehicle.size()).sum();
+    }
+
+    /** One sender's accounts, each from a conflict until both rations are whole again. */
+    private static final class Ledger {
+        final Long2ObjectOpenHashMap<Account> byVehicle = new Long2ObjectOpenHashMap<>();
+        final Account floor;
+
+        Ledger(long now) {
+            floor = new Account(now);
+        }
+
+        boolean isWhole(long now) {
+            return byVehicle.isEmpty() && floor.isWhole(now);
+        }
+
+        long count(Predicate<Account> test) {
+            return byVehicle.values().stream().filter(test).count();
+        }
+
+        /** At least half have spent no more than twice the mean. */
+        void foldLighter(Predicate<Account> spare, long now) {
+            double most = 2
+                    * byVehicle.values().stream()
+                            .filter(spare)
+                            .mapToDouble(account -> account.shareSpent(now))
+                            .average()
+                            .orElse(0);
+            Predicate<Account> light = spare.and(account -> account.shareSpent(now) <= most);
+            byVehicle.values().stream().filter(light).forEach(floor::spendAsMuchAs);
+            byVehicle.values().removeIf(light);
+            byVehicle.trim();
         }
     }
 
@@ -112,25 +192,41 @@ final class ConflictRation {
             return wholeAt - now <= 0 && blindWholeAt - now <= 0;
         }
 
-        /** Says whether the outcome may be told, and if so counts it. */
-        boolean tells(long tick, byte code, boolean stranger, long now) {
+        double shareSpent(long now) {
+            return Math.max(
+                    0,
+                    Math.max(
+                            (double) (wholeAt - now) / SAVED_UP_NANOS,
+                            (double) (blindWholeAt - now) / BLIND_SAVED_UP_NANOS));
+        }
+
+        void spendAsMuchAs(Account other) {
+            wholeAt += Math.max(0, other.wholeAt - wholeAt);
+            blindWholeAt += Math.max(0, other.blindWholeAt - blindWholeAt);
+        }
+
+        boolean mayTell(long tick, byte code, boolean stranger, long now) {
             boolean blind = stranger && !wasAccepted(tick);
-            long spent = Math.max(0, wholeAt - now) + NANOS_A_CONFLICT;
-            long blindSpent = Math.max(0, blindWholeAt - now) + NANOS_A_BLIND_CONFLICT;
-            if (compares(code) && (spent > SAVED_UP_NANOS || (blind && blindSpent > BLIND_SAVED_UP_NANOS))) {
-                return false;
-            }
+            return !compares(code)
+                    || (wholeAt - now + NANOS_A_CONFLICT <= SAVED_UP_NANOS
+                            && (!blind || blindWholeAt - now + NANOS_A_BLIND_CONFLICT <= BLIND_SAVED_UP_NANOS));
+        }
+
+        void count(long tick, byte code, boolean stranger, long now) {
             if (code == Outcome.CONFLICT.code()) {
-                wholeAt = now + spent;
-                if (blind) {
-                    blindWholeAt = now + blindSpent;
+                wholeAt = now + Math.max(0, wholeAt - now) + NANOS_A_CONFLICT;
+                if (stranger && !wasAccepted(tick)) {
+                    blindWholeAt = now + Math.max(0, blindWholeAt - now) + NANOS_A_BLIND_CONFLICT;
                     blindInTick = tick == blindTick ? blindInTick + 1 : 1;
                     blindTick = tick;
                 }
             } else if (code == Outcome.ACCEPTED.code() || code == PositionTable.REPEATED) {
                 accept(tick);
             }
-            return true;
+        }
+
+        boolean hasAcceptedNear(long tick) {
+            return acceptedTicks != 0 && isNear(tick - anchor);
         }
 
         private boolean wasAccepted(long tick) {

@@ -4,6 +4,7 @@ import io.tailwatch.runtime.Priority;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The whole cluster's log, from any server. Futures may complete on a network thread. */
 public interface PositionLog {
@@ -29,8 +30,21 @@ public interface PositionLog {
 
     /** Too much is waiting to be saved, or the disk is full. Nothing of the request was saved. */
     final class OverloadedException extends RuntimeException {
+        private final @Nullable Overload limit;
+
         public OverloadedException(String message) {
             super(message);
+            limit = null;
+        }
+
+        public OverloadedException(Overload limit) {
+            super(limit.cause());
+            this.limit = limit;
+        }
+
+        /** The one at which the leaders refused it, if they did. */
+        public @Nullable Overload limit() {
+            return limit;
         }
     }
 

@@ -48,7 +48,7 @@ record Save(long tick, long[] vehicles, long[] points) {
             }
         }
         if (allRefused && overload != null) {
-            throw new PositionLog.OverloadedException(overload.cause());
+            throw new PositionLog.OverloadedException(overload);
         }
         return codes;
     }

@@ -66,7 +66,7 @@ final class ShardLeader {
         this.group = group;
         this.parts = parts;
         admission = new ShardAdmission(room, secondsKept, parts::nanos);
-        conflicts = new ConflictRation(parts::nanos, this::isInLog);
+        conflicts = new ConflictRation(parts::nanos, this::isInLog, () -> leading ? room.rations() : 0);
         sealFromNanos = parts.nanos();
         rounds = parts.rounds();
         offers = new Gathering<>(parts.loop(), this::decide);

@@ -4,20 +4,27 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.WholeNumbers;
+import io.tailwatch.model.wire.LargeIds;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one position after another from the text of its fields, so that a row of a file and an object in a request mean
- * the same. A position that has both forms is read by its edge, and the other form may then hold anything.
+ * the same. Where one value comes in two forms, they must agree. A form that cannot be read does not count beside one
+ * that can.
  */
 public final class PositionFields {
     public enum Field {
         VEHICLE("a whole number from 0 to 2^63-1"),
+        VEHICLE_TEXT("a whole number from 0 to 2^63-1"),
         EDGE("a whole number from 0 to 2^31-1"),
         OFFSET_M("a number of metres"),
         LAT("a number from -90 to 90"),
@@ -34,9 +41,36 @@ public final class PositionFields {
         public String word() {
             return name().toLowerCase(Locale.ROOT);
         }
+
+        /** By its word, or by what phones and trackers call it. Null for any other name. */
+        public static @Nullable Field named(String name) {
+            Field field = BY_WORD.get(name);
+            if (field != null) {
+                return field;
+            }
+            return BEARING_NAMES.matcher(name).matches()
+                    ? BEARING
+                    : SPEED_NAMES.matcher(name).matches() ? SPEED : null;
+        }
     }
 
     private static final int MAX_CHARS = 100;
+
+    private static final Map<String, Field> BY_WORD =
+            Stream.of(Field.values()).collect(Collectors.toMap(Field::word, field -> field));
+    private static final Pattern BEARING_NAMES = Pattern.compile(
+            "(?i)((gps|true)[_ ]?)?(bearing|heading|hdg|course|cog|course[_ ]?over[_ ]?ground|azimuth)([_ ]?deg(rees)?)?");
+    private static final Pattern SPEED_NAMES = Pattern.compile("(?i)speed|velocity|vel|sog");
+
+    /** A compass and a course over the ground differ by a little. */
+    private static final double SAME_BEARING_DEGREES = 30;
+
+    private static final int MOST_BEARINGS = 8;
+
+    /** As far as coordinates may be from the road that they are snapped to. */
+    private static final double SAME_PLACE_METRES = 50;
+
+    private final RoadGraph graph;
 
     private final Set<Field> given = EnumSet.noneOf(Field.class);
     private final Map<Field, String> faults = new EnumMap<>(Field.class);
@@ -45,13 +79,20 @@ public final class PositionFields {
     private long offsetDm;
     private double lat;
     private double lon;
-    private double bearing = Double.NaN;
     private double speed = Double.NaN;
+    private String vehicleAsGiven = "";
+    private long vehicleOfText;
+    private final DoubleArrayList bearings = new DoubleArrayList();
+
+    public PositionFields(RoadGraph graph) {
+        this.graph = graph;
+    }
 
     public void clear() {
         faults.clear();
         given.clear();
-        bearing = Double.NaN;
+        bearings.clear();
+        vehicleAsGiven = "";
         speed = Double.NaN;
     }
 
@@ -61,6 +102,9 @@ public final class PositionFields {
             return;
         }
         given.add(field);
+        if (field == Field.VEHICLE) {
+            vehicleAsGiven = text;
+        }
         if (text.length() > MAX_CHARS || !read(field, text)) {
             faults.put(
                     field,
@@ -94,11 +138,12 @@ public final class PositionFields {
         try {
             switch (field) {
                 case VEHICLE -> vehicle = WholeNumbers.parse(text);
+                case VEHICLE_TEXT -> vehicleOfText = WholeNumbers.parse(text);
                 case EDGE -> edgeId = WholeNumbers.parse(text);
                 case OFFSET_M -> offsetDm = Metres.toDecimetres(text);
                 case LAT -> lat = Decimals.parse(text);
                 case LON -> lon = Decimals.parse(text);
-                case BEARING -> bearing = Decimals.parse(text);
+                case BEARING -> addBearing(Decimals.parse(text));
                 case SPEED -> speed = Decimals.parse(text);
             }
         } catch (NumberFormatException _) {
@@ -106,6 +151,7 @@ public final class PositionFields {
         }
         return switch (field) {
             case VEHICLE -> vehicle >= 0;
+            case VEHICLE_TEXT -> vehicleOfText >= 0;
             case EDGE -> edgeId >= 0;
             case LAT -> Math.abs(lat) <= 90;
             case LON -> Math.abs(lon) <= 180;
@@ -113,17 +159,83 @@ public final class PositionFields {
         };
     }
 
+    /** For a bearing that they do not know, some devices give -1. */
+    private void addBearing(double degrees) {
+        if (degrees >= -180
+                && degrees <= 360
+                && degrees != -1
+                && !bearings.contains(degrees)
+                && bearings.size() < MOST_BEARINGS) {
+            bearings.add(degrees);
+        }
+    }
+
     /** Why the fields are no position, or null if they are one. */
     public @Nullable String fault() {
         if (!hasVehicle()) {
-            return fault(Field.VEHICLE);
+            return vehicleFault();
         }
         boolean byEdge = isOnEdge();
         if (!byEdge && !(has(Field.LAT) && has(Field.LON))) {
             return "a position needs edge and offset_m, or lat and lon";
         }
         String first = fault(byEdge ? Field.EDGE : Field.LAT);
-        return first != null ? first : fault(byEdge ? Field.OFFSET_M : Field.LON);
+        first = first != null ? first : fault(byEdge ? Field.OFFSET_M : Field.LON);
+        return first != null ? first : byEdge ? placesApart() : bearingsApart();
+    }
+
+    private @Nullable String vehicleFault() {
+        if (!isRead(Field.VEHICLE_TEXT)) {
+            return fault(Field.VEHICLE);
+        }
+        String number = vehicleAsGiven.isEmpty() ? Long.toString(vehicle) : vehicleAsGiven;
+        return !has(Field.VEHICLE) || LargeIds.standsFor(number, vehicleOfText)
+                ? null
+                : "vehicle is %s, but vehicle_text is %d".formatted(BadInputException.quote(number), vehicleOfText);
+    }
+
+    /** Coordinates of 0 and 0 are what a sender without any writes. An edge that is unknown is refused later. */
+    private @Nullable String placesApart() {
+        if (!isRead(Field.LAT) || !isRead(Field.LON) || (lat == 0 && lon == 0)) {
+            return null;
+        }
+        long point = edgeId == (int) edgeId && offsetDm == (int) offsetDm
+                ? graph.point((int) edgeId, (int) offsetDm)
+                : Point.NONE;
+        if (point == Point.NONE) {
+            return null;
+        }
+        double apart = Earth.metres(lat, lon, graph.pointLat(point), graph.pointLon(point));
+        return apart <= SAME_PLACE_METRES + mostBend(Point.edge(point))
+                ? null
+                : "edge %d and offset_m %s are %d m from lat and lon; give one of the two forms"
+                        .formatted(edgeId, Metres.format(offsetDm), Math.round(apart));
+    }
+
+    /** By Stewart's theorem, how far a curved road can be at this offset from the same share of the line between its ends. */
+    private double mostBend(int edge) {
+        double length = graph.lengthDm(edge) / 10.0;
+        double straight = graph.straightMetres(edge);
+        double share = offsetDm / 10.0 / length;
+        return length <= straight ? 0 : Math.sqrt(share * (1 - share) * (length * length - straight * straight));
+    }
+
+    /** At rest a compass and a course have nothing to do with each other. */
+    private @Nullable String bearingsApart() {
+        return speed < 1 || bearingsAgree()
+                ? null
+                : "its bearing, heading or course disagree: " + bearings + "; give only the direction of travel";
+    }
+
+    private boolean bearingsAgree() {
+        return bearings.size() < 2
+                || bearings.doubleStream()
+                        .allMatch(other -> Math.abs(Math.IEEEremainder(other - bearings.getDouble(0), 360))
+                                <= SAME_BEARING_DEGREES);
+    }
+
+    private boolean isRead(Field field) {
+        return has(field) && !faults.containsKey(field);
     }
 
     private @Nullable String fault(Field field) {
@@ -135,7 +247,7 @@ public final class PositionFields {
     }
 
     public boolean hasVehicle() {
-        return fault(Field.VEHICLE) == null;
+        return vehicleFault() == null;
     }
 
     /** Otherwise it has coordinates. */
@@ -144,7 +256,7 @@ public final class PositionFields {
     }
 
     public long vehicle() {
-        return vehicle;
+        return isRead(Field.VEHICLE_TEXT) ? vehicleOfText : vehicle;
     }
 
     public long edgeId() {
@@ -156,8 +268,9 @@ public final class PositionFields {
     }
 
     public Fix fix() {
-        // For a bearing that they do not know, some devices give -1. Others give 0, as they all must when at rest.
-        boolean known = bearing >= -180 && bearing <= 360 && bearing != -1 && !(bearing == 0 && speed < 1);
+        double bearing = bearings.isEmpty() || !bearingsAgree() ? Double.NaN : bearings.getDouble(0);
+        // Devices that do not know it give 0, as they all must when at rest.
+        boolean known = !(bearing == 0 && speed < 1);
         return new Fix(lat, lon, known ? bearing + (bearing < 0 ? 360 : 0) : Double.NaN);
     }
 }

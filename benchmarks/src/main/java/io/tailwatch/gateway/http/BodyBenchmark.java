@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.roads.Earth;
 import io.tailwatch.roads.GraphFolder;
@@ -43,7 +44,7 @@ public final class BodyBenchmark {
     private void run() {
         var snapper = CompletableFuture.completedFuture(new Snapper(graph));
         Function<byte[], CheckedPositions> json =
-                body -> PositionsJson.read(body, graph, snapper).join();
+                body -> PositionsJson.read(body, graph, Schedule.WALL, snapper).join();
         time("binary", this::binary, body -> CheckedPositions.of(PositionBatchCodec.decode(body), graph));
         time("edges in JSON", () -> json(this::onEdge), json);
         time("coordinates", () -> json(this::near), json);

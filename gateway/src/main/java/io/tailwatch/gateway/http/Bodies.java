@@ -53,13 +53,28 @@ final class Bodies {
                 })
                 .exceptionallyCompose(failure -> {
                     Refusal refusal = Refusal.of(failure);
-                    long millis = refusal.status() < 500
-                            ? Math.min(1000, Math.max(upload.size, upload.unpackedSize) / REFUSED_BYTES_PER_MILLI)
-                            : 0;
+                    long millis =
+                            refusalMillis(refusal.status() < 500 ? Math.max(upload.size, upload.unpackedSize) : 0);
                     CompletableFuture<T> later = new CompletableFuture<>();
-                    context.vertx().setTimer(Math.max(1, millis), _ -> later.completeExceptionally(refusal));
+                    context.vertx().setTimer(millis, _ -> later.completeExceptionally(refusal));
                     return later;
                 });
+    }
+
+    /** Drops the body as it comes, so that it takes no memory and next to no time. */
+    <T> CompletableFuture<T> refuseUnread(RoutingContext context, Refusal refusal) {
+        CompletableFuture<T> later = new CompletableFuture<>();
+        HttpServerRequest request = context.request();
+        request.handler(_ -> {})
+                .endHandler(_ -> context.vertx()
+                        .setTimer(refusalMillis(request.bytesRead()), _ -> later.completeExceptionally(refusal)))
+                .exceptionHandler(_ -> later.completeExceptionally(refusal))
+                .resume();
+        return later;
+    }
+
+    private static long refusalMillis(long bytes) {
+        return Math.clamp(bytes / REFUSED_BYTES_PER_MILLI, 1, 1000);
     }
 
     /** Where to do work that would hold up an event loop if it is big. Small work is not worth a thread switch. */

@@ -14,6 +14,9 @@ final class ResponseSink implements Sink {
     private final HttpServerResponse response;
     private final boolean counted;
 
+    /** The Java client of release 0.4.0 hears a comment only at a blank line, and leaves a server that seems silent. */
+    private final boolean endsComments;
+
     /** Whether an event has been written in part. Only on the event loop. */
     private boolean inEvent;
 
@@ -22,6 +25,8 @@ final class ResponseSink implements Sink {
         this.request = request;
         response = request.response();
         counted = Numbers.flag("counted", request.getParam("counted", "true"));
+        endsComments = request.params().contains("keepalive_ms")
+                && String.valueOf(request.getHeader("User-Agent")).startsWith("Java");
     }
 
     /** A reader of past results says so, since they are bound to be late. */
@@ -64,7 +69,7 @@ final class ResponseSink implements Sink {
     public void keepAlive(byte[] bytes) {
         turns.execute(Urgency.MANY_ON_TIME, () -> {
             if (!inEvent && !response.closed() && !response.writeQueueFull()) {
-                response.write(Buffer.buffer(bytes));
+                response.write(Buffer.buffer(bytes).appendString(endsComments && bytes[0] == ':' ? "\n" : ""));
             }
         });
     }

@@ -196,14 +196,14 @@ class LiveStreamsTest {
         cluster.book.endNow(8);
         cluster.book.addNow(List.of(new Query(8, 6, 1, Query.DEFAULT_FEED, List.of(), 1004, 1300)));
         String opening = api.stream("/v1/queries/8/results").line().substring("id: ".length());
-        assertThat(Long.parseLong(opening)).isEqualTo(1003);
+        assertThat(Long.parseLong(opening)).isEqualTo(1004);
         cluster.publish(1006);
 
-        assertThat(api.get("/v1/queries/8/results", "Last-Event-ID", "1003").status())
+        assertThat(api.get("/v1/queries/8/results", "Last-Event-ID", "1004").status())
                 .isEqualTo(204);
         EventStream resumed = api.stream("/v1/queries/8/results", "Last-Event-ID", opening);
         assertThat(resumed.header("Tailwatch-Rider")).isEqualTo("6");
-        assertThat(resumed.next().tick()).isEqualTo(1004);
+        assertThat(resumed.next().tick()).isEqualTo(1005);
     }
 
     @Test
@@ -230,5 +230,16 @@ class LiveStreamsTest {
         api.get(results + "?lastEventId=990&last_event_id=991").assertRefused(400, "lastEventId is given twice");
         api.get(results, "Last-Event-ID", "990", "Last-Event-ID", "991")
                 .assertRefused(400, "Last-Event-ID is given twice");
+    }
+
+    @Test
+    void onlyTheJavaClientGetsABlankLineAfterAKeepAlive() throws IOException {
+        String silent = "/v1/feeds/default/results?from=90000&keepalive_ms=100";
+        EventStream java = api.stream(silent);
+        EventStream other = api.stream(silent, "User-Agent", "okhttp/4.12.0");
+        cluster.pass(100);
+        assertThat(List.of(java.line(), java.line(), other.line())).containsExactly(": keep-alive", "", ": keep-alive");
+        cluster.pass(100);
+        assertThat(other.line()).isEqualTo(": keep-alive");
     }
 }

@@ -352,4 +352,97 @@ class PositionsApiTest {
         }
         TestGateway.await("its bytes are refunded", () -> api.gauge("tailwatch.request.bytes") == 0);
     }
+
+    @Test
+    void aBearingCountsUnderItsOtherNamesUnlessTheyDisagree() {
+        List<String> bearings = List.of(
+                "'heading':275",
+                "'course':275",
+                "'cog':275",
+                "'Heading_Deg':275",
+                "'heading':-1,'course':275",
+                "'bearing':275,'heading':265",
+                "'bearing':275,'heading':180,'vel':0",
+                "'bearing':275,'heading':180");
+        List<String> positions = IntStream.range(0, bearings.size())
+                .mapToObj(i -> "{'vehicle':" + i + ",'lat':10.00095,'lon':20.00002," + bearings.get(i) + "}")
+                .toList();
+
+        assertThat(post("{'tick':1,'positions':" + positions + "}").body())
+                .contains("\"accepted\":7", "\"index\":7", "disagree");
+        assertThat(IntStream.range(0, 7).mapToObj(id -> api.get("/v1/vehicles/" + id + "/path")))
+                .extracting(path -> path.json().findValue("edge").asInt())
+                .containsExactly(3, 3, 3, 3, 3, 3, 17);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'vehicle':5,'edge':17,'offset_m':0,'lat':10.001,'lon':20.002     | m from lat and lon
+            'vehicle':5,'edge':17,'offset_m':0,'lat':10.0001,'lon':20.0001   |
+            'vehicle':5,'edge':17,'offset_m':0,'lat':0,'lon':0               |
+            'vehicle':5,'edge':'','offset_m':'','lat':10.001,'lon':20.002    |
+            'vehicle':0,'vehicle_text':'5','edge':17,'offset_m':0            | vehicle_text is 5
+            'vehicle':5,'vehicle_text':'','edge':17,'offset_m':0             |
+            'vehicle_text':'5','edge':17,'offset_m':0                        |
+            """)
+    void twoFormsMustAgreeAndAnEmptyOneIsAbsent(String fields, String cause) {
+        Reply reply = post("{'tick':1,'positions':[{" + fields + "}]}");
+
+        assertThat(reply.body()).contains(cause == null ? "\"accepted\":1" : cause);
+        assertThat(api.get("/v1/vehicles/5/path").json().get("positions")).hasSize(cause == null ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            1800000000 | 'timestamp':1799999970                | true
+            1800000000 | 'fixTime':'2027-01-15T07:59:30.5Z'    | true
+            1800000000 | 'time_ms':1800000030000               | true
+            1800000000 | 'tst':'1799999970'                    | true
+            40         | 'time':10                             | true
+            1800000000 | 'timestamp':1799999999300             | false
+            1800000000 | 'time':'2027-01-15T09:00:00+01:00'    | false
+            1800000000 | 'time':0,'ts':'noon','t':{'a':1}      | false
+            1800000000 | 'received_at':1799999970              | false
+            40         | 'timestamp':1799999970                | false
+            """)
+    void aPositionsOwnTimeMustBeInItsTickUnderAnyName(long tick, String time, boolean refused) {
+        try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
+            String body = "{'positions':[{'vehicle':5,'edge':17,'offset_m':0," + time + "}],'tick':" + tick + "}";
+            assertThat(manual.send("POST", "/v1/positions", body).body())
+                    .contains(refused ? "is not in its batch" : "\"accepted\":1");
+        }
+    }
+
+    @Test
+    void aBodyOfTheOtherTypeIsRefusedWithThatCause() {
+        api.sendAsync("POST", "/v1/positions", batchOf(2)).join().assertRefused(400, "needs application/octet-stream");
+        assertThat(api.send(
+                                "POST",
+                                "/v1/positions",
+                                "{'tick':1,'positions':[" + GOOD + "]}",
+                                "Content-Type",
+                                "application/octet-stream")
+                        .body())
+                .contains("JSON needs application/json");
+    }
+
+    @Test
+    void aFloodIsRefusedUnreadWhileOtherSendersAreServed() {
+        String pad = "{'pad':'" + "x".repeat((int) Floods.MOST_DEBT_BYTES) + "','tick':1,'positions':[";
+        String wasted = pad + "{'vehicle':5,'edge':4,'offset_m':0}]}";
+        String good = pad + GOOD + "]}";
+        TestGateway.await("the flood is refused", () -> post(wasted).status() == 429);
+        TestGateway.await(
+                "even a body that would be 400 is",
+                () -> post(wasted).status() == 429 && post(pad).status() == 429);
+
+        post("{'tick':1,'positions':[" + GOOD + "]}").assertJson("{'tick':1,'accepted':1,'rejected':[]}");
+        TestGateway.await("the flood is still refused", () -> post(wasted).status() == 429);
+        for (String header : List.of("User-Agent", "X-Forwarded-For")) {
+            assertThat(api.send("POST", "/v1/positions", good, header, "another")
+                            .status())
+                    .isEqualTo(200);
+        }
+        TestGateway.await("it is served once it has mended", () -> post(good).status() == 200);
+    }
 }

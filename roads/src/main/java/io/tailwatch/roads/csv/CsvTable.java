@@ -121,6 +121,11 @@ public final class CsvTable implements AutoCloseable {
         return names.contains(name);
     }
 
+    /** In lower case, by column. */
+    public List<String> names() {
+        return List.copyOf(names);
+    }
+
     public boolean hasNameWith(String part) {
         return names.stream().anyMatch(name -> name.contains(part));
     }

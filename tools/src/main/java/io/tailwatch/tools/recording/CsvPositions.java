@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Reads {@code positions.csv}. Its rows may come in any order, so all are held in memory. */
 final class CsvPositions implements Positions {
@@ -42,17 +43,21 @@ final class CsvPositions implements Positions {
     private static final class Rows {
         final Long2ObjectMap<PositionBatch.Builder> byTick = new Long2ObjectOpenHashMap<>();
         final Fixes fixes = new Fixes();
-        final PositionFields fields = new PositionFields();
+        final PositionFields fields;
 
         /** Whether an offset with decimals would be off its edge if its mark parted thousands. */
         boolean markIsDecimal;
+
+        Rows(RoadGraph graph) {
+            fields = new PositionFields(graph);
+        }
     }
 
     CsvPositions(Path file, RoadGraph graph, Snapping snapping) {
-        Rows rows = new Rows();
+        Rows rows = new Rows(graph);
         try (CsvTable table = CsvTable.open(file)) {
             int tick = table.column("tick");
-            Map<Field, Integer> columns = columns(table);
+            Map<Integer, Field> columns = columns(table);
             while (table.advance()) {
                 count++;
                 try {
@@ -63,7 +68,7 @@ final class CsvPositions implements Positions {
                     note(fault);
                 }
             }
-            if (columns.containsKey(Field.OFFSET_M) && !rows.markIsDecimal) {
+            if (columns.containsValue(Field.OFFSET_M) && !rows.markIsDecimal) {
                 table.thousandsDoubt(table.column("offset_m")).ifPresent(cause -> signs.put(Doubt.OFFSETS, cause));
             }
         }
@@ -79,7 +84,7 @@ final class CsvPositions implements Positions {
         rows.fixes.travel().whyBearingsAreMisread().ifPresent(cause -> signs.put(Doubt.BEARINGS, cause));
     }
 
-    private static Map<Field, Integer> columns(CsvTable table) {
+    private static Map<Integer, Field> columns(CsvTable table) {
         boolean coordinates = table.has("lat") && table.has("lon");
         boolean edges = table.has("edge") && table.has("offset_m");
         // Complains of the form that the file comes nearer to.
@@ -87,20 +92,22 @@ final class CsvPositions implements Positions {
         List<Field> needed = needsCoordinates
                 ? List.of(Field.VEHICLE, Field.LAT, Field.LON)
                 : List.of(Field.VEHICLE, Field.EDGE, Field.OFFSET_M);
-        Map<Field, Integer> columns = new EnumMap<>(Field.class);
-        for (Field field : Field.values()) {
-            if (needed.contains(field) || table.has(field.word())) {
-                columns.put(field, table.column(field.word()));
+        Map<Integer, Field> columns = new TreeMap<>();
+        needed.forEach(field -> columns.put(table.column(field.word()), field));
+        for (String name : table.names()) {
+            Field field = Field.named(name);
+            if (field != null) {
+                columns.put(table.column(name), field);
             }
         }
         return columns;
     }
 
     /** As over HTTP, a fault makes only its own position invalid. */
-    private void add(CsvTable table, long tick, Map<Field, Integer> columns, Rows rows, RoadGraph graph) {
+    private void add(CsvTable table, long tick, Map<Integer, Field> columns, Rows rows, RoadGraph graph) {
         PositionFields fields = rows.fields;
         fields.clear();
-        columns.forEach((field, column) -> {
+        columns.forEach((column, field) -> {
             String text = table.number(column);
             fields.set(field, ABSENT.contains(text) ? "" : text);
         });

@@ -1,0 +1,157 @@
+package io.tailwatch.gateway.http;
+
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a sender away before its body is read, once most of what it sends is refused through its own fault. Each sender
+ * has a debt in bytes, which its refused positions raise, and its saved ones and time pay off. So a flood is still read
+ * at a trickle, and is served again as soon as it mends. Thread-safe. See journal/one-senders-flood.md.
+ */
+final class Floods {
+    static final long MOST_DEBT_BYTES = 4 << 20;
+    static final long BYTES_FORGIVEN_A_SECOND = 512 << 10;
+
+    /** A fleet that has outgrown the cluster threefold still has its known vehicles saved. */
+    private static final int CREDIT = 2;
+
+    private static final int MOST_DEBTORS = 4096;
+    private static final int UNSTATED_BYTES = 64 << 10;
+    private static final AttributeKey<Standing> STANDING = AttributeKey.valueOf("standing");
+
+    /** How a connection's latest positions fared. */
+    private enum Standing {
+        NEW,
+        SAVING,
+        WASTING
+    }
+
+    /** Senders may share a token or have none, so anything else that tells them apart before the body counts too. */
+    private record Sender(@Nullable String token, int machineAndProgram, int sizeClass, Standing standing) {}
+
+    private static final class Debt {
+        double bytes;
+        long atNanos;
+        long bytesInFlight;
+    }
+
+    /** The shares of a body's positions that were saved, and that were refused through their sender's fault. */
+    interface Verdict {
+        void is(double saved, double wasted);
+    }
+
+    private final LongSupplier nanos;
+
+    /** The longest unchanged first. */
+    private final SequencedMap<Sender, Debt> debts = new LinkedHashMap<>();
+
+    Floods(LongSupplier nanos) {
+        this.nanos = nanos;
+    }
+
+    static Refusal refusal() {
+        return new Refusal(
+                429,
+                "this body was not read, since most of this sender's latest positions were refused: too many new"
+                        + " vehicles for the cluster's memory, repeats, conflicts or invalid ones");
+    }
+
+    /** Null if the request is to be refused. */
+    @Nullable
+    Pass admit(RoutingContext context) {
+        HttpServerRequest request = context.request();
+        Access.Caller caller = Access.callerOf(context);
+        String length = request.getHeader("Content-Length");
+        long bytes = length == null ? UNSTATED_BYTES : Math.min(Long.parseLong(length), Integer.MAX_VALUE);
+        Attribute<Standing> standing =
+                Connections.channelOf(request.connection()).attr(STANDING);
+        var sender = new Sender(
+                caller == null ? null : caller.token().name(),
+                Objects.hash(
+                        request.remoteAddress().hostAddress(),
+                        request.getHeader("X-Forwarded-For"),
+                        request.getHeader("User-Agent")),
+                length == null ? -1 : Long.numberOfLeadingZeros(bytes) / 2,
+                Objects.requireNonNullElse(standing.get(), Standing.NEW));
+        synchronized (this) {
+            Debt debt = debtOf(sender);
+            // Near the limit, what is under way is taken to be wasted too.
+            if (debt != null
+                    && debt.bytes > MOST_DEBT_BYTES / 2.0
+                    && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
+                return null;
+            }
+            return new Pass(sender, standing, debt, bytes);
+        }
+    }
+
+    private @Nullable Debt debtOf(Sender sender) {
+        Debt debt = debts.get(sender);
+        if (debt != null) {
+            long now = nanos.getAsLong();
+            debt.bytes = Math.max(0, debt.bytes - (double) (now - debt.atNanos) / 1e9 * BYTES_FORGIVEN_A_SECOND);
+            debt.atNanos = now;
+        }
+        return debt;
+    }
+
+    private synchronized void charge(Sender sender, double bytes) {
+        Debt debt = Objects.requireNonNullElseGet(debtOf(sender), Debt::new);
+        debt.bytes = Math.min(debt.bytes + bytes, 2.0 * MOST_DEBT_BYTES);
+        debt.atNanos = nanos.getAsLong();
+        if (debt.bytes <= 0) {
+            debts.remove(sender);
+            return;
+        }
+        debts.putLast(sender, debt);
+        if (debts.size() > MOST_DEBTORS) {
+            debts.pollFirstEntry();
+        }
+    }
+
+    /** One request that was let in. */
+    final class Pass {
+        private final Sender sender;
+        private final Attribute<Standing> standing;
+        private final @Nullable Debt debt;
+        private final long statedBytes;
+
+        private Pass(Sender sender, Attribute<Standing> standing, @Nullable Debt debt, long statedBytes) {
+            this.sender = sender;
+            this.standing = standing;
+            this.debt = debt;
+            this.statedBytes = statedBytes;
+            countInFlight(statedBytes);
+        }
+
+        /** For its body, which had this size once it was unpacked. */
+        Verdict of(int bytes) {
+            return (saved, wasted) -> {
+                double owed = bytes * (wasted - CREDIT * saved);
+                if (owed != 0) {
+                    standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
+                    charge(sender, owed);
+                }
+            };
+        }
+
+        void end() {
+            countInFlight(-statedBytes);
+        }
+
+        private void countInFlight(long bytes) {
+            if (debt != null) {
+                synchronized (Floods.this) {
+                    debt.bytesInFlight += bytes;
+                }
+            }
+        }
+    }
+}
