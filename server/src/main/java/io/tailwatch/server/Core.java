@@ -69,6 +69,7 @@ public final class Core implements Admin {
     private final QueryBook queries;
     private final ResultStore results;
     private final Streams streams;
+    private final Standstill standstill;
 
     private final CompletableFuture<Void> firstReady = new CompletableFuture<>();
     private boolean caughtUp;
@@ -140,6 +141,8 @@ public final class Core implements Admin {
         ResultCollector collector =
                 new ResultCollector(delivery, config.schedule(), peers, liveness, view::published, steering::rewind);
         streams = new Streams(platform, delivery, config.schedule(), liveness, queries, collector, registry);
+        standstill = new Standstill(
+                new Standstill.Parts(config.shards(), platform::nanos, clock, groups, view, log, collector, streams));
         drainer = new Drainer(new Drainer.Parts(
                 peers.self(),
                 config.shards(),
@@ -198,7 +201,7 @@ public final class Core implements Admin {
     }
 
     /**
-     * Whether this server has caught up since it last gained a majority, and still follows the control group. Its replicas
+     * Whether this server has caught up since it last gained a majority, still follows the control group, and is at no {@link Standstill}. Its replicas
      * then lag only when others are in trouble.
      */
     public synchronized boolean ready() {
@@ -207,7 +210,7 @@ public final class Core implements Admin {
         if (caughtUp) {
             firstReady.complete(null);
         }
-        return caughtUp && !view.isLeftBehind();
+        return caughtUp && !view.isLeftBehind() && standstill.problems().isEmpty();
     }
 
     private boolean hasCaughtUp() {
@@ -228,6 +231,7 @@ public final class Core implements Admin {
         return Stream.of(
                         retirement.problem().stream().toList(),
                         view.isLeftBehind() ? List.of(LEFT_BEHIND) : List.<String>of(),
+                        standstill.problems(),
                         groups.problems(),
                         sharedProblems().toList(),
                         log.problems(),
@@ -276,6 +280,7 @@ public final class Core implements Admin {
         Set<Integer> retiring = clusterState.membership().retiring();
         memory.update(log.fullestShard(), view.queryLoad(), retiring);
         groups.place(retiring, clusterState.withoutRegion());
+        standstill.review();
         absences.review(ready(), homecoming.isOver());
         if (ready()) {
             homecoming.review(clusterState);
