@@ -1,13 +1,13 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
-import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.tools.archive.ArchiveFolder;
+import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.Archiver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,12 +17,13 @@ import picocli.CommandLine.Option;
         name = "archive",
         description = {
             "Keeps a cluster's saved positions and queries until interrupted.",
-            "Run again, it goes on, and reports any ticks that it missed. Its token needs the right export."
+            "Run again, it goes on, and reports any ticks that it missed. Its token needs the right export.",
+            "It follows a restore or a switch. --cluster may be given more than once, and --url may name several clusters."
         },
         footer = "  tailwatch archive --cluster marrow --out /srv/evidence --keep-hours 168")
 final class ArchiveCommand implements Callable<Integer> {
-    /** After this it reads the cluster's folder again, and says that it is waiting. */
-    private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(15);
+    /** After this a reader rests until its cluster is found again. */
+    private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(3);
 
     @Mixin
     private ConnectOptions connect;
@@ -42,12 +43,12 @@ final class ArchiveCommand implements Callable<Integer> {
         if (!(keepHours > 0 && keepHours <= 1_000_000)) {
             throw new BadInputException("--keep-hours must be over 0 and at most 1,000,000, not " + keepHours);
         }
-        ClientOptions first = connect.clientOptions();
+        List<ClientOptions> first = connect.eachCluster();
         new Archiver(
-                        () -> new TailwatchClient(latestOptionsOr(first)
-                                .withPatience(Duration.ofSeconds(1))
-                                .withGiveUpAfter(GIVE_UP_AFTER)),
-                        new ArchiveFolder(out),
+                        () -> latestOptionsOr(first).stream()
+                                .map(options -> options.withGiveUpAfter(GIVE_UP_AFTER))
+                                .toList(),
+                        new Archive(out),
                         Duration.ofMillis(
                                 Math.round(keepHours * Duration.ofHours(1).toMillis())),
                         System.out::println)
@@ -55,9 +56,9 @@ final class ArchiveCommand implements Callable<Integer> {
         return 0;
     }
 
-    private ClientOptions latestOptionsOr(ClientOptions earlier) {
+    private List<ClientOptions> latestOptionsOr(List<ClientOptions> earlier) {
         try {
-            return connect.clientOptions();
+            return connect.eachCluster();
         } catch (IOException | BadInputException beingEdited) {
             return earlier;
         }

@@ -28,7 +28,7 @@ final class ConnectOptions {
             names = "--cluster",
             paramLabel = "DIR",
             description = "Take the URLs, CA and token from a folder made by init or cluster.")
-    private @Nullable Path folder;
+    private List<Path> folders = new ArrayList<>();
 
     @Option(names = "--ca", paramLabel = "FILE", description = "The cluster's ca.pem, for https URLs.")
     private @Nullable Path caCert;
@@ -41,20 +41,36 @@ final class ConnectOptions {
     private @Nullable String token;
 
     Optional<ClusterFolder> folder() {
-        return Optional.ofNullable(folder).map(ClusterFolder::new);
+        return folders.stream().findFirst().map(ClusterFolder::new);
     }
 
     boolean namesACluster() {
-        return !urls.isEmpty() || folder != null;
+        return !urls.isEmpty() || !folders.isEmpty();
     }
 
     /** Without any option, the first server of a local cluster on the default port. */
     ClientOptions clientOptions() throws IOException {
-        if (folder == null) {
-            URI local = URI.create("http://127.0.0.1:" + ClusterSettings.DEFAULT_PORT);
-            return ClientOptions.of(urls.isEmpty() ? List.of(local) : urls).withCredentials(caCert, token);
+        if (folders.size() > 1) {
+            throw new BadInputException("give --cluster only once");
         }
-        var cluster = new ClusterFolder(folder);
+        return eachCluster().getFirst();
+    }
+
+    /** One for each folder, or else just one. */
+    List<ClientOptions> eachCluster() throws IOException {
+        if (folders.isEmpty()) {
+            URI local = URI.create("http://127.0.0.1:" + ClusterSettings.DEFAULT_PORT);
+            return List.of(
+                    ClientOptions.of(urls.isEmpty() ? List.of(local) : urls).withCredentials(caCert, token));
+        }
+        List<ClientOptions> each = new ArrayList<>();
+        for (Path folder : folders) {
+            each.add(optionsOf(new ClusterFolder(folder)));
+        }
+        return each;
+    }
+
+    private ClientOptions optionsOf(ClusterFolder cluster) throws IOException {
         ClientOptions stored = urls.isEmpty() ? Roster.clientOptions(cluster) : Credentials.clientOptions(cluster);
         return ClientOptions.of(urls.isEmpty() ? stored.servers() : urls)
                 .withCredentials(caCert == null ? stored.caCert() : caCert, token == null ? stored.token() : token);
@@ -62,10 +78,10 @@ final class ConnectOptions {
 
     /** Until it is interrupted, gives the client the folder's token whenever that is rotated. */
     void followToken(TailwatchClient client) {
-        if (folder == null || token != null || !Files.exists(new ClusterFolder(folder).tokensFile())) {
+        if (folders.isEmpty() || token != null || !Files.exists(new ClusterFolder(folders.getFirst()).tokensFile())) {
             return;
         }
-        Path file = new ClusterFolder(folder).tokensFile();
+        Path file = new ClusterFolder(folders.getFirst()).tokensFile();
         try {
             String inUse = Tokens.read(file).broadestSecret();
             while (true) {

@@ -4,14 +4,14 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ResultJson;
 import io.tailwatch.runtime.disk.DurableFiles;
-import io.tailwatch.tools.archive.ArchiveFolder;
-import io.tailwatch.tools.archive.Histories;
+import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.Incident;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,8 +26,12 @@ final class IncidentCommand implements Callable<Integer> {
     @Option(names = "--archive", paramLabel = "DIR", required = true, description = "The folder written by archive.")
     private Path archive;
 
-    @Option(names = "--graph", paramLabel = "DIR", required = true, description = "The graph that the cluster had.")
-    private Path graph;
+    @Option(
+            names = "--graph",
+            paramLabel = "DIR",
+            required = true,
+            description = "The graph that the cluster had. Across a switch to another, give both.")
+    private List<Path> graphs;
 
     @Option(names = "--query", paramLabel = "ID", required = true, description = "The query's id.")
     private long query;
@@ -48,7 +52,7 @@ final class IncidentCommand implements Callable<Integer> {
     @Option(
             names = "--history",
             paramLabel = "N",
-            description = "If the cluster was restored: which of its histories to read, from 1.")
+            description = "If two clusters served these ticks: which of the archive's histories to read, from 1.")
     private @Nullable Integer history;
 
     @Override
@@ -57,10 +61,10 @@ final class IncidentCommand implements Callable<Integer> {
             throw new BadInputException(
                     "--from and --until must be ticks, with --from first, not %d and %d".formatted(from, until));
         }
-        Histories histories = new Histories(new ArchiveFolder(archive));
         Incident incident = new Incident(
-                history == null ? histories.serving(from, until) : histories.numbered(history),
-                graph,
+                new Archive(archive),
+                history == null ? OptionalInt.empty() : OptionalInt.of(history),
+                graphs,
                 query,
                 from,
                 until);

@@ -18,7 +18,7 @@ import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Ports;
-import io.tailwatch.tools.archive.ArchiveFolder;
+import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.Archiver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +91,7 @@ class ArchiveCommandTest {
         ClientOptions options = startCluster("a", 2);
         TailwatchClient client = connect(options);
         List<String> got = new ArrayList<>();
+        client.addQuery(new Query(8, 4, 3, "long", List.of(), 0, Query.FOREVER));
         for (long tick = 0; tick < 20; tick++) {
             if (tick == 10) {
                 client.addQuery(new Query(7, 5, 3, "brief", List.of(6L), Query.AT_ONCE, Query.FOREVER));
@@ -131,13 +132,15 @@ class ArchiveCommandTest {
     /** Runs an archive until it has that tick, and returns what it said. */
     private List<String> archiveThrough(ClientOptions options, long tick) throws IOException, InterruptedException {
         List<String> said = new CopyOnWriteArrayList<>();
-        ArchiveFolder archive = new ArchiveFolder(Files.createDirectories(folder.resolve("archive")));
+        Archive archive = new Archive(Files.createDirectories(folder.resolve("archive")));
         FutureTask<Void> run = new FutureTask<>(() -> {
-            new Archiver(() -> new TailwatchClient(options), archive, Duration.ofHours(1), said::add).run();
+            new Archiver(() -> List.of(options), archive, Duration.ofHours(1), said::add).run();
             return null;
         });
         Thread thread = Thread.startVirtualThread(run);
-        while (said.isEmpty() || archive.lastTick().orElse(-1) < tick) {
+        String incident = "incident --archive @/archive --graph @/g --query %d --from %d --until %d --out @/case";
+        while (said.isEmpty()
+                || Run.of(folder, incident.formatted(8, tick, tick)).exitCode() != 0) {
             assertThat(run).isNotDone();
             Thread.sleep(20);
         }

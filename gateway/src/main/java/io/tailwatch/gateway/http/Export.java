@@ -125,7 +125,9 @@ abstract class Export {
     final void write(byte[] bytes, Runnable next) {
         if (!response.headWritten()) {
             Source.of(parts).nameIn(response);
-            response.setChunked(true).putHeader("Content-Type", PositionBatchCodec.MEDIA_TYPE);
+            response.setChunked(true)
+                    .putHeader("Content-Type", PositionBatchCodec.MEDIA_TYPE)
+                    .putHeader("Cache-Control", Replies.UNBUFFERED);
         }
         untakenSinceNanos = OptionalLong.of(parts.platform().nanos());
         response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(bytes))).onSuccess(_ -> {

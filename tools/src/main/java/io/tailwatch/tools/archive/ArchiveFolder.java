@@ -1,75 +1,54 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * One history of a cluster on disk: {@code archive.json}, and files of consecutive ticks, each named for its first. A file needs no
- * other to be read, so any can be deleted or copied away.
- */
-public record ArchiveFolder(Path path) {
-    static final int FORMAT = 3;
-
-    /** It names no history. */
+/** One cluster's tenure on disk: {@code archive.json}, and a {@link Series} for each shard and for the queries. */
+record ArchiveFolder(Path path) {
     private static final int OLDEST_FORMAT = 1;
 
-    private static final Pattern NAME = Pattern.compile("(\\d{19})\\.ticks");
+    /** Format 1 has a digest after the tick. */
+    private static final int EXPIRED_FORMAT = 2;
 
-    /**
-     * What results depend on, besides positions and queries. The graph is given by its fingerprint.
-     *
-     * @param servedFrom its ticks before this one lead up to it, but subscribers may have had them from another history
-     * @param clockWentBack whether it may have served those ticks a second time. Formats before 3 do not say.
-     */
-    record Origin(
-            int format,
-            String clusterId,
-            String graph,
-            int window,
-            @Nullable String history,
-            long servedFrom,
-            boolean clockWentBack) {
-        boolean isSameCluster(Origin other) {
-            return clusterId.equals(other.clusterId) && graph.equals(other.graph) && window == other.window;
+    private static final Pattern NAME = Pattern.compile("(|queries\\.|shard-\\d+\\.)(\\d{19})\\.ticks");
+
+    /** The folder's files at one moment. */
+    record Listing(Map<String, Series> byName) {
+        Series get(String series) {
+            return byName.getOrDefault(series, new Series(new TreeMap<>()));
         }
-    }
-
-    interface FrameVisitor {
-        void visit(Frame frame) throws IOException;
-    }
-
-    interface TickVisitor {
-        void visit(PositionBatch tick) throws IOException;
     }
 
     private Path originFile() {
         return path.resolve("archive.json");
     }
 
-    Path fileFrom(long tick) {
-        return path.resolve(String.format(Locale.ROOT, "%019d.ticks", tick));
+    private Path expiredFile() {
+        return path.resolve("expired");
+    }
+
+    Path file(String series, long firstTick) {
+        return path.resolve(String.format(Locale.ROOT, "%s%019d.ticks", series, firstTick));
+    }
+
+    boolean exists() {
+        return Files.exists(originFile());
     }
 
     Origin origin() throws IOException {
@@ -77,136 +56,66 @@ public record ArchiveFolder(Path path) {
             throw new BadInputException(path + " holds no archive: it has no archive.json");
         }
         Origin origin = Json.MAPPER.readValue(originFile().toFile(), Origin.class);
-        if (origin.format() < OLDEST_FORMAT || origin.format() > FORMAT) {
-            throw new BadInputException("%s has format %d, but this version reads formats up to %d"
-                    .formatted(originFile(), origin.format(), FORMAT));
-        }
+        requireFormat(originFile(), origin.format(), Origin.FORMAT);
         return origin;
     }
 
-    boolean exists() {
-        return Files.exists(originFile());
+    static void requireFormat(Path file, int format, int newest) {
+        if (format < OLDEST_FORMAT || format > newest) {
+            throw new BadInputException(
+                    "%s has format %d, but this version reads formats up to %d".formatted(file, format, newest));
+        }
     }
 
-    void create(Origin origin) throws IOException {
+    void write(Origin origin) throws IOException {
         DurableFiles.createFolder(path);
         DurableFiles.replace(originFile(), Json.write(origin));
     }
 
-    /** By first tick. */
-    NavigableMap<Long, Path> files() throws IOException {
-        NavigableMap<Long, Path> byTick = new TreeMap<>();
+    Listing list() throws IOException {
+        Map<String, Series> byName = new HashMap<>();
         try (Stream<Path> all = Files.list(path)) {
             for (Path file : all.toList()) {
                 Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
                 if (name.matches()) {
-                    byTick.put(Long.parseLong(name.group(1)), file);
+                    byName.computeIfAbsent(name.group(1), _ -> new Series(new TreeMap<>()))
+                            .files()
+                            .put(Long.parseLong(name.group(2)), file);
                 }
             }
         }
-        return byTick;
+        return new Listing(byName);
     }
 
-    /** Those that can hold any of these ticks. */
-    NavigableMap<Long, Path> filesOf(long fromTick, long untilTick) throws IOException {
-        NavigableMap<Long, Path> all = files();
-        return all.subMap(Objects.requireNonNullElse(all.floorKey(fromTick), fromTick), true, untilTick, true);
-    }
-
-    /** Visits a file's whole frames, up to that tick. */
-    static void read(Path file, long untilTick, FrameVisitor visitor) throws IOException {
-        try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-            for (var frame = Frame.read(in);
-                    frame.isPresent() && frame.get().tick() <= untilTick;
-                    frame = Frame.read(in)) {
-                visitor.visit(frame.get());
-            }
+    /** The newest tick, or -1, of a series that has wholly expired. A cluster whose clock stands still has those ticks yet. */
+    long expiredThrough() throws IOException {
+        try {
+            ByteBuffer in = ByteBuffer.wrap(DurableFiles.read(expiredFile()));
+            requireFormat(expiredFile(), in.getInt(), EXPIRED_FORMAT);
+            return in.getLong();
+        } catch (NoSuchFileException | DurableFiles.DamagedException unknown) {
+            return -1;
         }
     }
 
-    /** Visits those of these ticks that it has, in order. */
-    void readTicks(long fromTick, long untilTick, TickVisitor visitor) throws IOException {
-        for (Path file : filesOf(fromTick, untilTick).values()) {
-            TickCodec codec = new TickCodec();
-            read(file, untilTick, frame -> {
-                if (frame.kind() == Frame.POSITIONS) {
-                    PositionBatch tick = codec.decode(frame.tick(), frame.contents());
-                    if (tick.tick() >= fromTick) {
-                        visitor.visit(tick);
+    static boolean wasWrittenBefore(Path file, Instant limit) throws IOException {
+        return Files.getLastModifiedTime(file).toInstant().isBefore(limit);
+    }
+
+    void deleteWrittenBefore(Instant limit) throws IOException {
+        List<Path> expired = new ArrayList<>();
+        long through = -1;
+        try {
+            for (Series series : list().byName().values()) {
+                int before = expired.size();
+                for (Path file : series.files().values()) {
+                    if (wasWrittenBefore(file, limit)) {
+                        expired.add(file);
                     }
                 }
-            });
-        }
-    }
-
-    /** The first run of these ticks that it lacks, in words. */
-    Optional<String> firstGap(long fromTick, long untilTick) throws IOException {
-        long[] expected = {fromTick};
-        long[] resumes = {untilTick + 1};
-        for (Path file : filesOf(fromTick, untilTick).values()) {
-            read(file, untilTick, frame -> {
-                if (frame.kind() == Frame.POSITIONS && frame.tick() == expected[0]) {
-                    expected[0]++;
-                } else if (frame.kind() == Frame.POSITIONS && frame.tick() > expected[0]) {
-                    resumes[0] = Math.min(resumes[0], frame.tick());
+                if (expired.size() - before == series.files().size()) {
+                    through = Math.max(through, series.lastTick(true).orElse(-1));
                 }
-            });
-        }
-        return expected[0] > untilTick ? Optional.empty() : Optional.of(describe(expected[0], resumes[0] - 1));
-    }
-
-    static String describe(long fromTick, long untilTick) {
-        return fromTick == untilTick ? "tick " + fromTick : "ticks " + fromTick + " to " + untilTick;
-    }
-
-    /** The oldest and newest of these ticks that it has, if any. */
-    LongSummaryStatistics ticksAmong(long fromTick, long untilTick) throws IOException {
-        LongSummaryStatistics ticks = new LongSummaryStatistics();
-        for (Path file : fromTick > untilTick
-                ? List.<Path>of()
-                : filesOf(fromTick, untilTick).values()) {
-            read(file, untilTick, frame -> {
-                if (frame.kind() == Frame.POSITIONS && frame.tick() >= fromTick) {
-                    ticks.accept(frame.tick());
-                }
-            });
-        }
-        return ticks;
-    }
-
-    /** The newest whole tick. */
-    public OptionalLong lastTick() throws IOException {
-        long[] last = {-1};
-        for (Path file : files().descendingMap().values()) {
-            read(file, Long.MAX_VALUE, frame -> last[0] = frame.kind() == Frame.POSITIONS ? frame.tick() : last[0]);
-            if (last[0] >= 0) {
-                return OptionalLong.of(last[0]);
-            }
-        }
-        return OptionalLong.empty();
-    }
-
-    /** The newest tick that it has had, though that may have expired. */
-    OptionalLong lastTickEver() throws IOException {
-        OptionalLong held = lastTick();
-        return held.isPresent()
-                ? held
-                : ExpiredEnd.read(this).stream().mapToLong(ExpiredEnd::lastTick).findFirst();
-    }
-
-    void deleteWrittenBefore(Instant limit, Optional<Path> inUse) throws IOException {
-        Collection<Path> all = files().values();
-        List<Path> expired = new ArrayList<>();
-        for (Path file : all) {
-            if (!inUse.equals(Optional.of(file))
-                    && Files.getLastModifiedTime(file).toInstant().isBefore(limit)) {
-                expired.add(file);
-            }
-        }
-        Optional<ExpiredEnd> end = Optional.empty();
-        try {
-            if (!expired.isEmpty() && expired.size() == all.size()) {
-                end = Optional.of(new ExpiredEnd(lastTickEver().orElse(-1), new LastWitness(this).digest()));
             }
         } finally {
             for (Path file : expired) {
@@ -214,8 +123,12 @@ public record ArchiveFolder(Path path) {
             }
         }
         // Only now, since the disk may have been full.
-        if (end.isPresent() && end.get().lastTick() >= 0) {
-            end.get().write(this);
+        if (through > expiredThrough()) {
+            ByteBuffer end = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
+            DurableFiles.replace(
+                    expiredFile(),
+                    DurableFiles.seal(
+                            end.putInt(EXPIRED_FORMAT).putLong(through).array()));
         }
     }
 }

@@ -1,7 +1,6 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.tools.ListedQuery;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -17,11 +16,14 @@ import java.util.zip.CRC32C;
  * int64 tick} and the contents.
  */
 record Frame(byte kind, long tick, byte[] contents) {
-    /** Deflated JSON: queries that began or ended. The first of a file has all that stood. */
+    /** Deflated JSON: queries that began or ended. The first of a file has all that stood. In a file of queries alone, the tick is the last that they are final for. */
     static final byte QUERIES = 'Q';
 
-    /** One tick, from {@link TickCodec}. The queries of that tick are in the frames before it. */
+    /** One tick, from {@link TickCodec}. In a file of whole ticks, its queries are in the frames before it. */
     static final byte POSITIONS = 'P';
+
+    /** The same for a tick that the shard sealed after a stop which the archive did not see. */
+    static final byte LEAPT = 'L';
 
     private static final int ENVELOPE_BYTES = 2 * Integer.BYTES;
     private static final int HEAD_BYTES = 1 + Long.BYTES;
@@ -30,11 +32,16 @@ record Frame(byte kind, long tick, byte[] contents) {
         return new Frame(QUERIES, tick, Deflation.ofText(Json.write(queries)));
     }
 
+    boolean hasPositions() {
+        return kind != QUERIES;
+    }
+
     List<ListedQuery> queries() throws IOException {
         return List.of(Json.read(Deflation.undo(contents), ListedQuery[].class));
     }
 
-    void writeTo(FileChannel file) throws IOException {
+    /** Gives the bytes written. */
+    int writeTo(FileChannel file) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(ENVELOPE_BYTES + HEAD_BYTES + contents.length);
         bytes.putInt(HEAD_BYTES + contents.length)
                 .putInt(0)
@@ -45,6 +52,7 @@ record Frame(byte kind, long tick, byte[] contents) {
         while (bytes.hasRemaining()) {
             file.write(bytes);
         }
+        return bytes.limit();
     }
 
     /** Empty at the file's end, and at a frame that is cut off or damaged. */

@@ -10,6 +10,7 @@ import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +23,7 @@ final class IncidentPaths {
     private static final class Track {
         final long vehicle;
         final LongArrayList ticks = new LongArrayList();
-        final LongArrayList points = new LongArrayList();
+        final List<double[]> places = new ArrayList<>();
         final long firstListed;
         long lastListed;
         int timesListed;
@@ -38,15 +39,13 @@ final class IncidentPaths {
         }
     }
 
-    private final RoadGraph graph;
     private final int window;
     private final Query query;
     private final List<Result> results;
     private final Track rider;
     private final Long2ObjectMap<Track> tracks = new Long2ObjectOpenHashMap<>();
 
-    IncidentPaths(RoadGraph graph, int window, Query query, List<Result> results) {
-        this.graph = graph;
+    IncidentPaths(int window, Query query, List<Result> results) {
         this.window = window;
         this.query = query;
         this.results = results;
@@ -76,11 +75,12 @@ final class IncidentPaths {
                 .toArray());
     }
 
-    void add(PositionBatch wanted) {
+    void add(RoadGraph graph, PositionBatch wanted) {
         for (int i = 0; i < wanted.size(); i++) {
             Track track = Objects.requireNonNull(tracks.get(wanted.vehicles()[i]));
             track.ticks.add(wanted.tick());
-            track.points.add(graph.point(wanted.edgeIds()[i], wanted.offsetsDm()[i]));
+            long point = graph.point(wanted.edgeIds()[i], wanted.offsetsDm()[i]);
+            track.places.add(new double[] {rounded(graph.pointLon(point)), rounded(graph.pointLat(point))});
         }
     }
 
@@ -114,10 +114,7 @@ final class IncidentPaths {
             silences.add(silent == Result.NOT_LIVE ? null : Integer.valueOf(silent));
         }
         properties.putPOJO("ticks", track.ticks.toLongArray());
-        List<double[]> places = track.points
-                .longStream()
-                .mapToObj(point -> new double[] {rounded(graph.pointLon(point)), rounded(graph.pointLat(point))})
-                .toList();
+        List<double[]> places = track.places;
         switch (places.size()) {
             case 0 -> feature.putNull("geometry");
             case 1 -> feature.putObject("geometry").put("type", "Point").putPOJO("coordinates", places.getFirst());

@@ -1,240 +1,520 @@
 package io.tailwatch.tools.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.client.ClientOptions;
-import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
-import io.tailwatch.model.wire.PositionBatchCodec;
-import java.io.ByteArrayOutputStream;
+import io.tailwatch.model.Result;
+import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LogDescription;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.FutureTask;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** An archive follows mock clusters, and its incidents are compared with the oracle. */
 @Timeout(60)
 class ArchiverTest {
-    private record Answering(String cluster, String history, long lastTick) {}
+    private static final int WINDOW = 8;
 
-    /** One address leads to these in turn, each until it is asked for a tick after its last. */
-    private List<Answering> turns =
-            List.of(new Answering("a", "first", 4), new Answering("a", "restored", 9), new Answering("b", "first", 20));
+    @TempDir
+    Path folder;
 
-    private int turn;
-    private long vehicle;
-    private long fixedThrough = 20;
+    private final List<HttpServer> servers = new ArrayList<>();
+    private final List<String> said = new CopyOnWriteArrayList<>();
+    private Town town;
+    private Town otherTown;
+    private Archive archive;
+    private MockCluster first;
+    private URI address;
+    private volatile MockCluster atAddress;
+    private volatile long nowMillis = Long.MAX_VALUE;
     private Duration kept = Duration.ofHours(1);
-    private String clock = "\"clock\":\"manual\"";
+    private FutureTask<Void> run;
+    private Thread runner;
 
-    private void answer(HttpExchange exchange) throws IOException {
-        byte[] body;
-        if (exchange.getRequestURI().getPath().equals("/v1/positions")) {
-            long tick = Long.parseLong(exchange.getRequestURI().getQuery().replaceAll("from=(\\d+).*", "$1"));
-            turn += tick > turns.get(turn).lastTick() ? 1 : 0;
-            exchange.getResponseHeaders().add("Content-Type", PositionBatchCodec.MEDIA_TYPE);
-            exchange.getResponseHeaders()
-                    .add("Tailwatch-Cluster", turns.get(turn).cluster());
-            exchange.getResponseHeaders()
-                    .add("Tailwatch-History", turns.get(turn).history());
-            var batches = new ByteArrayOutputStream();
-            if (vehicle != 0) {
-                batches.write(PositionBatchCodec.encode(
-                        new PositionBatch(tick, new long[] {vehicle}, new int[1], new int[1])));
-            }
-            batches.write(PositionBatchCodec.encode(new PositionBatch.Builder(tick).build()));
-            body = batches.toByteArray();
-        } else {
-            body = """
-                    {"cluster_id":"%s","history":"%s","graph":"g","window":2,%s,
-                     "fixed_through":%d,"forgotten_through":-1,"queries":[]}""".formatted(turns.get(turn).cluster(), turns.get(turn).history(), clock, fixedThrough)
-                    .getBytes(UTF_8);
-        }
-        reply(exchange, body);
+    @BeforeEach
+    void setUp() throws IOException {
+        town = Town.in(folder.resolve("town"), 1200);
+        otherTown = Town.in(folder.resolve("other-town"), 1500);
+        archive = new Archive(folder.resolve("archive"));
+        first = new MockCluster("a", town.fingerprint(), WINDOW, 3, Town::traffic);
+        first.queries = List.of(query(5, 10, null));
+        atAddress = first;
+        address = serve(() -> atAddress);
     }
 
-    private static void reply(HttpExchange exchange, byte[] body) throws IOException {
-        exchange.sendResponseHeaders(200, body.length);
-        exchange.getResponseBody().write(body);
-        exchange.close();
+    @AfterEach
+    void tearDown() throws InterruptedException {
+        stop();
+        atAddress = null;
+        servers.forEach(server -> server.stop(0));
     }
 
-    @Test
-    void keepsARestoredClustersTicksApartAndStopsAtAnotherCluster(@TempDir Path folder) throws IOException {
-        ArchiveFolder archive = archiveAllTurns(folder);
-
-        assertThat(archive.lastTick()).hasValue(4);
-        assertThat(new Histories(archive).numbered(2).firstGap(0, 10)).hasValue("tick 10");
-        assertThat(new Histories(archive).serving(0, 4)).isEqualTo(archive);
-    }
-
-    @Test
-    void aNewArchiveIsNoEvidenceOfTicksFromBeforeARestore(@TempDir Path folder) throws IOException {
-        clock = "\"clock\":\"wall\",\"tick_ms\":1000,\"now_ms\":21000,\"restored_ms\":3200";
-        Histories histories = new Histories(archiveAllTurns(folder));
-
-        assertThatThrownBy(() -> histories.serving(1, 2)).hasMessageContaining("only from tick 3");
-        assertThatThrownBy(() -> histories.serving(2, 4)).hasMessageContaining("history 1 served ticks 3 to 4");
-        assertThat(histories.serving(3, 4)).isEqualTo(histories.first());
-    }
-
-    @Test
-    void onTheManualClockAnyClosedTickMayBeFromBeforeTheRestore(@TempDir Path folder) throws IOException {
-        clock += ",\"restored_ms\":3200";
-        Histories histories = new Histories(archiveAllTurns(folder));
-
-        assertThatThrownBy(() -> histories.serving(3, 4)).hasMessageContaining("only from tick 21");
-    }
-
-    @Test
-    void norDoesTheOldStatusOfAServerThatIsCatchingUpMakeItEvidence(@TempDir Path folder) throws IOException {
-        clock += ",\"restored_ms\":3200";
-        Histories histories = new Histories(archive(folder, exchange -> {
-            fixedThrough = exchange.getRequestURI().getPath().equals("/v1/status") ? 1 : 20;
-            answer(exchange);
-        }));
-
-        assertThatThrownBy(() -> histories.serving(3, 4)).hasMessageContaining("only from tick 21");
-    }
-
-    @Test
-    void onTheManualClockARestoredClusterMayHaveServedTheSameTicksAgain(@TempDir Path folder) throws IOException {
-        Histories histories = new Histories(archive(folder, exchange -> {
-            clock = "\"clock\":\"manual\",\"restored_ms\":" + (turn == 0 ? 0 : 3200);
-            answer(exchange);
-        }));
-
-        assertThatThrownBy(() -> histories.serving(3, 4)).hasMessageContaining("history 2 may have served them again");
-    }
-
-    @Test
-    void aLogThatLeapsAheadIsSearchedAgain(@TempDir Path folder) throws IOException {
-        fixedThrough = 2000;
-        AtomicLong oldest = new AtomicLong(2);
-        AtomicInteger refusals = new AtomicInteger();
-        archive(folder, exchange -> {
-            String asked = String.valueOf(exchange.getRequestURI().getQuery());
-            if (asked.equals("from=3")) {
-                oldest.set(1900);
-            }
-            long tick = asked.startsWith("from=") ? Long.parseLong(asked.replaceAll("from=(\\d+).*", "$1")) : -1;
-            if (tick >= 0 && tick < oldest.get()) {
-                refusals.incrementAndGet();
-                exchange.sendResponseHeaders(404, -1);
-                exchange.close();
-            } else if (asked.contains("until=")) {
-                reply(exchange, PositionBatchCodec.encode(new PositionBatch.Builder(tick).build()));
-            } else {
-                answer(exchange);
-            }
-        });
-
-        assertThat(refusals).hasValueLessThan(100);
-    }
-
-    @Test
-    void filesExpireWhileTheManualClockStandsStill(@TempDir Path folder) throws IOException {
-        fixedThrough = 2;
-        kept = Duration.ofMillis(1);
-        AtomicInteger waits = new AtomicInteger();
-        List<Long> left = new CopyOnWriteArrayList<>();
-        archive(folder, exchange -> {
-            if (!"from=3".equals(exchange.getRequestURI().getQuery())) {
-                answer(exchange);
-            } else if (waits.getAndIncrement() > 0) {
-                left.addAll(new ArchiveFolder(folder).files().keySet());
-                turn = 2;
-                answer(exchange);
-            }
-        });
-
-        assertThat(waits).hasValueGreaterThan(1);
-        assertThat(left).isEmpty();
-    }
-
-    @Test
-    void aTickThatIsLongInClosingBeginsNoNewFile(@TempDir Path folder) throws IOException {
-        clock += ",\"tick_ms\":60000";
-        fixedThrough = 2;
-        AtomicInteger waits = new AtomicInteger();
-        ArchiveFolder archive = archive(folder, exchange -> {
-            if (!"from=3".equals(exchange.getRequestURI().getQuery())) {
-                answer(exchange);
-            } else if (waits.getAndIncrement() > 0) {
-                fixedThrough = 20;
-                answer(exchange);
-            }
-        });
-
-        assertThat(waits).hasValueGreaterThan(1);
-        assertThat(archive.lastTick()).hasValue(4);
-        assertThat(archive.files()).containsOnlyKeys(0L);
-    }
-
-    @Test
-    void ticksThatHaveExpiredAreNotArchivedAgain(@TempDir Path folder) throws IOException {
-        ArchiveFolder archive = archiveAllTurns(folder);
-        expireAll(archive);
-
-        turn = 0;
-        archiveAllTurns(folder);
-
-        assertThat(archive.files()).isEmpty();
-        assertThat(new Histories(archive).numbered(2).files()).isEmpty();
-    }
-
-    @Test
-    void unlessTheClusterHasGoneBackAndHasOthersInTheirPlace(@TempDir Path folder) throws IOException {
-        vehicle = 1;
-        ArchiveFolder archive = archiveAllTurns(folder);
-        expireAll(archive);
-
-        turn = 0;
-        vehicle = 2;
-        turns = List.of(new Answering("a", "first", 6), new Answering("b", "first", 20));
-        archiveAllTurns(folder);
-
-        assertThat(new Histories(archive).numbered(3).firstGap(0, 6)).isEmpty();
-    }
-
-    private static void expireAll(ArchiveFolder archive) throws IOException {
-        for (ArchiveFolder history : new Histories(archive).all().values()) {
-            history.deleteWrittenBefore(Instant.MAX, Optional.empty());
-        }
-    }
-
-    private ArchiveFolder archiveAllTurns(Path folder) throws IOException {
-        return archive(folder, this::answer);
-    }
-
-    private ArchiveFolder archive(Path folder, HttpHandler cluster) throws IOException {
+    private URI serve(Supplier<MockCluster> answering) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", cluster);
+        server.setExecutor(Thread::startVirtualThread);
+        server.createContext("/", exchange -> {
+            MockCluster cluster = answering.get();
+            if (cluster == null) {
+                throw new IOException("down");
+            }
+            cluster.answer(exchange, () -> cluster.equals(answering.get()) && !run.isDone());
+        });
         server.start();
+        servers.add(server);
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    private void start(URI... more) {
         var options = ClientOptions.of(
-                List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())));
-        ArchiveFolder archive = new ArchiveFolder(folder);
-        try {
-            assertThatThrownBy(new Archiver(() -> new TailwatchClient(options), archive, kept, _ -> {})::run)
-                    .hasMessageContaining("archive of another cluster");
-        } finally {
-            server.stop(0);
+                        Stream.concat(Stream.of(address), Stream.of(more)).toList())
+                .withGiveUpAfter(Duration.ofMillis(100));
+        Archiver archiver =
+                new Archiver(() -> List.of(options), archive, kept, said::add, () -> Instant.ofEpochMilli(nowMillis));
+        run = new FutureTask<>(() -> {
+            archiver.run();
+            return null;
+        });
+        runner = Thread.startVirtualThread(run);
+    }
+
+    private void stop() throws InterruptedException {
+        if (runner != null) {
+            runner.interrupt();
+            runner.join();
         }
-        return archive;
+    }
+
+    private void await(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            if (run.isDone()) {
+                run.get();
+            }
+            Thread.sleep(10);
+        }
+    }
+
+    private void awaitSaying(String text) throws Exception {
+        await(() -> said.stream().anyMatch(line -> line.contains(text)));
+    }
+
+    /** Until that history has the tick's queries, and that tick or a later one of every shard. */
+    private void awaitArchived(int history, long tick) throws Exception {
+        await(() -> {
+            ArchiveFolder held = archive.first().exists() ? archive.folders().get(history) : null;
+            boolean has = held != null
+                    && held.list().get(Series.QUERIES).lastTick(false).orElse(-1) >= tick;
+            for (int shard = 0; has && shard < held.origin().shards(); shard++) {
+                has = held.list().get(Series.ofShard(shard)).lastTick(true).orElse(-1) >= tick;
+            }
+            return has;
+        });
+    }
+
+    private void closeAndAwait(MockCluster cluster, int history, long tick) throws Exception {
+        cluster.closed = tick;
+        awaitArchived(history, tick);
+    }
+
+    private Incident incident(OptionalInt history, long from, long until) throws IOException {
+        return new Incident(archive, history, List.of(town.folder(), otherTown.folder()), 7, from, until);
+    }
+
+    private List<String> results(long from, long until) throws IOException {
+        return incident(OptionalInt.empty(), from, until).results().stream()
+                .map(Result::toString)
+                .toList();
+    }
+
+    private void assertRight(long from, long until) throws IOException {
+        assertThat(results(from, until)).isEqualTo(town.results(WINDOW, Town::traffic, 5, from, until));
+    }
+
+    private void assertRefused(long from, long until, String cause) {
+        assertThatThrownBy(() -> results(from, until))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining(cause);
+    }
+
+    private void makeAway(Mark mark) {
+        first.marks = (shard, tick) -> shard == 1 && tick >= 50 && tick <= 80 ? mark : Mark.WHOLE;
+    }
+
+    @Test
+    void goesOnWithoutAShardAndFillsTheHoleWhenItReturnsAlsoAfterARestart() throws Exception {
+        makeAway(Mark.AWAY);
+        start();
+        closeAndAwait(first, 1, 300);
+        assertThat(said).contains("Shard 1 is away for ticks 50 to 80. The archive goes on, and asks again");
+        assertRefused(40, 100, "missing ticks 50 to 80 of shard 1,");
+        assertRefused(94, 100, "missing tick 80 of shard 1,");
+        assertRight(10, 49);
+        assertRight(95, 300);
+
+        stop();
+        makeAway(Mark.WHOLE);
+        start();
+        awaitSaying("Got ticks 50 to 80 of shard 1");
+
+        assertRight(10, 300);
+        assertThat(said).noneMatch(line -> line.contains("Missed"));
+    }
+
+    @Test
+    void saysWhatItMissedOfAShardThatNeverReturns() throws Exception {
+        makeAway(Mark.AWAY);
+        start();
+        closeAndAwait(first, 1, 100);
+
+        makeAway(Mark.GONE);
+
+        awaitSaying("Missed ticks 50 to 80 of shard 1");
+        assertRefused(60, 61, "missing ticks 50 to 61 of shard 1,");
+        assertThat(archive.path().resolve("shard-1.awaited.json")).doesNotExist();
+    }
+
+    @Test
+    void anAbsentShardHoldsUpNeitherTheOthersNorTheQueries() throws Exception {
+        first.marks = (shard, tick) -> shard == 1 && tick >= 20 ? Mark.AWAY : Mark.WHOLE;
+        first.queries = List.of(query(5, 10, 30L));
+        first.closed = 400;
+        start();
+        await(() -> archive.first().exists()
+                && archive.first().list().get(Series.QUERIES).lastTick(false).orElse(-1) == 400
+                && archive.first().list().get(Series.ofShard(2)).lastTick(true).orElse(-1) == 400);
+
+        first.queries = List.of();
+        first.forgottenThrough = 160;
+        first.marks = (shard, tick) -> shard != 1 && tick < 175 ? Mark.GONE : Mark.WHOLE;
+        closeAndAwait(first, 1, 401);
+
+        assertThat(results(0, 401)).isEqualTo(town.results(WINDOW, Town::traffic, 5, 10, 30));
+    }
+
+    @Test
+    void saysWhatItMissedWhileItWasStoppedAndGuessesNoEnd() throws Exception {
+        first.marks = (_, tick) -> tick < 3 ? Mark.GONE : Mark.WHOLE;
+        start();
+        closeAndAwait(first, 1, 40);
+        stop();
+        assertThat(said).noneMatch(line -> line.contains("Missed"));
+
+        first.marks = (shard, tick) -> shard == 0 && tick < 60 ? Mark.GONE : Mark.WHOLE;
+        first.queries = List.of();
+        first.forgottenThrough = 50;
+        first.closed = 100;
+        start();
+        awaitArchived(1, 100);
+
+        assertThat(said)
+                .contains(
+                        "Missed ticks 41 to 59 of shard 0, which had left the cluster's log",
+                        "Missed any queries that ended in ticks 41 to 50, which the cluster had forgotten");
+        assertRight(17, 40);
+        assertRefused(17, 41, "missing tick 41 of shard 0");
+    }
+
+    @Test
+    void anEndInTheLastTickOfAFileIsKept() throws Exception {
+        start();
+        closeAndAwait(first, 1, 119);
+        first.queries = List.of(query(5, 10, 119L));
+        closeAndAwait(first, 1, 130);
+
+        assertThat(results(100, 130)).hasSize(20);
+    }
+
+    private static PositionBatch stoppedFrom41To60(long tick) {
+        return tick > 40 && tick <= 60 ? new PositionBatch.Builder(tick).build() : Town.traffic(tick);
+    }
+
+    @Test
+    void ticksThatARollbackMayHaveEmptiedAreNoEvidence() throws Exception {
+        first.marks = (shard, tick) -> tick > 40 - shard && tick <= 60 ? Mark.LEAPT : Mark.WHOLE;
+        start();
+        closeAndAwait(first, 1, 100);
+
+        assertRefused(50, 50, "no shard was running in tick 50");
+        assertRefused(30, 70, "no shard was running in ticks 39 to 60");
+        assertRight(10, 38);
+        assertRight(75, 100);
+    }
+
+    @Test
+    void anOutageThatTheArchiveSawOrThatSparedAShardIsAnswered() throws Exception {
+        first.marks = (shard, tick) -> (tick > 40 && tick <= 60) || (tick > 80 && shard > 0) ? Mark.LEAPT : Mark.WHOLE;
+        nowMillis = 42_000;
+        start();
+        closeAndAwait(first, 1, 40);
+        closeAndAwait(first, 1, 79);
+        nowMillis = Long.MAX_VALUE;
+        closeAndAwait(first, 1, 100);
+
+        assertThat(results(30, 80)).isEqualTo(town.results(WINDOW, ArchiverTest::stoppedFrom41To60, 5, 30, 80));
+        assertThat(results(81, 100)).hasSize(20);
+    }
+
+    @Test
+    void afterARollbackTheQueriesAreThoseThatTheClusterThenHas() throws Exception {
+        first.queries = List.of(query(5, 10, 30L), query(6, 31, null));
+        start();
+        closeAndAwait(first, 1, 40);
+        atAddress = null;
+        awaitSaying("Waiting for tick 41");
+        Thread.sleep(Holdings.QUICKEST_ROLLBACK);
+        first.queries = List.of(query(5, 10, null));
+        first.closed = 100;
+        atAddress = first;
+        awaitArchived(1, 100);
+
+        assertThat(incident(OptionalInt.empty(), 31, 40).rider()).isEqualTo(6);
+        assertRight(70, 100);
+        assertRefused(35, 45, "2 queries had the id 7");
+    }
+
+    @Test
+    void aManualClockThatGoesBackStopsIt() throws Exception {
+        first.clock = "manual";
+        start();
+        closeAndAwait(first, 1, 40);
+
+        first.closed = 20;
+
+        assertThatThrownBy(run::get).hasMessageContaining("gone back from tick 40 to 20");
+    }
+
+    @Test
+    void stopsAtAClusterOfAnotherLineage() throws Exception {
+        start();
+        closeAndAwait(first, 1, 40);
+        MockCluster stranger = new MockCluster("b", town.fingerprint(), WINDOW, 3, Town::traffic);
+        stranger.closed = 100;
+
+        atAddress = stranger;
+
+        assertThatThrownBy(run::get).hasMessageContaining("archive of another cluster");
+        assertRefused(30, 41, "missing tick 41,");
+    }
+
+    @Test
+    void aSecondFoundingFromTheSameFilesIsKeptApart() throws Exception {
+        start();
+        closeAndAwait(first, 1, 40);
+        MockCluster again = new MockCluster("a", town.fingerprint(), WINDOW, 3, Town::traffic);
+        again.history = "again";
+        again.queries = List.of(query(6, 10, null));
+        again.closed = 50;
+        atAddress = again;
+        awaitArchived(2, 50);
+        closeAndAwait(again, 2, 70);
+
+        assertRight(10, 40);
+        assertThat(incident(OptionalInt.empty(), 51, 70).rider()).isEqualTo(6);
+        assertRefused(45, 50, "only from tick 51");
+    }
+
+    private MockCluster successor(Town roads, int window, long firstTick, long knownFrom) {
+        MockCluster next = new MockCluster("b", roads.fingerprint(), window, 2, Town::traffic);
+        next.takeOver(first, firstTick, knownFrom);
+        next.queries = first.queries;
+        next.closed = firstTick - 1;
+        return next;
+    }
+
+    @Test
+    void findsTheSuccessorOfASwitchAndAnswersAcrossItWithAnotherMapWindowAndShards() throws Exception {
+        start();
+        closeAndAwait(first, 1, 90);
+        MockCluster next = successor(otherTown, 20, 100, 30);
+        next.queries = List.of(query(5, 10, 140L));
+        first.handOver(next, 100, serve(() -> next));
+        closeAndAwait(first, 1, 99);
+        awaitSaying("Cluster b is kept in");
+        atAddress = null;
+        stop();
+        start();
+        closeAndAwait(next, 2, 150);
+
+        List<String> expected = new ArrayList<>(town.results(WINDOW, Town::traffic, 5, 80, 99));
+        expected.addAll(otherTown.results(20, Town::traffic, 5, 100, 140));
+        assertThat(results(80, 150)).isEqualTo(expected);
+        Incident incident = incident(OptionalInt.empty(), 80, 150);
+        JsonNode rider =
+                Json.read(incident.paths(incident.results()), JsonNode.class).at("/features/0/properties");
+        assertThat(rider.get("ticks").valueStream().map(JsonNode::asLong).toList())
+                .isSorted()
+                .doesNotHaveDuplicates()
+                .anyMatch(tick -> tick < 100)
+                .anyMatch(tick -> tick >= 100);
+        assertThatThrownBy(() -> new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 80, 150))
+                .hasMessageContaining("had in ticks 100 to 140; give --graph for each");
+    }
+
+    @Test
+    void goesBackWithAClusterThatFollowsItsSuccessorAndTakesOverAgain() throws Exception {
+        MockCluster next = successor(otherTown, WINDOW, 100, 0);
+        next.tenure = new LogDescription.Tenure("following", null, 0L, null);
+        start(serve(() -> next));
+        closeAndAwait(first, 1, 69);
+        assertThat(archive.folders()).hasSize(1);
+        first.handOver(next, 100);
+        closeAndAwait(first, 1, 99);
+        next.takeOver(first, 100, 0);
+        first.tenure = new LogDescription.Tenure("following", null, 0L, null);
+        first.closed = 150;
+        closeAndAwait(next, 2, 150);
+        next.handOver(first, 200);
+        closeAndAwait(next, 2, 199);
+        first.takeOver(next, 200, 0);
+        closeAndAwait(first, 3, 220);
+
+        List<String> expected = new ArrayList<>(town.results(WINDOW, Town::traffic, 5, 90, 99));
+        expected.addAll(otherTown.results(WINDOW, Town::traffic, 5, 100, 199));
+        expected.addAll(town.results(WINDOW, Town::traffic, 5, 200, 220));
+        assertThat(results(90, 220)).isEqualTo(expected);
+    }
+
+    @Test
+    void aRestoreAtTheSameAddressLeavesTheOutageMissing() throws Exception {
+        start();
+        closeAndAwait(first, 1, 40);
+        MockCluster restored = successor(town, WINDOW, 60, 60);
+        atAddress = restored;
+        closeAndAwait(restored, 2, 100);
+
+        assertRight(10, 40);
+        assertRight(74, 100);
+        assertRefused(73, 100, "missing tick 59,");
+        assertRefused(30, 80, "missing ticks 41 to 59,");
+        assertRefused(50, 80, "missing ticks 50 to 59,");
+    }
+
+    @Test
+    void ticksThatTwoClustersServedAreAnsweredOnlyByName() throws Exception {
+        first.clock = "manual";
+        start();
+        closeAndAwait(first, 1, 60);
+        MockCluster restored = successor(town, WINDOW, 51, 51);
+        LongFunction<PositionBatch> other = tick -> {
+            PositionBatch moved = Town.traffic(tick <= 50 ? tick : tick + 1000);
+            return new PositionBatch(tick, moved.vehicles(), moved.edgeIds(), moved.offsetsDm());
+        };
+        restored.clock = "manual";
+        restored.positions = other;
+        atAddress = restored;
+        closeAndAwait(restored, 2, 100);
+
+        assertRefused(45, 70, "history 1 served ticks 45 to 60; history 2 served ticks 51 to 70");
+        assertRight(10, 50);
+        assertThat(results(61, 100)).isEqualTo(town.results(WINDOW, other, 5, 61, 100));
+        assertThat(incident(OptionalInt.of(2), 51, 70).results())
+                .map(Result::toString)
+                .isEqualTo(town.results(WINDOW, other, 5, 51, 70));
+        assertThat(incident(OptionalInt.of(1), 45, 60).results())
+                .map(Result::toString)
+                .isEqualTo(town.results(WINDOW, Town::traffic, 5, 45, 60));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void anArchiveOfAnEarlierFormatGoesOnInItsNewestFolder(int format) throws Exception {
+        ArchiveFolder newest = EarlierArchive.begin(archive.path(), format, town, WINDOW, "lost", 0);
+        if (format > 1) {
+            EarlierArchive.write(newest, 0, 20, query(6, 10, null));
+            newest = EarlierArchive.begin(archive.path().resolve("history-2"), format, town, WINDOW, "founded", 30);
+        }
+        EarlierArchive.write(newest, 0, 130, query(5, 10, null));
+        first.marks = (_, tick) -> tick < 100 ? Mark.GONE : Mark.WHOLE;
+        first.closed = 130;
+        start();
+        closeAndAwait(first, Math.min(format, 2), 200);
+
+        assertRight(30, 200);
+        assertThat(archive.folders()).hasSize(Math.min(format, 2));
+        assertThat(newest.list().get(Series.ofShard(0)).files()).containsOnlyKeys(131L);
+        assertThat(said).noneMatch(line -> line.contains("Missed"));
+    }
+
+    @Test
+    void filesExpireWhileTheClockStandsStillAndTheirTicksAreNotKeptAgain() throws Exception {
+        first.clock = "manual";
+        first.closed = 40;
+        kept = Duration.ofSeconds(1);
+        start();
+        await(() -> archive.first().expiredThrough() == 40
+                && archive.first().list().byName().isEmpty());
+        stop();
+
+        kept = Duration.ofHours(1);
+        start();
+        closeAndAwait(first, 1, 70);
+
+        assertRight(55, 70);
+        assertRefused(54, 70, "missing tick 40,");
+    }
+
+    @Test
+    void expiredFilesGoBeforeAnythingIsWritten() throws Exception {
+        start();
+        closeAndAwait(first, 1, 250);
+        stop();
+        Path oldest = archive.first().file(Series.ofShard(0), 0);
+        Files.setLastModifiedTime(oldest, FileTime.from(Instant.EPOCH));
+        Archiver.Addresses full = () -> {
+            throw new IOException("No space left on device");
+        };
+
+        assertThatThrownBy(new Archiver(full, archive, kept, _ -> {})::run).hasMessageContaining("No space");
+
+        assertThat(archive.first().list().get(Series.ofShard(0)).files()).containsOnlyKeys(120L, 240L);
+        assertRight(134, 250);
+    }
+
+    @Test
+    void aTornOrDamagedFrameIsMissingAndATornOneIsFetchedAgain() throws Exception {
+        start();
+        closeAndAwait(first, 1, 150);
+        stop();
+        for (long file : List.of(0L, 120L)) {
+            Path path = archive.first().file(Series.ofShard(2), file);
+            byte[] bytes = Files.readAllBytes(path);
+            bytes[bytes.length - 1] ^= 1;
+            Files.write(path, bytes);
+        }
+        assertRefused(140, 150, "missing tick 150 of shard 2,");
+
+        start();
+        closeAndAwait(first, 1, 160);
+
+        assertRight(134, 160);
+        assertRefused(133, 160, "missing tick 119 of shard 2,");
     }
 }

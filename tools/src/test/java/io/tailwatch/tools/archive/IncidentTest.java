@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,22 +8,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.roads.GraphFolder;
-import io.tailwatch.roads.RoadGraph;
-import io.tailwatch.simulator.oracle.Oracle;
-import io.tailwatch.tools.ListedQuery;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -34,56 +29,33 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ArchiveTest {
+/** From archives of formats 1 to 3. */
+class IncidentTest {
     private static final int WINDOW = 8;
 
     @TempDir
     Path folder;
 
+    private Town town;
     private ArchiveFolder archive;
-    private RoadGraph graph;
-    private final List<PositionBatch> ticks = new ArrayList<>();
 
     @BeforeEach
     void start() throws IOException {
-        graph = new RoadGraph(
-                new RoadGraph.Nodes(
-                        new long[] {1, 2, 3}, new double[] {10, 10.001, 10.001}, new double[] {20, 20, 20.001}),
-                new RoadGraph.Edges(new int[] {0, 3}, new int[] {0, 1}, new int[] {1, 2}, new int[] {1200, 1200}));
-        GraphFolder.write(graph, folder.resolve("graph"));
-        archive = new ArchiveFolder(Files.createDirectory(folder.resolve("archive")));
-        // As release 0.3.0 wrote it.
-        Files.writeString(
-                archive.path().resolve("archive.json"),
-                "{\"format\":1,\"cluster_id\":\"test\",\"graph\":\"%s\",\"window\":%d}"
-                        .formatted(GraphFolder.fingerprint(folder.resolve("graph")), WINDOW));
-        SplittableRandom random = new SplittableRandom(1);
-        for (int tick = 0; tick < 300; tick++) {
-            PositionBatch.Builder batch = new PositionBatch.Builder(tick);
-            for (long vehicle = 0; vehicle < 12; vehicle++) {
-                if (random.nextLong(vehicle + 2) < 2) {
-                    batch.add(vehicle, 3 * random.nextInt(2), random.nextInt(1201));
-                }
-            }
-            ticks.add(batch.build());
-        }
-    }
-
-    private static ListedQuery query(long rider, long firstTick, Long lastTick) {
-        return new ListedQuery(7, rider, 3, "app", List.of(0L), null, null, firstTick, lastTick);
+        town = Town.in(folder.resolve("graph"), 1200);
+        archive = EarlierArchive.begin(folder.resolve("archive"), 1, town, WINDOW, "", 0);
     }
 
     private void write(int from, int until, ListedQuery... queries) throws IOException {
-        try (ArchiveWriter writer = new ArchiveWriter(archive)) {
-            writer.note(List.of(queries));
-            for (PositionBatch tick : ticks.subList(from, until + 1)) {
-                writer.append(tick);
-            }
-        }
+        EarlierArchive.write(archive, from, until, queries);
     }
 
     private Incident incident(long from, long until) throws IOException {
-        return new Incident(archive, folder.resolve("graph"), 7, from, until);
+        return new Incident(
+                new Archive(folder.resolve("archive")), OptionalInt.empty(), List.of(town.folder()), 7, from, until);
+    }
+
+    private Path file(long firstTick) {
+        return archive.file(Series.WHOLE_TICKS, firstTick);
     }
 
     @ParameterizedTest
@@ -115,24 +87,16 @@ class ArchiveTest {
     @Test
     void afterACrashInMidTickItGoesOnAndAnIncidentSpansBothRuns() throws IOException {
         write(0, 150, query(5, 100, null));
-        try (FileChannel torn = FileChannel.open(archive.files().lastEntry().getValue(), StandardOpenOption.WRITE)) {
+        try (FileChannel torn = FileChannel.open(file(120), StandardOpenOption.WRITE)) {
             torn.truncate(torn.size() - 3);
         }
-        assertThat(archive.lastTick()).hasValue(149);
+        assertThatThrownBy(() -> incident(100, 150)).hasMessageContaining("missing tick 150,");
         write(150, 299, query(5, 100, 260L));
 
         Incident incident = incident(90, 5000);
         List<Result> results = incident.results();
 
-        Oracle oracle = new Oracle(graph, WINDOW);
-        ticks.forEach(oracle::add);
-        assertThat(results)
-                .map(Result::toString)
-                .isEqualTo(LongStream.rangeClosed(100, 260)
-                        .mapToObj(tick -> oracle.answer(
-                                        query(5, 100, null).standing().query(), tick)
-                                .toString())
-                        .toList());
+        assertThat(results).map(Result::toString).isEqualTo(town.results(WINDOW, Town::traffic, 5, 100, 260));
         JsonNode features = Json.read(incident.paths(results), JsonNode.class).get("features");
         assertThat(features.get(0).at("/properties/vehicle").asLong()).isEqualTo(5);
         assertThat(features.valueStream()
@@ -170,20 +134,6 @@ class ArchiveTest {
     }
 
     @Test
-    void expiredFilesGoBeforeAnythingIsWritten() throws IOException {
-        write(0, 299, query(5, 10, null));
-        Files.setLastModifiedTime(archive.fileFrom(0), FileTime.from(Instant.EPOCH));
-        Archiver.Connector full = () -> {
-            throw new IOException("No space left on device");
-        };
-
-        assertThatThrownBy(new Archiver(full, archive, Duration.ofHours(1), _ -> {})::run)
-                .hasMessageContaining("No space");
-
-        assertThat(archive.files()).containsOnlyKeys(120L, 240L);
-    }
-
-    @Test
     void anIncidentIsRefusedJustIfATickThatItNeedsIsMissingOrDamaged() throws IOException {
         write(0, 49, query(5, 10, null));
         write(53, 299, query(5, 10, null));
@@ -194,9 +144,9 @@ class ArchiveTest {
         assertThatThrownBy(() -> incident(40, 70)).hasMessageContaining("missing ticks 50 to 52");
         assertThatThrownBy(() -> incident(290, 300)).hasMessageContaining("missing tick 300");
 
-        byte[] bytes = Files.readAllBytes(archive.fileFrom(53));
+        byte[] bytes = Files.readAllBytes(file(53));
         bytes[bytes.length - 1] ^= 1;
-        Files.write(archive.fileFrom(53), bytes);
+        Files.write(file(53), bytes);
         assertThatThrownBy(() -> incident(100, 200)).hasMessageContaining("missing tick 172,");
     }
 
@@ -214,54 +164,48 @@ class ArchiveTest {
     @Test
     void eachTickIsAnsweredFromTheHistoryThatServedIt() throws IOException {
         write(0, 99, query(5, 10, null));
-        Histories histories = new Histories(archive);
-        ArchiveFolder before = archive;
-        var restored = new ArchiveFolder.Origin(2, "test", archive.origin().graph(), WINDOW, "restored", 150, false);
-        archive = histories.claim(restored);
+        archive = EarlierArchive.begin(archive.path().resolve("history-2"), 3, town, WINDOW, "restored", 150);
         write(50, 299, query(6, 10, null));
 
-        assertThat(histories.claim(
-                        new ArchiveFolder.Origin(2, "test", restored.graph(), WINDOW, "restored", 300, false)))
-                .isEqualTo(archive)
-                .isNotEqualTo(before);
-        assertThat(histories.serving(60, 99)).isEqualTo(before);
-        assertThat(histories.serving(150, 160)).isEqualTo(archive);
-        assertThatThrownBy(() -> histories.serving(110, 120)).hasMessageContaining("only from tick 150");
-        assertThatThrownBy(() -> histories.serving(140, 160)).hasMessageContaining("history 2 served ticks 150 to 160");
-        assertThatThrownBy(() -> histories.serving(90, 160)).hasMessageContaining("history 1 served ticks 90 to 99");
+        assertThat(incident(60, 99).rider()).isEqualTo(5);
+        assertThat(incident(150, 160).rider()).isEqualTo(6);
+        assertThatThrownBy(() -> incident(110, 120)).hasMessageContaining("only from tick 150");
+        assertThatThrownBy(() -> incident(140, 160)).hasMessageContaining("history 2 served ticks 150 to 160");
+        assertThatThrownBy(() -> incident(90, 160)).hasMessageContaining("history 1 served ticks 90 to 99");
+        Archive all = new Archive(folder.resolve("archive"));
+        assertThat(new Incident(all, OptionalInt.of(2), List.of(town.folder()), 7, 90, 160).results())
+                .hasSize(71);
+
+        Path origin = archive.path().resolve("archive.json");
+        Files.writeString(origin, Files.readString(origin).replace("false", "true"));
+        assertThatThrownBy(() -> incident(60, 99)).hasMessageContaining("history 2 may have served them again");
     }
 
     @Test
     void anArchiveOfFormat2IsRead() throws IOException {
-        Path origin = archive.path().resolve("archive.json");
-        Files.writeString(
-                origin,
-                Files.readString(origin).replace("\"format\":1", "\"format\":2,\"history\":\"h\",\"served_from\":3"));
+        EarlierArchive.begin(archive.path(), 2, town, WINDOW, "h", 12);
         write(0, 20, query(5, 10, null));
 
-        assertThat(new Histories(archive).serving(10, 20)).isEqualTo(archive);
-        assertThat(incident(10, 20).results()).hasSize(11);
+        assertThat(incident(12, 20).results()).hasSize(9);
+        assertThatThrownBy(() -> incident(11, 20)).hasMessageContaining("history 1 served ticks 12 to 20");
     }
 
     @Test
-    void refusesAnotherGraphOrCluster() throws IOException {
+    void refusesAnotherGraph() throws IOException {
         write(0, 20, query(5, 10, null));
         Files.writeString(folder.resolve("graph/edges.csv"), "\n", StandardOpenOption.APPEND);
 
         assertThatThrownBy(() -> incident(10, 20)).hasMessageContaining("is not the graph");
-        assertThatThrownBy(() ->
-                        new Histories(archive).claim(new ArchiveFolder.Origin(2, "other", "", WINDOW, "h", 0, false)))
-                .hasMessageContaining("another cluster");
     }
 
     @Test
     void oldFilesGoAndTheRestStillKnowTheirQueries() throws IOException {
         write(0, 299, query(5, 10, null));
-        Files.setLastModifiedTime(archive.fileFrom(0), FileTime.from(Instant.EPOCH));
+        Files.setLastModifiedTime(file(0), FileTime.from(Instant.EPOCH));
 
-        archive.deleteWrittenBefore(Instant.EPOCH.plusSeconds(1), Optional.empty());
+        archive.deleteWrittenBefore(Instant.EPOCH.plusSeconds(1));
 
-        assertThat(archive.files()).containsOnlyKeys(120L, 240L);
+        assertThat(archive.list().get(Series.WHOLE_TICKS).files()).containsOnlyKeys(120L, 240L);
         assertThat(incident(200, 299).results()).hasSize(100);
     }
 }

@@ -1,0 +1,89 @@
+package io.tailwatch.tools.archive;
+
+import io.tailwatch.tools.archive.TickRanges.Run;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Which of some ticks a folder has undamaged, by shard. */
+final class Holdings {
+    /** No cluster is stopped, rolled back and started in less than this. */
+    static final Duration QUICKEST_ROLLBACK = Duration.ofSeconds(2);
+
+    private record OfShard(TickRanges held, TickRanges leapt) {}
+
+    private final Origin origin;
+    private final List<OfShard> shards;
+
+    Holdings(Origin origin, ArchiveFolder.Listing files, long fromTick, long untilTick) throws IOException {
+        this.origin = origin;
+        long from = Math.max(fromTick, origin.knownFrom());
+        long until = untilTick + leastSuspectTicks();
+        OfShard whole = scan(files.get(Series.WHOLE_TICKS), from, until);
+        shards = new ArrayList<>(Parallel.map(
+                Math.max(1, origin.shards()), shard -> scan(files.get(Series.ofShard(shard)), from, until)));
+        shards.forEach(shard -> shard.held().addAll(whole.held()));
+    }
+
+    private static OfShard scan(Series series, long from, long until) throws IOException {
+        OfShard found = new OfShard(new TickRanges(), new TickRanges());
+        series.readPositions(from, until, frame -> {
+            found.held().add(frame.tick(), frame.tick());
+            if (frame.kind() == Frame.LEAPT) {
+                found.leapt().add(frame.tick(), frame.tick());
+            }
+        });
+        return found;
+    }
+
+    private long leastSuspectTicks() {
+        return origin.tickMs() == 0 ? 0 : Math.ceilDiv(QUICKEST_ROLLBACK.toMillis(), origin.tickMs()) + 1;
+    }
+
+    /** The ticks of which any shard is missing. */
+    TickRanges lacking(long fromTick, long untilTick) {
+        TickRanges lacking = new TickRanges();
+        shards.forEach(
+                shard -> lacking.addAll(TickRanges.of(fromTick, untilTick).without(shard.held())));
+        return lacking;
+    }
+
+    /** The first run of these ticks that it lacks, in words. */
+    Optional<String> firstGap(long fromTick, long untilTick) {
+        return lacking(fromTick, untilTick).runs().stream().findFirst().map(gap -> {
+            List<String> lacking = IntStream.range(0, shards.size())
+                    .filter(shard -> !TickRanges.of(gap.first(), gap.last())
+                            .without(shards.get(shard).held())
+                            .isEmpty())
+                    .mapToObj(Integer::toString)
+                    .toList();
+            return lacking.size() == shards.size()
+                    ? gap.toString()
+                    : lacking.stream()
+                            .collect(Collectors.joining(
+                                    ", ", gap + (lacking.size() == 1 ? " of shard " : " of shards "), ""));
+        });
+    }
+
+    /**
+     * The first run among these ticks in which all shards stood still, unseen by the archive. That was an outage, or else
+     * the servers' disks were rolled back and those ticks had positions and results.
+     */
+    Optional<Run> firstUnseenStop(long fromTick, long untilTick) {
+        List<Run> stops = shards.stream().map(OfShard::leapt).reduce(TickRanges::within).orElseThrow().runs().stream()
+                .filter(stop -> stop.last() - stop.first() + 1 >= leastSuspectTicks())
+                .toList();
+        TickRanges suspect = new TickRanges();
+        // Snapshots of several disks are not of quite one moment.
+        shards.stream()
+                .flatMap(shard -> shard.leapt().runs().stream())
+                .filter(leap ->
+                        stops.stream().anyMatch(stop -> leap.first() <= stop.first() && stop.last() <= leap.last()))
+                .forEach(leap -> suspect.add(leap.first(), leap.last()));
+        return suspect.within(fromTick, untilTick).runs().stream().findFirst();
+    }
+}

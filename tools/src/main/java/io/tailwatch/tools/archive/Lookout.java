@@ -1,0 +1,98 @@
+package io.tailwatch.tools.archive;
+
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.LogReader;
+import io.tailwatch.model.wire.LogDescription;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+
+/** Finds out which clusters answer at some addresses. Any may come to lead to a successor. */
+final class Lookout implements AutoCloseable {
+    /** @param way the options whose address answered */
+    record Sighting(ClientOptions way, URI server, Contact.Found found) {}
+
+    record Round(List<Sighting> sightings, List<ClientException> failures) {}
+
+    private final ExecutorService threads;
+    private final Map<ClientOptions, LogReader> readers = new HashMap<>();
+    private List<Sighting> last = List.of();
+
+    Lookout(ExecutorService threads) {
+        this.threads = threads;
+    }
+
+    /** A server that answered last time speaks for the others of its cluster, for as long as it goes on answering. */
+    Round look(List<ClientOptions> ways) throws InterruptedException {
+        readers.entrySet().removeIf(reader -> {
+            if (!ways.contains(reader.getKey())) {
+                reader.getValue().close();
+            }
+            return !ways.contains(reader.getKey());
+        });
+        Round round = new Round(new ArrayList<>(), new ArrayList<>());
+        List<Sighting> speakers =
+                last.stream().filter(seen -> ways.contains(seen.way())).toList();
+        ask(speakers.stream().map(seen -> question(seen.way(), seen.server())), round);
+        Set<URI> covered = new HashSet<>();
+        speakers.forEach(seen -> covered.add(seen.server()));
+        round.sightings().forEach(seen -> covered.addAll(seen.found().log().servers()));
+        ask(
+                ways.stream()
+                        .flatMap(way -> serversOf(way)
+                                .filter(server -> !covered.contains(server))
+                                .map(server -> question(way, server))),
+                round);
+        Set<String> clusters = new HashSet<>();
+        round.sightings()
+                .removeIf(seen -> !clusters.add(
+                        seen.found().log().cluster() + " " + seen.found().log().history()));
+        last = Stream.concat(
+                        round.sightings().stream(),
+                        last.stream().filter(seen -> round.sightings().isEmpty()))
+                .toList();
+        return round;
+    }
+
+    /** With those that a cluster has gained since its addresses were given. */
+    private Stream<URI> serversOf(ClientOptions way) {
+        Stream<URI> told = last.stream()
+                .filter(seen -> seen.way().equals(way))
+                .flatMap(seen -> seen.found().reader().serversOf(seen.found().log()).stream());
+        return Stream.concat(way.servers().stream(), told).distinct();
+    }
+
+    private Callable<Sighting> question(ClientOptions way, URI server) {
+        LogReader reader = readers.computeIfAbsent(way, LogReader::new);
+        return () -> {
+            LogDescription log = reader.describe(server);
+            return new Sighting(way, server, new Contact.Found(reader, log));
+        };
+    }
+
+    private void ask(Stream<Callable<Sighting>> questions, Round round) throws InterruptedException {
+        for (Future<Sighting> answer : threads.invokeAll(questions.toList())) {
+            if (answer.state() == Future.State.SUCCESS) {
+                round.sightings().add(answer.resultNow());
+            } else if (answer.exceptionNow() instanceof ClientException failure) {
+                round.failures().add(failure);
+            } else {
+                throw new IllegalStateException(answer.exceptionNow());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        readers.values().forEach(LogReader::close);
+    }
+}

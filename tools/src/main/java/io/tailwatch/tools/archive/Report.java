@@ -1,0 +1,60 @@
+package io.tailwatch.tools.archive;
+
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** What a running archive tells its operator. Thread-safe. */
+final class Report {
+    private static final int TICKS_BETWEEN_REPORTS = 60;
+
+    /** The log keeps two windows of at least this many ticks, and over {@link #SPARE_TICKS} more. */
+    private static final int LEAST_WINDOW = 60;
+
+    private static final int SPARE_TICKS = 80;
+
+    private final Consumer<String> out;
+    private boolean hasBegun;
+    private boolean isWaiting;
+    private long reportedTick;
+    private long newestTick = -1;
+    private long positions;
+    private long bytes;
+
+    Report(Consumer<String> out) {
+        this.out = out;
+    }
+
+    synchronized void say(String line) {
+        out.accept(line);
+    }
+
+    synchronized void waiting(String cause) {
+        if (!isWaiting) {
+            say("Waiting for %s: %s".formatted(hasBegun ? "tick " + (newestTick + 1) : "the cluster", cause));
+        }
+        isWaiting = true;
+    }
+
+    synchronized void wrote(int window, long tick, int morePositions, long moreBytes) {
+        positions += morePositions;
+        bytes += moreBytes;
+        newestTick = Math.max(newestTick, tick);
+        if (!hasBegun || isWaiting) {
+            say("Archiving from tick %d. If stopped, it loses nothing for %d ticks"
+                    .formatted(tick, 2 * Math.max(window, LEAST_WINDOW) + SPARE_TICKS));
+            hasBegun = true;
+            isWaiting = false;
+            reportedTick = tick;
+        } else if (tick >= reportedTick + TICKS_BETWEEN_REPORTS) {
+            reportedTick = tick;
+            String each = positions == 0 ? "" : String.format(Locale.ROOT, ", %.2f each", (double) bytes / positions);
+            say(String.format(
+                    Locale.ROOT,
+                    "Archived through tick %d: %,d positions in %,d bytes%s",
+                    tick,
+                    positions,
+                    bytes,
+                    each));
+        }
+    }
+}

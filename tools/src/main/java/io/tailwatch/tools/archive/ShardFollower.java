@@ -1,0 +1,187 @@
+package io.tailwatch.tools.archive;
+
+import io.tailwatch.client.ShardStream;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.ShardTick;
+import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.tools.archive.TickRanges.Run;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/** Keeps one shard's ticks as they come. One thread follows the present, and another asks again for what was away. */
+final class ShardFollower {
+    private final int shard;
+    private final Contact contact;
+    private final Report report;
+    private final InstantSource clock;
+    private final LongConsumer onTick;
+    private final Awaited awaited;
+    private final PositionWriter present;
+    private final PositionWriter holes;
+
+    /** The ticks that the archive was waiting for as the shard stopped, so nobody can have been served them. Guarded by this. */
+    private final TickRanges seenStopped = new TickRanges();
+
+    /** The first tick that is not written, awaited or missed. */
+    private long next;
+
+    /** A new archive misses nothing by starting late. */
+    private boolean hasBegun;
+
+    private volatile boolean hasEnded;
+
+    ShardFollower(
+            ArchiveFolder folder, ArchiveFolder.Listing files, int shard, long heldThrough, Following.Shared shared)
+            throws IOException {
+        this.shard = shard;
+        contact = shared.contact();
+        report = shared.report();
+        clock = shared.clock();
+        onTick = shared.onTick();
+        Series series = files.get(Series.ofShard(shard));
+        awaited = new Awaited(folder, shard, series);
+        present = new PositionWriter(folder, shard);
+        holes = new PositionWriter(folder, shard);
+        long last = Math.max(series.lastTick(true).orElse(-1), heldThrough);
+        last = awaited.runs().stream().mapToLong(Run::last).reduce(last, Math::max);
+        Origin origin = folder.origin();
+        next = Math.max(last + 1, Math.max(origin.knownFrom(), origin.oldestNeededBy(origin.firstTick())));
+        hasBegun = last >= 0 || shared.succeedsAnother();
+    }
+
+    List<SeriesWriter> writers() {
+        return List.of(present.files, holes.files);
+    }
+
+    /** Until the cluster has handed over. */
+    void followThePresent() throws IOException, InterruptedException {
+        contact.persistIn(found -> {
+            // An election is soon over, and a hole costs two more files.
+            for (long askedAgainFor = -1; !read(found, askedAgainFor == next); ) {
+                askedAgainFor = next;
+            }
+        });
+        hasEnded = true;
+    }
+
+    /** False if it has stopped where ticks were away, although later ones are not. */
+    private boolean read(Contact.Found found, boolean isAskingAgain) throws IOException, InterruptedException {
+        long askedAgainFor = isAskingAgain ? next : -1;
+        long goneThrough = -1;
+        long awayThrough = -1;
+        try (ShardStream stream = found.reader().open(found.log(), shard, next, Query.FOREVER)) {
+            while (true) {
+                long first = stream.nextTick();
+                boolean isTimely = isTimely(found.log(), first);
+                Optional<ShardTick> tick = stream.next();
+                Mark mark = tick.map(ShardTick::mark).orElse(Mark.WHOLE);
+                if (mark != Mark.GONE && goneThrough >= next) {
+                    miss(new Run(next, goneThrough));
+                    next = goneThrough + 1;
+                }
+                if (mark != Mark.AWAY && awayThrough >= next) {
+                    if (askedAgainFor != next) {
+                        return false;
+                    }
+                    await(found.log(), awayThrough);
+                }
+                if (tick.isEmpty()) {
+                    return true;
+                }
+                noteStop(isTimely, first, tick.get());
+                switch (mark) {
+                    case GONE -> goneThrough = tick.get().tick();
+                    case AWAY -> awayThrough = tick.get().tick();
+                    case WHOLE, LEAPT -> {
+                        write(found.log(), present, tick.get());
+                        hasBegun = true;
+                        next = tick.get().tick() + 1;
+                    }
+                }
+            }
+        }
+    }
+
+    private boolean isTimely(LogDescription log, long tick) {
+        long close = (tick + 1) * log.tickMs() + log.closeDelayMs();
+        return clock.millis() < close + Holdings.QUICKEST_ROLLBACK.toMillis();
+    }
+
+    private synchronized void noteStop(boolean isTimely, long first, ShardTick tick) {
+        if ((tick.mark() == Mark.LEAPT || tick.mark() == Mark.AWAY) && (isTimely || seenStopped.contains(first - 1))) {
+            seenStopped.add(first, tick.tick());
+        }
+    }
+
+    private synchronized boolean wasSeenStopped(long tick) {
+        return seenStopped.contains(tick);
+    }
+
+    private void await(LogDescription log, long awayThrough) throws IOException {
+        Run hole = new Run(hasBegun ? next : Math.clamp(log.oldestTick(), next, awayThrough), awayThrough);
+        awaited.add(hole);
+        report.say("Shard %d is away for %s. The archive goes on, and asks again".formatted(shard, hole));
+        hasBegun = true;
+        next = awayThrough + 1;
+    }
+
+    private void miss(Run ticks) {
+        if (hasBegun) {
+            report.say(missed(ticks));
+        }
+    }
+
+    private void write(LogDescription log, PositionWriter writer, ShardTick tick) throws IOException {
+        PositionBatch all = PositionBatch.join(tick.tick(), tick.batches());
+        boolean isSuspect = tick.mark() == Mark.LEAPT && !wasSeenStopped(tick.tick());
+        long bytes = writer.append(isSuspect ? Frame.LEAPT : Frame.POSITIONS, all);
+        report.wrote(log.window(), tick.tick(), all.size(), bytes);
+        onTick.accept(tick.tick());
+    }
+
+    /** Until the cluster has handed over, and none is left. */
+    void fillHoles() throws IOException, InterruptedException {
+        while (!hasEnded || !awaited.runs().isEmpty()) {
+            contact.awaitRenewal();
+            contact.persistIn(found -> {
+                for (Run hole : awaited.runs()) {
+                    fill(found, hole);
+                }
+            });
+        }
+    }
+
+    private void fill(Contact.Found found, Run hole) throws IOException, InterruptedException {
+        TickRanges got = new TickRanges();
+        TickRanges gone = new TickRanges();
+        try (ShardStream stream = found.reader().open(found.log(), shard, hole.first(), hole.last())) {
+            for (long first = hole.first(); first <= hole.last(); first = stream.nextTick()) {
+                Optional<ShardTick> tick = stream.next();
+                if (tick.isEmpty()) {
+                    break;
+                } else if (tick.get().mark().isWhole()) {
+                    write(found.log(), holes, tick.get());
+                    got.add(first, first);
+                } else if (tick.get().mark() == Mark.GONE) {
+                    gone.add(first, tick.get().tick());
+                }
+            }
+        } finally {
+            holes.files.close();
+            if (!got.isEmpty() || !gone.isEmpty()) {
+                awaited.remove(new TickRanges().addAll(got).addAll(gone));
+            }
+            got.runs().forEach(run -> report.say("Got %s of shard %d, which had been away".formatted(run, shard)));
+            gone.runs().forEach(run -> report.say(missed(run)));
+        }
+    }
+
+    private String missed(Run ticks) {
+        return "Missed %s of shard %d, which had left the cluster's log".formatted(ticks, shard);
+    }
+}

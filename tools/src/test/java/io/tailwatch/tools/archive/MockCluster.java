@@ -1,0 +1,153 @@
+package io.tailwatch.tools.archive;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import io.tailwatch.model.wire.ShardTickCodec;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/** Answers an archive's requests. A test moves its clock, and says what each shard has. */
+final class MockCluster {
+    final String id;
+    final String graph;
+    final int window;
+    final int shards;
+    volatile String lineage;
+    volatile String history = "founded";
+    volatile String clock = "wall";
+    volatile String predecessor;
+    volatile LogDescription.Tenure tenure = new LogDescription.Tenure("owning", 0L, 0L, null);
+    volatile long closed = -1;
+    volatile long forgottenThrough = -1;
+    volatile List<ListedQuery> queries = List.of();
+    volatile LongFunction<PositionBatch> positions;
+
+    /** By shard and tick. */
+    volatile BiFunction<Integer, Long, Mark> marks = (_, _) -> Mark.WHOLE;
+
+    MockCluster(String id, String graph, int window, int shards, LongFunction<PositionBatch> positions) {
+        this.id = id;
+        lineage = id;
+        this.graph = graph;
+        this.window = window;
+        this.shards = shards;
+        this.positions = positions;
+    }
+
+    void takeOver(MockCluster from, long firstTick, long knownFrom) {
+        lineage = from.lineage;
+        predecessor = from.id;
+        tenure = new LogDescription.Tenure("owning", firstTick, knownFrom, null);
+    }
+
+    void handOver(MockCluster to, long tick, URI... urls) {
+        var limit = new LogDescription.Limit(tick, to.id, List.of(urls));
+        tenure = new LogDescription.Tenure("handed_over", tenure.firstTick(), tenure.knownFrom(), limit);
+    }
+
+    LogDescription describe() {
+        return new LogDescription(
+                1,
+                id,
+                lineage,
+                predecessor,
+                history,
+                graph,
+                shards,
+                window,
+                1000,
+                500,
+                clock,
+                closed,
+                0,
+                tenure,
+                List.of(),
+                Collections.nCopies(shards, null));
+    }
+
+    /** @param isHere whether the address still leads to this cluster */
+    void answer(HttpExchange exchange, BooleanSupplier isHere) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        if (path.startsWith("/v1/log/shards/")) {
+            stream(exchange, Integer.parseInt(path.replaceAll(".*/", "")), isHere);
+            return;
+        }
+        long fixed = closed;
+        byte[] body = Json.write(
+                path.equals("/v1/log")
+                        ? describe()
+                        : Map.of(
+                                "cluster_id",
+                                id,
+                                "history",
+                                history,
+                                "fixed_through",
+                                fixed,
+                                "queries",
+                                queries,
+                                "forgotten_through",
+                                forgottenThrough));
+        exchange.sendResponseHeaders(200, body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
+    }
+
+    private void stream(HttpExchange exchange, int shard, BooleanSupplier isHere) throws IOException {
+        String[] range =
+                exchange.getRequestURI().getQuery().replaceAll("[a-z=]", "").split("&", -1);
+        long until = range.length > 1 ? Long.parseLong(range[1]) : Long.MAX_VALUE;
+        String tenureName = tenure.name();
+        exchange.getResponseHeaders().add("Content-Type", PositionBatchCodec.MEDIA_TYPE);
+        exchange.getResponseHeaders().add("Tailwatch-Cluster", id);
+        exchange.getResponseHeaders().add("Tailwatch-History", history);
+        exchange.getResponseHeaders().add(LogDescription.TENURE_HEADER, tenureName);
+        exchange.sendResponseHeaders(200, 0);
+        OutputStream out = exchange.getResponseBody();
+        for (long tick = Long.parseLong(range[0]); tick <= until && !hasHandedOver(tick); ) {
+            boolean isClosed = tick <= closed;
+            if (!isHere.getAsBoolean() || !tenureName.equals(tenure.name())) {
+                throw new IOException("breaks the connection");
+            }
+            if (isClosed && !hasHandedOver(tick)) {
+                out.write(encode(shard, tick++));
+            } else {
+                out.flush();
+                LockSupport.parkNanos(5_000_000);
+            }
+        }
+        exchange.close();
+    }
+
+    private boolean hasHandedOver(long tick) {
+        LogDescription.Tenure now = tenure;
+        return now.hasHandedOver() && tick >= now.limit().tick();
+    }
+
+    private byte[] encode(int shard, long tick) {
+        Mark mark = tick < tenure.knownFrom() ? Mark.GONE : marks.apply(shard, tick);
+        PositionBatch all = positions.apply(tick);
+        int[] own = IntStream.range(0, mark == Mark.WHOLE ? all.size() : 0)
+                .filter(i -> all.vehicles()[i] % shards == shard)
+                .toArray();
+        return ShardTickCodec.encode(
+                tick,
+                own.length,
+                (i, out) -> out.putLong(all.vehicles()[own[i]])
+                        .putInt(all.edgeIds()[own[i]])
+                        .putInt(all.offsetsDm()[own[i]]),
+                mark);
+    }
+}
