@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tailwatch</groupId>
       <artifactId>tailwatch-faults</artifactId>
       <scope>test</scope>
     </dependency>

@@ -71,20 +71,7 @@ paths:
                   clock: {type: string, enum: [wall, manual]}
                   fixed_through: {type: integer, format: int64}
                   oldest_tick: {type: integer, format: int64, description: About how far back the shards keep their ticks.}
-                  tenure:
-                    type: object
-                    required: [role]
-                    properties:
-                      role: {type: string, enum: [following, owning, handed_over]}
-                      first_tick: {type: [integer, 'null'], format: int64, description: The first that it owns.}
-                      known_from: {type: [integer, 'null'], format: int64, description: It has every acknowledged position from this tick on.}
-                      limit:
-                        type: [object, 'null']
-                        description: Where a successor is to take over. It is final once the role is handed_over.
-                        properties:
-                          tick: {type: integer, format: int64}
-                          successor: {type: string}
-                          urls: {type: array, items: {type: string}}
+                  tenure: {$ref: '#/components/schemas/Tenure'}
                   servers: {type: array, items: {type: string}}
                   leaders: {type: array, items: {type: [string, 'null']}, description: The URL of each shard's leader.}
         default: {$ref: '#/components/responses/Error'}
@@ -396,6 +383,57 @@ paths:
           description: The zones are saved.
           content: {application/json: {schema: {type: object}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/switch:
+    post:
+      operationId: advanceSwitch
+      summary: Take this cluster one step towards owning the ticks. Repeat it until the stage is done or forced.
+      security: [{}, token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [cluster]
+              properties:
+                cluster: {type: string, description: This cluster's id.}
+                force: {type: boolean, description: Take over at once if the other cluster does not answer.}
+                only_follow: {type: boolean, description: Stop at being a standby.}
+      responses:
+        '200':
+          description: How far it is.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stage, detail]
+                properties:
+                  stage: {type: string, enum: [stuck, starting, following, handing_over, forced, done]}
+                  tick: {type: [integer, 'null'], format: int64, description: The first that is to be this cluster's.}
+                  detail: {type: string}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/log/successor:
+    post:
+      operationId: claimSuccession
+      summary: A standby asks for a limit, and confirms it shortly before its tick. A limit that is not confirmed is dropped.
+      security: [{}, token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [cluster, successor, urls]
+              properties:
+                cluster: {type: string, description: This cluster's id.}
+                successor: {type: string, description: The standby's id.}
+                urls: {type: array, items: {type: string}, description: The standby's servers.}
+                confirms: {type: [integer, 'null'], format: int64, description: The limit's tick.}
+      responses:
+        '200':
+          description: The first tick that is to be the standby's.
+          content: {application/json: {schema: {type: object, required: [tick], properties: {tick: {type: integer, format: int64}}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
       operationId: getStatus
@@ -524,6 +562,7 @@ components:
             additionalProperties: false
             properties:
               error: {type: string, minLength: 1}
+              not_owner: {const: true, description: 'With 503 and the header Tailwatch-Not-Owner: this is for another cluster to answer.'}
               repeated: {const: true, description: 'With 412: an earlier copy added the query, and it has ended since.'}
     Query:
       description: The query.
@@ -702,6 +741,20 @@ components:
       required: [south, west, north, east]
       additionalProperties: false
       properties: {south: {type: number}, west: {type: number}, north: {type: number}, east: {type: number}}
+    Tenure:
+      type: object
+      required: [role]
+      properties:
+        role: {type: string, enum: [following, owning, handed_over]}
+        first_tick: {type: [integer, 'null'], format: int64, description: The first that it owns.}
+        known_from: {type: [integer, 'null'], format: int64, description: It has every acknowledged position from this tick on.}
+        limit:
+          type: [object, 'null']
+          description: Where a successor is to take over. It is final once the role is handed_over.
+          properties:
+            tick: {type: integer, format: int64}
+            successor: {type: string}
+            urls: {type: array, items: {type: string}}
     Status:
       type: object
       required: [server, servers, clock, tick_ms, window, loads]
@@ -714,6 +767,15 @@ components:
         history: {type: [string, 'null'], description: 'Opaque. It changes when the cluster is founded, is restored, or goes on after an accepted loss.'}
         restored_ms: {type: integer, format: int64, description: 'When the cluster was last restored or accepted a loss, or 0.'}
         graph: {type: string, description: The fingerprint of the graph's files.}
+        tenure: {$ref: '#/components/schemas/Tenure'}
+        standby:
+          type: [object, 'null']
+          properties:
+            of: {type: string, description: The id of the cluster that it follows.}
+            copied_through: {type: [integer, 'null'], format: int64}
+            lag_ms: {type: [integer, 'null'], format: int64, description: From a tick's close there until it is here.}
+            ticks_to_whole: {type: integer, format: int64}
+            whole: {type: boolean, description: Whether it could take over now at no cost.}
         tokens_digest: {type: [string, 'null'], description: Equal on servers that have loaded the same tokens.}
         certificates: {type: array, items: {type: object, required: [role, serial, expires_ms]}}
         clock: {enum: [wall, manual]}

@@ -26,7 +26,8 @@ import picocli.CommandLine.Option;
         footer = {
             "  tailwatch cluster --graph city --servers 5 --data run",
             "  tailwatch cluster --graph city --servers 3 --data steps --port 9000 --clock manual",
-            "  tailwatch cluster --graph city --servers 5 --data run-2 --restore run.backup"
+            "  tailwatch cluster --graph city --servers 5 --data run-2 --restore run.backup",
+            "  tailwatch cluster --graph city-2 --data run-2 --port 7500 --standby-of run"
         })
 final class ClusterCommand implements Callable<Integer> {
     @Option(names = "--graph", paramLabel = "DIR", required = true, description = "The graph folder.")
@@ -55,6 +56,9 @@ final class ClusterCommand implements Callable<Integer> {
     private RestoreOption restore;
 
     @Mixin
+    private StandbyOption standby;
+
+    @Mixin
     private MatchingOptions matching;
 
     @Mixin
@@ -72,7 +76,10 @@ final class ClusterCommand implements Callable<Integer> {
         if (port == null && !folder.exists()) {
             settings = settings.withPort(ClusterSettings.DEFAULT_PORT);
         }
-        Predecessor predecessor = restore.predecessorOf(folder);
+        if (standby.keys() != null) {
+            throw new BadInputException("the standby of a cluster made by init needs its keys: use init --standby-of");
+        }
+        Predecessor predecessor = standby.orElse(restore, folder);
         try (LocalCluster cluster = LocalCluster.start(graph, data, settings, threads.orElse(0), predecessor)) {
             for (ServerProcess server : cluster.servers()) {
                 System.out.printf(

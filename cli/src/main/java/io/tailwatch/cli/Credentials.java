@@ -86,17 +86,7 @@ final class Credentials {
     }
 
     static ClientOptions clientOptions(ClusterFolder folder, @Nullable String token) throws IOException {
-        return ClientOptions.of(folder.urls()).withCredentials(folder.usesTls() ? trusted(folder) : null, token);
-    }
-
-    /** Servers whose hosts a public certificate names show that one, so then it is trusted beside the cluster's own. */
-    private static Path trusted(ClusterFolder folder) throws IOException {
-        Path https = folder.path().resolve(KeyFiles.HTTPS_CERT);
-        if (!Files.exists(https)) {
-            return folder.caCert();
-        }
-        Path both = Files.createTempFile("tailwatch-", ".pem");
-        both.toFile().deleteOnExit();
-        return Files.writeString(both, Files.readString(folder.caCert()) + "\n" + Files.readString(https));
+        return ClientOptions.of(folder.urls())
+                .withCredentials(folder.usesTls() ? KeyFiles.trustFile(folder.caCert()) : null, token);
     }
 }

@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
         footer = {
             "  tailwatch init --hosts alpha,bravo,charlie --zones east,west,north --out marrow",
             "  tailwatch init --hosts 10.0.0.1:9000,10.0.0.2:9000,10.0.0.3:9000 --shards 40 --out marrow",
-            "  tailwatch init --hosts delta,echo,golf --restore marrow.backup --keys-from marrow --out marrow-2"
+            "  tailwatch init --hosts delta,echo,golf --restore marrow.backup --keys-from marrow --out marrow-2",
+            "  tailwatch init --hosts delta,echo,golf --standby-of marrow --out marrow-2"
         })
 final class InitCommand implements Callable<Integer> {
     @Option(
@@ -52,6 +53,9 @@ final class InitCommand implements Callable<Integer> {
     @Mixin
     private RestoreOption restore;
 
+    @Mixin
+    private StandbyOption standby;
+
     @Option(
             names = "--keys-from",
             paramLabel = "DIR",
@@ -67,7 +71,7 @@ final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterFolder folder = new ClusterFolder(out);
-        Predecessor predecessor = restore.predecessorOf(folder);
+        Predecessor predecessor = standby.orElse(restore, folder);
         List<Member> members = new ArrayList<>();
         for (String host : hosts) {
             Member member = Addresses.member(members.size(), host);
@@ -103,7 +107,7 @@ final class InitCommand implements Callable<Integer> {
             throw new BadInputException(out + " has keys but no config.json. If an init was interrupted, delete the"
                     + " folder and repeat it. If a cluster uses these keys, put its config.json back");
         }
-        ClusterFolder old = keysFrom == null ? null : new ClusterFolder(keysFrom);
+        ClusterFolder old = keysFrom == null ? standby.keys() : new ClusterFolder(keysFrom);
         if (old != null) {
             requireKeysOf(predecessor, old);
         }

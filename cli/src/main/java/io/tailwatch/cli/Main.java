@@ -44,6 +44,7 @@ public final class Main {
             TokenCommand.class,
             CertificateCommand.class,
             BackupCommand.class,
+            SwitchCommand.class,
             ArchiveCommand.class,
             IncidentCommand.class);
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -100,6 +101,7 @@ final class StatusCommand implements Callable<Integer> {
                 isServer(leader) ? leader.asText() : "none",
                 status.path("shards").size(),
                 leaderless);
+        tenureOf(status).ifPresent(System.out::println);
         JsonNode headroom = status.path("headroom");
         System.out.printf(
                 Locale.ROOT,
@@ -108,6 +110,30 @@ final class StatusCommand implements Callable<Integer> {
                 headroom.path("room_for_vehicles").asLong(),
                 headroom.path("queries").asLong(),
                 headroom.path("room_for_queries").asLong());
+    }
+
+    /** Empty for a cluster that simply owns its ticks. */
+    private static Optional<String> tenureOf(JsonNode status) {
+        JsonNode standby = status.path("standby");
+        JsonNode limit = status.path("tenure").path("limit");
+        if (standby.isObject()) {
+            long missing = standby.path("ticks_to_whole").asLong();
+            return Optional.of("A standby of cluster %s: %s, %s"
+                    .formatted(
+                            standby.path("of").asText(),
+                            standby.hasNonNull("lag_ms") ? standby.path("lag_ms") + " ms behind" : "nothing copied yet",
+                            standby.path("whole").asBoolean()
+                                    ? "whole"
+                                    : "not whole" + (missing > 0 ? " for " + missing + " more ticks" : "")));
+        }
+        boolean done = status.path("tenure").path("role").asText().equals("handed_over");
+        return Optional.of(limit)
+                .filter(JsonNode::isObject)
+                .map(_ -> "%s over to cluster %s at tick %s"
+                        .formatted(
+                                done ? "Handed" : "Handing",
+                                limit.path("successor").asText(),
+                                limit.path("tick")));
     }
 
     private static void printCertificatesAndProblems(Map<Integer, JsonNode> own) {

@@ -3,6 +3,7 @@ package io.tailwatch.client;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.ShardTickCodec;
+import io.tailwatch.model.wire.Switch;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
@@ -19,6 +20,10 @@ import java.util.function.Predicate;
  */
 public final class LogReader implements AutoCloseable {
     private static final Duration DESCRIPTION_PATIENCE = Duration.ofSeconds(3);
+    private static final Duration CLAIM_PATIENCE = Duration.ofSeconds(1);
+
+    /** The server may itself wait for another cluster. */
+    private static final Duration ORDER_PATIENCE = Duration.ofSeconds(10);
 
     final ClientOptions options;
     final Http http;
@@ -46,13 +51,35 @@ public final class LogReader implements AutoCloseable {
                 .bodyOfRead());
     }
 
+    /** Of that cluster, whatever others answer at the options' addresses. */
+    public LogDescription describe(String cluster) throws InterruptedException {
+        return describe(options.servers(), cluster);
+    }
+
     /** The same cluster's newest description, also from servers that it has gained. */
     public LogDescription describe(LogDescription earlier) throws InterruptedException {
+        return describe(serversOf(earlier), earlier.cluster());
+    }
+
+    private LogDescription describe(List<URI> servers, String cluster) throws InterruptedException {
         return descriptionIn(get(
-                serversOf(earlier),
+                servers,
                 "/v1/log",
                 DESCRIPTION_PATIENCE,
-                body -> descriptionIn(body).cluster().equals(earlier.cluster())));
+                body -> descriptionIn(body).cluster().equals(cluster)));
+    }
+
+    /** Takes one step of a switch. It needs the right {@code admin}. */
+    public Switch.Report order(Switch.Order order) throws InterruptedException {
+        Call call = Call.json("POST", Switch.PATH, order);
+        return Json.read(send(options.servers(), call, ORDER_PATIENCE, any -> true), Switch.Report.class);
+    }
+
+    /** Gives the tick from which the standby is to own all. It needs the right {@code admin}. */
+    public long claim(LogDescription cluster, Switch.Claim claim) throws InterruptedException {
+        Call call = Call.json("POST", Switch.CLAIM_PATH, claim);
+        return Json.read(send(serversOf(cluster), call, CLAIM_PATIENCE, any -> true), Switch.Limit.class)
+                .tick();
     }
 
     /**
@@ -72,11 +99,16 @@ public final class LogReader implements AutoCloseable {
 
     private byte[] get(List<URI> servers, String path, Duration timeout, Predicate<byte[]> isWanted)
             throws InterruptedException {
+        return send(servers, Call.of("GET", path), timeout, isWanted);
+    }
+
+    private byte[] send(List<URI> servers, Call call, Duration timeout, Predicate<byte[]> isWanted)
+            throws InterruptedException {
         Backoff backoff = new Backoff(options.giveUpAfter());
         for (int attempts = 1; ; attempts++) {
             int at = turn.get();
             URI server = servers.get(Math.floorMod(at, servers.size()));
-            Reply reply = http.send(server, Call.of("GET", path), timeout);
+            Reply reply = http.send(server, call, timeout);
             if (reply.isSuccess()) {
                 if (isWanted.test(reply.body())) {
                     return reply.body();

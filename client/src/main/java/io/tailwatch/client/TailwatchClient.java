@@ -195,6 +195,12 @@ public final class TailwatchClient implements AutoCloseable {
         return Json.read(reply.bodyOfRead(), JsonNode.class);
     }
 
+    /** Whether it is ready, or is unready only because the ticks are another cluster's. */
+    public boolean hasStarted(URI server) throws InterruptedException {
+        Reply reply = router.http.send(server, Call.of("GET", "/readyz"), STATUS_TIMEOUT);
+        return reply.isSuccess() || !reply.notOwner().isEmpty();
+    }
+
     public boolean isReady(URI server) throws InterruptedException {
         return router.http
                 .send(server, Call.of("GET", "/readyz"), STATUS_TIMEOUT)

@@ -1,6 +1,9 @@
 package io.tailwatch.log;
 
+import io.tailwatch.model.wire.LogDescription;
+import java.net.URI;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +151,20 @@ public record Tenure(
     public Tenure replacing(long first, long wholeFrom) {
         Copy ended = copy == null ? null : new Copy(copy.source(), copy.urls(), first - 1, copy.alike());
         return new Tenure(Role.OWNING, first, wholeFrom, null, ended);
+    }
+
+    /** As the API gives it. */
+    public LogDescription.Tenure shown() {
+        return new LogDescription.Tenure(
+                role.name().toLowerCase(Locale.ROOT),
+                firstTick == TickClock.NEVER ? null : firstTick,
+                knownFrom == TickClock.NEVER ? null : knownFrom,
+                limit == null
+                        ? null
+                        : new LogDescription.Limit(
+                                limit.tick(),
+                                limit.successor(),
+                                limit.urls().stream().map(URI::create).toList()));
     }
 
     private Tenure with(Role next, @Nullable Limit changed) {

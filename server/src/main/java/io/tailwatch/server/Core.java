@@ -22,6 +22,7 @@ import io.tailwatch.log.ShardedLog;
 import io.tailwatch.log.TickClock;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.wire.Switch;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultCollector;
 import io.tailwatch.region.results.ResultSpace;
@@ -33,6 +34,7 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.server.drain.Drainer;
 import io.tailwatch.server.memory.MemoryAccount;
+import io.tailwatch.server.standby.Follower;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
@@ -70,6 +72,7 @@ public final class Core implements Admin {
     private final ResultStore results;
     private final Streams streams;
     private final Standstill standstill;
+    private final Follower follower;
 
     private final CompletableFuture<Void> firstReady = new CompletableFuture<>();
     private boolean caughtUp;
@@ -83,6 +86,7 @@ public final class Core implements Admin {
             RoadIndex roads,
             ShardedLog.Storage storage,
             ResultSpace resultSpace,
+            Follower.Abroad abroad,
             MeterRegistry registry) {
 
         this.liveness = liveness;
@@ -143,6 +147,21 @@ public final class Core implements Admin {
         streams = new Streams(platform, delivery, config.schedule(), liveness, queries, collector, registry);
         standstill = new Standstill(
                 new Standstill.Parts(config.shards(), platform::nanos, clock, groups, view, log, collector, streams));
+        follower = new Follower(
+                new Follower.Parts(
+                        platform,
+                        config,
+                        roads.graph(),
+                        peers,
+                        liveness,
+                        groups,
+                        control,
+                        queries,
+                        memory::queryLimit,
+                        log,
+                        this::ready,
+                        abroad),
+                registry);
         drainer = new Drainer(new Drainer.Parts(
                 peers.self(),
                 config.shards(),
@@ -157,6 +176,7 @@ public final class Core implements Admin {
 
     public void start() {
         groups.start(group -> group == Groups.CONTROL ? control.newMachine() : log.newMachine(group));
+        follower.start();
         control.start();
         log.start();
         steering.start();
@@ -194,6 +214,10 @@ public final class Core implements Admin {
 
     public Control control() {
         return control;
+    }
+
+    public Follower follower() {
+        return follower;
     }
 
     public TickDriver ticks() {
@@ -235,6 +259,7 @@ public final class Core implements Admin {
                         groups.problems(),
                         sharedProblems().toList(),
                         log.problems(),
+                        follower.problem().stream().toList(),
                         memory.problems(),
                         results.problems())
                 .flatMap(List::stream)
@@ -259,6 +284,16 @@ public final class Core implements Admin {
     @Override
     public CompletableFuture<Void> retireMember(int id) {
         return control.submit(new Command.RetireMember(id));
+    }
+
+    @Override
+    public CompletableFuture<Switch.Report> advance(Switch.Order order) {
+        return follower.switchover().advance(order);
+    }
+
+    @Override
+    public CompletableFuture<Long> answer(Switch.Claim claim) {
+        return follower.switchover().answer(claim);
     }
 
     @Override

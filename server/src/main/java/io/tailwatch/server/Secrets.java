@@ -4,6 +4,8 @@ import io.tailwatch.gateway.http.TokenFile;
 import io.tailwatch.gateway.http.Tokens;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.server.standby.HttpCluster;
+import io.tailwatch.server.standby.OtherCluster;
 import io.tailwatch.transport.KeyFiles;
 import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.Network;
@@ -34,6 +36,16 @@ record Secrets(@Nullable TokenFile tokens, @Nullable KeyFiles keys) {
             keys.onChange(network::useKeys);
             platform.newDiskLoop("keys").every(REREAD, keys::reread);
         }
+    }
+
+    /** The clusters of one line share their authority and their tokens. */
+    OtherCluster reach(String clusterId, List<String> urls) {
+        return new HttpCluster(
+                clusterId,
+                urls,
+                new HttpCluster.Credentials(
+                        () -> keys == null ? null : keys.trustFile(),
+                        () -> tokens == null ? null : tokens.get().broadestSecret()));
     }
 
     @Nullable

@@ -19,6 +19,7 @@ import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.server.memory.MemoryAccount;
+import io.tailwatch.server.standby.Follower;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
@@ -137,6 +138,7 @@ public final class Server implements AutoCloseable {
                 roads,
                 ShardedLog.Storage.in(data, writeBack),
                 ResultSpace.in(data, writeBack),
+                new Follower.Abroad(graph, identity.keys() != null, secrets::reach),
                 registry);
         core = parts;
         var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));

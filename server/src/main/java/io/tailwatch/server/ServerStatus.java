@@ -5,10 +5,12 @@ import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
 import io.tailwatch.log.Generation;
+import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
 import io.tailwatch.server.memory.Headroom;
+import io.tailwatch.server.standby.Follower;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.KeyFiles;
@@ -44,6 +46,8 @@ record ServerStatus(
         long closeDelayMs,
         int window,
         long fixedThrough,
+        LogDescription.Tenure tenure,
+        Follower.@Nullable Status standby,
         @Nullable Integer controlLeader,
         List<Integer> controlVoters,
         List<Shard> shards,
@@ -116,6 +120,8 @@ record ServerStatus(
                 config.schedule().closeDelayMillis(),
                 config.window(),
                 clusterState.fixedThrough(),
+                clusterState.tenure().shown(),
+                core.follower().status().orElse(null),
                 leader(groups, Groups.CONTROL),
                 groups.replicas(Groups.CONTROL),
                 IntStream.range(0, config.shards())

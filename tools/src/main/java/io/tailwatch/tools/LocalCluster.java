@@ -124,6 +124,9 @@ public final class LocalCluster implements AutoCloseable {
             }
             startServers(graph, members, threads > 0 ? threads : ServerJvm.fairThreads(members.size()));
             awaitReady();
+            if (predecessor != null) {
+                predecessor.started(folder, clientOptions());
+            }
             if (!folder.config().schedule().manual()) {
                 awaitFirstTick();
             }
@@ -193,7 +196,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Waits until every server says that it is ready. */
+    /** Waits until every server says that it is ready, or would be if the ticks were its cluster's. */
     public void awaitReady() throws IOException, InterruptedException {
         long giveUpNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
         long hintNanos = System.nanoTime() + HINT_EVERY.toNanos();
@@ -202,7 +205,7 @@ public final class LocalCluster implements AutoCloseable {
                 Progress progress = new Progress("Starting servers", servers.size())) {
             for (int ready = 0; ready < servers.size(); ) {
                 ServerProcess server = servers.get(ready);
-                if (client.isReady(server.url())) {
+                if (client.hasStarted(server.url())) {
                     ready++;
                     continue;
                 }

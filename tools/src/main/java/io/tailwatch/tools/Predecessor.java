@@ -1,5 +1,6 @@
 package io.tailwatch.tools;
 
+import io.tailwatch.client.ClientOptions;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
@@ -19,6 +20,9 @@ public interface Predecessor {
 
     /** Refuses to resume a cluster that is not this one's successor. */
     void requireSucceededBy(ClusterFolder folder) throws IOException;
+
+    /** Once the successor's servers on this machine have started, and before they are listed. */
+    default void started(ClusterFolder folder, ClientOptions successor) throws IOException, InterruptedException {}
 
     /** With a new cluster id. */
     default ClusterConfig successor(ClusterSettings named, List<Member> members) {

@@ -101,6 +101,26 @@ public final class KeyFiles {
         return loaded;
     }
 
+    /** What a client of this cluster, or of one with its keys, is to trust. It waits for the disk. */
+    public Path trustFile() {
+        return trustFile(keys.caCert());
+    }
+
+    /** Servers whose hosts a public certificate names show that one, so then it is trusted beside the cluster's own. */
+    public static Path trustFile(Path caCert) {
+        Path https = caCert.resolveSibling(HTTPS_CERT);
+        if (!Files.exists(https)) {
+            return caCert;
+        }
+        try {
+            Path both = Files.createTempFile("tailwatch-", ".pem");
+            both.toFile().deleteOnExit();
+            return Files.writeString(both, Files.readString(caCert) + "\n" + Files.readString(https));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     public List<Summary> summaries() {
         return summaries;
     }

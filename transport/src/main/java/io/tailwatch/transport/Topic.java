@@ -25,7 +25,8 @@ public enum Topic {
     CONTROL_SNAPSHOT(true),
     IS_RETIRED(false),
     BRIDGED(false),
-    BULK_BRIDGED(true);
+    BULK_BRIDGED(true),
+    COPY_REPORT(false);
 
     private final boolean bulk;
 

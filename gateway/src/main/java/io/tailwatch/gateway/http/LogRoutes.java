@@ -16,7 +16,6 @@ import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +64,7 @@ final class LogRoutes {
                 schedule.manual() ? "manual" : "wall",
                 fixedThrough,
                 Math.max(keptFrom, Math.min(tenure.knownFrom(), fixedThrough + 1)),
-                shown(tenure),
+                tenure.shown(),
                 List.copyOf(urls.values()),
                 leaders));
     }
@@ -80,20 +79,6 @@ final class LogRoutes {
             throw new Refusal(503, "this server is starting; try another server");
         }
         return tenure;
-    }
-
-    private static LogDescription.Tenure shown(Tenure tenure) {
-        Tenure.Limit limit = tenure.limit();
-        return new LogDescription.Tenure(
-                tenure.role().name().toLowerCase(Locale.ROOT),
-                tenure.firstTick() == TickClock.NEVER ? null : tenure.firstTick(),
-                tenure.knownFrom() == TickClock.NEVER ? null : tenure.knownFrom(),
-                limit == null
-                        ? null
-                        : new LogDescription.Limit(
-                                limit.tick(),
-                                limit.successor(),
-                                limit.urls().stream().map(URI::create).toList()));
     }
 
     void stream(RoutingContext request) {
@@ -119,7 +104,7 @@ final class LogRoutes {
             if (tenure.knownFrom() == TickClock.NEVER) {
                 throw new Refusal(503, "this cluster has no ticks yet");
             }
-            tenureName = shown(tenure).name();
+            tenureName = tenure.shown().name();
         }
 
         @Override
@@ -134,7 +119,7 @@ final class LogRoutes {
 
         private Tenure tenure() {
             Tenure tenure = parts.book().tenure();
-            if (!shown(tenure).name().equals(tenureName)) {
+            if (!tenure.shown().name().equals(tenureName)) {
                 throw new Refusal(503, "the cluster's tenure has changed");
             }
             return tenure;

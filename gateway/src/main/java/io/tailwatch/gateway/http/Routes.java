@@ -4,6 +4,7 @@ import static io.tailwatch.gateway.http.Replies.json;
 
 import io.micrometer.core.instrument.Gauge;
 import io.tailwatch.gateway.http.Tokens.Right;
+import io.tailwatch.model.wire.Switch;
 import io.tailwatch.transport.Drain;
 import io.vertx.core.Context;
 import io.vertx.core.Handler;
@@ -27,6 +28,7 @@ final class Routes {
     private final QueryListing listing;
     private final QueryFileRoute queryFile;
     private final OperatorRoutes operator;
+    private final SwitchRoutes switches;
     private final MapRoutes map;
     private final Pages pages = new Pages();
 
@@ -43,6 +45,7 @@ final class Routes {
         queryFile = new QueryFileRoute(parts, audit);
         granted = new GrantedQuery(parts, queries);
         operator = new OperatorRoutes(parts, bodies, loads, positions::canSnap);
+        switches = new SwitchRoutes(parts, bodies);
         map = new MapRoutes(parts);
         Gauge.builder("tailwatch.request.bytes", memory, RequestMemory::bytes)
                 .description("Bytes of requests being read or answered, and of replies not read yet")
@@ -116,6 +119,8 @@ final class Routes {
         api.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));
         api.delete("/v1/members/:id").handler(access.with(Right.ADMIN, json(audit.of(operator::retireMember))));
         api.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));
+        api.post(Switch.PATH).handler(access.with(Right.ADMIN, json(audit.of(switches::order))));
+        api.post(Switch.CLAIM_PATH).handler(access.with(Right.ADMIN, json(audit.of(switches::claim))));
         api.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
         api.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
         api.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));

@@ -11,6 +11,7 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
+import io.tailwatch.model.wire.Switch;
 import io.tailwatch.region.results.ResultSource;
 import io.tailwatch.region.results.TickResults;
 import io.tailwatch.roads.Point;
@@ -233,6 +234,16 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     public CompletableFuture<Void> addMember(Member member) {
         members.add(member);
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Switch.Report> advance(Switch.Order order) {
+        return CompletableFuture.completedFuture(new Switch.Report(Switch.Stage.DONE, 7L, order.toString()));
+    }
+
+    @Override
+    public CompletableFuture<Long> answer(Switch.Claim claim) {
+        return CompletableFuture.completedFuture(claim.confirms() == null ? 40 : claim.confirms());
     }
 
     @Override

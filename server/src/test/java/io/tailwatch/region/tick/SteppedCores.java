@@ -24,6 +24,7 @@ import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.server.Core;
+import io.tailwatch.server.standby.Follower;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
 import io.tailwatch.simulator.oracle.Oracle;
@@ -97,6 +98,7 @@ final class SteppedCores {
                     ROADS,
                     storage,
                     ResultSpace.HEAP_ONLY,
+                    Follower.Abroad.ALONE,
                     new SimpleMeterRegistry()));
         }
         cores.forEach(Core::start);

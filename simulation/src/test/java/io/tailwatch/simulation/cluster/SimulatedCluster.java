@@ -5,6 +5,8 @@ import io.tailwatch.control.ClusterState;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.server.standby.Follower;
+import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /** The servers that have been added and not yet taken away, and what they share. */
 public final class SimulatedCluster {
@@ -26,6 +29,10 @@ public final class SimulatedCluster {
     public final ClusterConfig config;
     public final Wires wires;
     public final SimulatedConsensus consensus;
+
+    /** How a server's process reaches other clusters. */
+    public Function<Jvm, Follower.Abroad> abroad = _ -> Follower.Abroad.ALONE;
+
     final Seams seams;
     final Map<Integer, SimulatedPeers> processes = new TreeMap<>();
     private final Map<Integer, SimulatedServer> servers = new TreeMap<>();

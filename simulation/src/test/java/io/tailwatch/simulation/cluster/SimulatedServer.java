@@ -63,6 +63,7 @@ public final class SimulatedServer {
                 new ShardedLog.Storage(
                         () -> new DiskWatch.Disk(host.diskFull ? 0 : DISK_BYTES, DISK_BYTES), _ -> Scratch.NONE),
                 ResultSpace.HEAP_ONLY,
+                cluster.abroad.apply(jvm),
                 new CompositeMeterRegistry());
         SimulatedLoop eventLoop = jvm.newLoop("http");
         var gateway = new SimulatedGateway(

@@ -1,0 +1,55 @@
+package io.tailwatch.model.wire;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of a switch from one cluster to its standby. Each names its cluster, since an address may lead to either. */
+public final class Switch {
+    /** Takes an {@link Order} to the cluster that is to own the ticks, and gives a {@link Report}. */
+    public static final String PATH = "/v1/switch";
+
+    /** Takes a standby's {@link Claim} to the cluster that it follows, and gives a {@link Limit}. */
+    public static final String CLAIM_PATH = "/v1/log/successor";
+
+    /**
+     * @param force whether to take over even if the other cluster does not answer
+     * @param onlyFollow whether to stop at being a standby
+     */
+    public record Order(String cluster, boolean force, boolean onlyFollow) {}
+
+    public enum Stage {
+        /** Something is wrong, which may pass. */
+        @JsonProperty("stuck")
+        STUCK,
+        @JsonProperty("starting")
+        STARTING,
+        @JsonProperty("following")
+        FOLLOWING,
+        @JsonProperty("handing_over")
+        HANDING_OVER,
+        /** This very order has taken over without the other cluster. */
+        @JsonProperty("forced")
+        FORCED,
+        @JsonProperty("done")
+        DONE
+    }
+
+    /** @param tick the first that is to be this cluster's, once there is one */
+    public record Report(Stage stage, @Nullable Long tick, String detail) {}
+
+    /**
+     * @param urls of the successor's servers
+     * @param confirms the limit's tick, when that is near and the successor is whole; null asks for a limit
+     */
+    public record Claim(
+            String cluster,
+            String successor,
+            List<String> urls,
+            @Nullable Long confirms) {}
+
+    /** @param tick the first that is the successor's */
+    public record Limit(long tick) {}
+
+    private Switch() {}
+}

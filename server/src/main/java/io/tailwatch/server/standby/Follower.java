@@ -1,0 +1,263 @@
+package io.tailwatch.server.standby;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.Control;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.control.QueryLimit;
+import io.tailwatch.log.Lease;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.Tenure;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.server.standby.ShardCopier.Progress;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One server's part in following another cluster. It rests unless the cluster's {@link Tenure} has ticks to copy. */
+public final class Follower {
+    /**
+     * How this cluster and others know each other.
+     *
+     * @param graph the fingerprint of this one's
+     * @param tls whether this one's URLs are https
+     */
+    public record Abroad(String graph, boolean tls, OtherCluster.Finder others) {
+        /** For a cluster that never follows another. */
+        public static final Abroad ALONE = new Abroad("", false, (cluster, _) -> {
+            throw new IllegalStateException("there is no way to cluster " + cluster);
+        });
+    }
+
+    /**
+     * @param ready whether this server could serve, if the ticks were its cluster's
+     */
+    public record Parts(
+            Platform platform,
+            ClusterConfig config,
+            RoadGraph graph,
+            Peers peers,
+            Liveness liveness,
+            Groups groups,
+            Control control,
+            QueryBook queries,
+            Supplier<QueryLimit> queryLimit,
+            PositionLog log,
+            BooleanSupplier ready,
+            Abroad abroad) {
+        Tenure tenure() {
+            return control.view().clusterState().tenure();
+        }
+    }
+
+    /**
+     * @param of the other cluster's id
+     * @param lagMs from a tick's close there until it is here; null until one is
+     * @param ticksToWhole how many more it needs before a result would be exact
+     * @param whole whether it could take over now at no cost
+     */
+    public record Status(
+            String of,
+            @Nullable Long copiedThrough,
+            @Nullable Long lagMs,
+            long ticksToWhole,
+            boolean whole) {}
+
+    /** When a tick was first seen to be copied. */
+    private record Arrival(long tick, long millis) {}
+
+    static final Duration PERIOD = Duration.ofMillis(20);
+    private static final Duration DESCRIBE_EVERY = Duration.ofSeconds(1);
+
+    /** Two commits and a few calls take no less with shorter ticks. */
+    private static final long LEAST_LAG_ALLOWED_MILLIS = 250;
+
+    private static final long STALLED_MILLIS = 3000;
+
+    private final Parts parts;
+    private final Loop loop;
+    private final Copiers copiers;
+    private Loop.@Nullable Timer steps;
+    private @Nullable OtherCluster calls;
+    private volatile @Nullable Source source;
+    private volatile @Nullable Succession leading;
+    private volatile @Nullable String trouble;
+    private volatile Arrival arrival = new Arrival(-1, 0);
+
+    public Follower(Parts parts, MeterRegistry registry) {
+        this.parts = parts;
+        loop = parts.platform.newLoop("follower");
+        copiers = new Copiers(parts, loop, () -> Objects.requireNonNull(source));
+        parts.peers.serve(Topic.COPY_REPORT, (_, message) -> {
+            Progress[] reports = Json.read(message, Progress[].class);
+            loop.execute(() -> note(reports));
+            return CompletableFuture.completedFuture(new byte[0]);
+        });
+        Gauge.builder(
+                        "tailwatch.standby.lag.seconds",
+                        () -> status().map(Status::lagMs)
+                                .map(millis -> millis / 1000.0)
+                                .orElse(Double.NaN))
+                .description("From a tick's close in the cluster that this one follows until it is here")
+                .register(registry);
+        Gauge.builder("tailwatch.standby.whole", () -> isWhole() ? 1 : 0)
+                .description("Whether this standby could take over now at no cost")
+                .register(registry);
+        FunctionCounter.builder("tailwatch.standby.off.map.positions", copiers, Copiers::offTheMap)
+                .description("The other cluster's positions on roads that this graph lacks")
+                .register(registry);
+    }
+
+    public void start() {
+        parts.control.view().onChange(() -> loop.execute(this::step));
+    }
+
+    public Switchover switchover() {
+        return new Switchover(parts, this, loop);
+    }
+
+    /** Empty unless the cluster is a standby. For any thread. */
+    public Optional<Status> status() {
+        ClusterState state = parts.control.view().clusterState();
+        Tenure.Copy copy = state.tenure().copy();
+        if (copy == null || state.tenure().role() != Tenure.Role.FOLLOWING) {
+            return Optional.empty();
+        }
+        long needed = 2L * parts.config.window() - 1;
+        Source known = source;
+        Arrival last = arrival;
+        if (copy.through() < 0) {
+            return Optional.of(new Status(copy.source(), null, null, needed, false));
+        }
+        long missing = Math.clamp(wholeFrom(state.lease()) + needed - 1 - copy.through(), 0, Long.MAX_VALUE);
+        var schedule = known == null ? parts.config.schedule() : known.schedule();
+        long lag = Math.max(
+                last.millis - schedule.closeMillis(last.tick),
+                parts.liveness.nowMillis() - schedule.closeMillis(last.tick + 1));
+        boolean whole = missing == 0
+                && known != null
+                && lag < Math.max(schedule.tickMillis() / 2, LEAST_LAG_ALLOWED_MILLIS)
+                && parts.ready.getAsBoolean();
+        return Optional.of(
+                new Status(copy.source(), copy.through(), last.tick < 0 ? null : Math.max(0, lag), missing, whole));
+    }
+
+    /** Of the ticks that the next result would be made from. */
+    private static long wholeFrom(Lease lease) {
+        return lease.generations().lines().values().stream()
+                .mapToLong(line -> line.newest().firstTick())
+                .reduce(lease.tenure().knownFrom(), Math::max);
+    }
+
+    /** Null until the other cluster has answered. */
+    @Nullable
+    Source source() {
+        return source;
+    }
+
+    private boolean isWhole() {
+        return status().filter(Status::whole).isPresent();
+    }
+
+    /** For any thread. */
+    public Optional<String> problem() {
+        long patience = STALLED_MILLIS + parts.config.schedule().tickMillis();
+        Optional<String> cause = Optional.ofNullable(trouble)
+                .or(() -> Optional.ofNullable(leading).flatMap(Succession::trouble));
+        return status().filter(now -> now.lagMs == null ? cause.isPresent() : now.lagMs > patience)
+                .map(now -> "this standby is not keeping up with cluster " + now.of
+                        + cause.map(text -> ": " + text).orElse(""));
+    }
+
+    /** A standby that is catching up has a problem, but is not stuck. */
+    boolean hasJustCopied() {
+        return parts.liveness.nowMillis() - arrival.millis
+                < STALLED_MILLIS + parts.config.schedule().tickMillis();
+    }
+
+    private void note(Progress[] reports) {
+        Tenure.Copy copy = parts.tenure().copy();
+        Succession own = leading;
+        if (own != null && copy != null) {
+            for (Progress report : reports) {
+                own.note(report, copy);
+            }
+            step();
+        }
+    }
+
+    private void step() {
+        Tenure tenure = parts.tenure();
+        Tenure.Copy copy = tenure.copy();
+        if (copy == null || !tenure.copies()) {
+            rest();
+            return;
+        }
+        if (calls == null) {
+            calls = parts.abroad.others.at(copy.source(), copy.urls());
+            steps = loop.every(PERIOD, this::step);
+            describe(calls);
+        }
+        if (copy.through() > arrival.tick) {
+            arrival = new Arrival(copy.through(), parts.liveness.nowMillis());
+        }
+        if (source != null && copy.through() >= 0) {
+            copiers.review(copy.through());
+        }
+        if (parts.groups.leads(Groups.CONTROL) && parts.liveness.hasMajority()) {
+            Succession own = Objects.requireNonNullElseGet(
+                    leading, () -> new Succession(parts, loop, this::isWhole, this::step));
+            leading = own;
+            own.step(tenure, copy, source);
+        } else {
+            leading = null;
+        }
+    }
+
+    private void describe(OtherCluster other) {
+        if (!other.equals(calls)) {
+            return;
+        }
+        loop.when(other.describe(), (description, failure) -> {
+            if (other.equals(calls)) {
+                trouble = failure == null ? objectionTo(description) : Switchover.causeOf(failure);
+                source = failure == null && trouble == null ? new Source(other, description) : source;
+                loop.after(DESCRIBE_EVERY, () -> describe(other));
+            }
+        });
+    }
+
+    private @Nullable String objectionTo(LogDescription other) {
+        var own = parts.config.schedule();
+        return other.onManualClock() || own.manual() || other.tickMs() != own.tickMillis()
+                ? "both must have the wall clock, with ticks of one length"
+                : null;
+    }
+
+    private void rest() {
+        if (calls != null) {
+            Objects.requireNonNull(steps).cancel();
+            copiers.stop();
+            calls.close();
+            calls = null;
+            source = null;
+            leading = null;
+            trouble = null;
+        }
+    }
+}

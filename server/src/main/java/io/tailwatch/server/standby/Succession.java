@@ -1,0 +1,183 @@
+package io.tailwatch.server.standby;
+
+import io.tailwatch.control.Command;
+import io.tailwatch.control.QueryCopy;
+import io.tailwatch.control.QueryFile;
+import io.tailwatch.control.QueryFileReader;
+import io.tailwatch.log.Tenure;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Switch;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.server.standby.ShardCopier.Progress;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a standby's control leader does: it copies the queries, closes the ticks that have come, confirms a limit, and
+ * takes over. All that it commits is true whoever leads by then, so a new leader just begins afresh. On its loop.
+ */
+final class Succession {
+    /** Each has one step under way at most, and none waits for another's. */
+    private enum Duty {
+        QUERIES,
+        TICKS,
+        CONFIRMING,
+        TAKING_OVER
+    }
+
+    /** A limit is confirmed no sooner than this before it is settled, or than two ticks. */
+    private static final long CONFIRM_MILLIS = 2000;
+
+    /** Waiting for the predecessor's last ticks costs only the ticks of the wait, and giving them up two windows. */
+    private static final long LAST_TICKS_MILLIS = 5000;
+
+    private final Follower.Parts parts;
+    private final Loop loop;
+    private final BooleanSupplier whole;
+    private final Runnable onStep;
+    private final CopyLedger ledger = new CopyLedger();
+    private final Set<Duty> busy = EnumSet.noneOf(Duty.class);
+
+    /** Of the newest file that is here in full. */
+    private QueryFile.@Nullable Header copied;
+
+    private long askedMillis;
+    private long owningSinceMillis = Long.MAX_VALUE;
+    private volatile @Nullable String trouble;
+
+    Succession(Follower.Parts parts, Loop loop, BooleanSupplier whole, Runnable onStep) {
+        this.parts = parts;
+        this.loop = loop;
+        this.whole = whole;
+        this.onStep = onStep;
+    }
+
+    /** For any thread. */
+    Optional<String> trouble() {
+        return Optional.ofNullable(trouble);
+    }
+
+    void note(Progress report, Tenure.Copy copy) {
+        ledger.note(report, copy);
+    }
+
+    /** @param source null while it has not answered */
+    void step(Tenure tenure, Tenure.Copy copy, @Nullable Source source) {
+        long now = parts.liveness().nowMillis();
+        if (tenure.role() != Tenure.Role.FOLLOWING) {
+            owningSinceMillis = Math.min(owningSinceMillis, now);
+            finish(tenure.firstTick() - 1, copy, source, now);
+        } else if (source != null) {
+            follow(copy, source, now);
+        }
+    }
+
+    private void follow(Tenure.Copy copy, Source source, long now) {
+        Schedule schedule = source.schedule();
+        QueryFile.Header header = copied;
+        Tenure.Limit limit = header == null ? null : ownLimit(header.tenure());
+        long untilSettled = limit == null ? Long.MAX_VALUE : (limit.tick() - 1) * schedule.tickMillis() - now;
+        // Nobody takes a change of a query between the handover and the news of it.
+        if (now - askedMillis
+                        >= (untilSettled <= 0 ? Follower.PERIOD.toMillis() : Math.min(schedule.tickMillis() / 2, 500))
+                && !busy.contains(Duty.QUERIES)) {
+            askedMillis = now;
+            attend(Duty.QUERIES, () -> copyQueries(source));
+        }
+        if (header == null) {
+            return;
+        }
+        long newest = Math.min(header.fixedThrough(), schedule.lastClosedAt(now));
+        if (copy.through() < 0 || newest - copy.through() > mostTicksBehind()) {
+            commit(Duty.TICKS, new Command.Copied(copy.source(), newest, newest + 1, isAlike(source), header.lead()));
+        } else {
+            close(copy, source, header.fixedThrough(), header.lead());
+        }
+        if (limit == null) {
+            return;
+        }
+        if (header.tenure().role() == Tenure.Role.HANDED_OVER) {
+            commit(Duty.TAKING_OVER, new Command.TakeOver(limit.tick(), 0, header.version(), header.lead(), false));
+        } else if (!limit.confirmed()
+                && untilSettled <= Math.max(CONFIRM_MILLIS, 2 * schedule.tickMillis())
+                && whole.getAsBoolean()) {
+            var claim = new Switch.Claim(source.id(), limit.successor(), limit.urls(), limit.tick());
+            attend(Duty.CONFIRMING, () -> source.calls().ask(source.description(), claim));
+        }
+    }
+
+    /** Further behind, it is whole sooner if it begins again. */
+    private long mostTicksBehind() {
+        return Math.max(2L * parts.config().window(), Schedule.RESUMABLE_TICKS);
+    }
+
+    private Tenure.@Nullable Limit ownLimit(Tenure theirs) {
+        Tenure.Limit limit = theirs.limit();
+        return limit != null && limit.successor().equals(parts.config().clusterId()) ? limit : null;
+    }
+
+    private void finish(long lastTick, Tenure.Copy copy, @Nullable Source source, long now) {
+        Schedule schedule = source == null ? parts.config().schedule() : source.schedule();
+        if (source != null) {
+            close(copy, source, lastTick, 0);
+        }
+        if (now - Math.max(owningSinceMillis, schedule.closeMillis(lastTick)) > LAST_TICKS_MILLIS) {
+            commit(Duty.TICKS, new Command.Copied(copy.source(), lastTick, lastTick + 1, copy.alike(), 0));
+        }
+    }
+
+    private void close(Tenure.Copy copy, Source source, long lastTick, long lead) {
+        ledger.next(copy, source.description().shards(), lastTick, isAlike(source), lead)
+                .ifPresent(next -> commit(Duty.TICKS, next));
+    }
+
+    private boolean isAlike(Source source) {
+        return source.description().graph().equals(parts.abroad().graph())
+                && source.description().window() == parts.config().window();
+    }
+
+    private CompletableFuture<?> copyQueries(Source source) {
+        Executor workers = parts.platform().workers(Priority.LIVE);
+        CompletableFuture<QueryFile.Header> copy = source.calls()
+                .queries(source.description(), parts.queries().snapshot().copiedThrough())
+                .thenApplyAsync(Succession::open, workers)
+                .thenCompose(file -> QueryCopy.run(
+                                file, parts.control(), parts.queryLimit().get(), workers)
+                        .thenApply(_ -> file.header()));
+        loop.when(copy, (header, failure) -> {
+            copied = failure == null ? header : copied;
+            trouble = failure == null ? null : Switchover.causeOf(failure);
+            onStep.run();
+        });
+        return copy;
+    }
+
+    private static QueryFileReader open(byte[] file) {
+        try {
+            return new QueryFileReader(new ByteArrayInputStream(file), "the other cluster's reply");
+        } catch (IOException inMemory) {
+            throw new UncheckedIOException(inMemory);
+        }
+    }
+
+    private void commit(Duty duty, Command command) {
+        attend(duty, () -> parts.control().submit(command));
+    }
+
+    /** A step that fails is decided again. */
+    private void attend(Duty duty, Supplier<CompletableFuture<?>> step) {
+        if (busy.add(duty)) {
+            loop.when(step.get(), (_, _) -> busy.remove(duty));
+        }
+    }
+}

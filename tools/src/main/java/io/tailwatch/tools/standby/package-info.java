@@ -1,0 +1,5 @@
+/** Founding a standby, and switching to it. */
+@NullMarked
+package io.tailwatch.tools.standby;
+
+import org.jspecify.annotations.NullMarked;
