@@ -2,6 +2,11 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
+import io.tailwatch.simulation.faults.Disaster;
+import io.tailwatch.log.LeaseBugs;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.Machine;
@@ -140,6 +145,41 @@ class PlantedBugsTest {
         assertCaught(bug, Rule.MINORITY_STREAM, Rule.MINORITY_ANSWERED);
     }
 
+    @Test
+    void sealsThatNeedNoLease() {
+        Seams bug = plant(HostedGroups.class, "propose", (_, _, arguments, real) -> {
+            if ((Integer) arguments[0] != Groups.CONTROL) {
+                arguments[1] = LeaseBugs.sealingByTheClock((byte[]) arguments[1]);
+            }
+            return real.get();
+        });
+        assertCaught(returnsToStaleViews(), bug, outcome -> outcome.report().contains("exported tick"));
+    }
+
+    @Test
+    void positionsThatNeedNoLease() {
+        Map<Jvm, Groups> groups = new HashMap<>();
+        Seams accepting = plant(Peers.class, "serve", (jvm, _, arguments, real) -> {
+            if (arguments[0] == Topic.SAVE_POSITIONS) {
+                arguments[1] = LeaseBugs.acceptingByTheClock((Peers.Handler) arguments[1], groups.get(jvm));
+            }
+            return real.get();
+        });
+        Seams bug = (jvm, kind, part) -> {
+            if (kind == HostedGroups.class) {
+                groups.put(jvm, (Groups) part);
+            }
+            return accepting.wrap(jvm, kind, part);
+        };
+        assertCaught(returnsToStaleViews(), bug, outcome -> outcome.broken().contains(Rule.WRONG_RESULT));
+    }
+
+    /** With no other fault. */
+    private static Stream<Scenario> returnsToStaleViews() {
+        var script = new Scenario.Disastrous(Disaster.RETURN_TO_STALE_VIEWS, 0);
+        return LongStream.range(0, SEEDS).mapToObj(seed -> new Scenario(seed, 5, 2, 3, false, 20, script));
+    }
+
     private static Seams unknownAs(Outcome told) {
         return plant(
                 PositionLog.class,
@@ -183,9 +223,12 @@ class PlantedBugsTest {
     }
 
     private static void assertCaught(Seams bug, Predicate<Simulation.Outcome> shows) {
-        assertThat(LongStream.range(0, SEEDS)
-                        .mapToObj(Scenario::of)
-                        .filter(scenario -> scenario.servers() <= 5)
+        assertCaught(
+                LongStream.range(0, SEEDS).mapToObj(Scenario::of).filter(scenario -> scenario.servers() <= 5), bug, shows);
+    }
+
+    private static void assertCaught(Stream<Scenario> scenarios, Seams bug, Predicate<Simulation.Outcome> shows) {
+        assertThat(scenarios
                         .map(scenario -> Simulation.run(scenario, bug, null))
                         .filter(shows)
                         .peek(outcome ->

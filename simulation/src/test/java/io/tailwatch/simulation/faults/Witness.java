@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.faults;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
@@ -20,6 +21,8 @@ final class Witness {
     private final SimulatedCluster cluster;
     private final Map<Integer, CutOff> cutOff = new TreeMap<>();
     final List<Disturbance> disturbances = new ArrayList<>();
+    private final List<Runnable> whenSeatsAreFull = new ArrayList<>();
+    private List<Integer> voters = List.of();
     private long lookedMillis;
 
     Witness(Crew crew) {
@@ -81,6 +84,20 @@ final class Witness {
             }
         }
         lookedMillis = now;
+        lookAtSeats();
+    }
+
+    /** A voter of the control group that has lost its seat is away until that is taken again. */
+    private void lookAtSeats() {
+        List<Integer> now = cluster.consensus.votersOf(Groups.CONTROL);
+        if (now.size() % 2 == 1) {
+            whenSeatsAreFull.forEach(Runnable::run);
+            whenSeatsAreFull.clear();
+        } else if (now.size() < voters.size()) {
+            whenSeatsAreFull.add(
+                    outage(voters.stream().filter(id -> !now.contains(id)).toList()));
+        }
+        voters = now;
     }
 
     private BitSet reachedBy(int id, List<Member> members) {
