@@ -366,7 +366,7 @@ final class SimulatedGroup {
     /** Drops a dead voter without whose word none of the living could restart. It is fed like any other when it is back. */
     private boolean changesSeat(List<Integer> ready) {
         List<Integer> dead = voters.keySet().stream()
-                .filter(reign.server.placement()::isDead)
+                .filter(server -> reign.server.placement().isDead(server) && !reign.server.liveness.isUp(server))
                 .toList();
         boolean drops = voters.size() % 2 == 1
                 && dead.size() == voters.size() / 2

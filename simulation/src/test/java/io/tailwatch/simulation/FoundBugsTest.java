@@ -7,6 +7,7 @@ import io.tailwatch.control.Control;
 import io.tailwatch.server.Core;
 import io.tailwatch.simulation.Scenario.RandomFaults;
 import io.tailwatch.simulation.Scenario.Script;
+import io.tailwatch.simulation.clients.Clients;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.transport.Peers;
@@ -102,6 +103,19 @@ class FoundBugsTest {
                 assertThat(core.ready()).as("ready after %d ms", millis).isTrue();
             }
         });
+    }
+
+    /** The others have answered before they find the two lost. */
+    @Test
+    void noStreamWaitsOutItsPatienceForTwoServersThatAllHaveLost() {
+        LongStream.range(0, 6)
+                .forEach(seed -> Simulation.pass(new Scenario(seed, 7, 2, 3, false, 20, (crew, injector) -> {
+                    crew.world.run(8250);
+                    List.of(5, 6).forEach(id -> injector.inject(Fault.POWER_CUT, crew.cluster.server(id), 5000));
+                    crew.world.run(700);
+                    Clients.lookBack(crew, crew.tick() - 1, crew.tick());
+                    crew.world.run(5000);
+                })));
     }
 
     @Test

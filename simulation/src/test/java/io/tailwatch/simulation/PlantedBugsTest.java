@@ -2,20 +2,17 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
-import io.tailwatch.simulation.faults.Disaster;
-import io.tailwatch.log.LeaseBugs;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.faults.check.Rule;
+import io.tailwatch.log.LeaseBugs;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.simulation.cluster.Seams;
+import io.tailwatch.simulation.faults.Disaster;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
@@ -24,7 +21,9 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +32,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Each bug shows only under a fault or a race, and the ordinary seeds must find it. */
@@ -224,7 +224,9 @@ class PlantedBugsTest {
 
     private static void assertCaught(Seams bug, Predicate<Simulation.Outcome> shows) {
         assertCaught(
-                LongStream.range(0, SEEDS).mapToObj(Scenario::of).filter(scenario -> scenario.servers() <= 5), bug, shows);
+                LongStream.range(0, SEEDS).mapToObj(Scenario::of).filter(scenario -> scenario.servers() <= 5),
+                bug,
+                shows);
     }
 
     private static void assertCaught(Stream<Scenario> scenarios, Seams bug, Predicate<Simulation.Outcome> shows) {

@@ -50,6 +50,9 @@ public final class ResultCollector implements ResultSource {
 
         /** The servers that it had lost by then. */
         Set<Integer> lost = Set.of();
+
+        /** This server has lost others since, and wants to know whether it has too. */
+        boolean outdated;
     }
 
     /** Ticks for which no server had anything. That is trusted only briefly, since a server that was away may return. */
@@ -135,6 +138,12 @@ public final class ResultCollector implements ResultSource {
                 suspectLast();
             }
             heardSinceReview = false;
+            if (heardMostMillis != NEVER) {
+                Set<Integer> lost = ResultStore.lostServers(liveness);
+                polls.values()
+                        .forEach(poll ->
+                                poll.outdated = poll.exhausted && lost.size() > 1 && !poll.lost.containsAll(lost));
+            }
             askThoseDue();
             endIfDone();
         }
@@ -155,7 +164,7 @@ public final class ResultCollector implements ResultSource {
             byte[] queries = null;
             for (Member member : liveness.members()) {
                 Poll poll = polls.computeIfAbsent(member.id(), _ -> new Poll());
-                boolean due = !poll.asked && !poll.exhausted && (poll.seenParts == 0 || asksAgain);
+                boolean due = !poll.asked && (poll.exhausted ? poll.outdated : poll.seenParts == 0 || asksAgain);
                 if (due && isUp(member) && now >= restsUntilMillis) {
                     queries = queries != null
                             ? queries
@@ -198,6 +207,7 @@ public final class ResultCollector implements ResultSource {
 
         private void ask(int server, Poll poll, ResultRequest request) {
             poll.asked = true;
+            poll.outdated = false;
             Duration timeout = Duration.ofMillis(request.waitMillis() + PATIENCE_MILLIS / 2);
             loop.when(
                     peers.callRepeatable(server, Topic.RESULTS, request.encode(), timeout),

@@ -89,7 +89,8 @@ public final class Successions {
         }
         var warming = new Disturbance("a renewal", Disturbance.EVERY_SERVER, startOf(successor.firstTick()));
         warming.isOfResultsOnly = true;
-        warming.toMs = startOf(successor.firstTick() + 2L * cluster.config.window() - 2);
+        // A region spends the first tick on dropping the old generation's paths, even if the window is 1.
+        warming.toMs = startOf(successor.firstTick() + Math.max(1, 2L * cluster.config.window() - 2));
         witness.disturbances.add(warming);
         wholeFromMillis = Math.max(wholeFromMillis, warming.toMs);
     }
