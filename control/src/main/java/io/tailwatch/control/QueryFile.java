@@ -44,7 +44,7 @@ public final class QueryFile {
             String graph,
             Settings settings) {}
 
-    /** @param clock {@code wall} or {@code manual} */
+    /** The clock is {@code wall} or {@code manual}. */
     public record Settings(int shards, int window, long tickMs, long closeDelayMs, String clock, String partition) {
         public static Settings of(ClusterConfig config) {
             return of(config.shards(), config.window(), config.schedule(), config.partition());

@@ -44,7 +44,7 @@ public final class QueryFileReader implements Closeable {
     private long lastId = -1;
     private int ids;
 
-    /** @param name for messages */
+    /** The name is for messages. */
     public QueryFileReader(InputStream in, String name) throws IOException {
         this.name = name;
         try {

@@ -4,6 +4,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryFile.Life;
 import io.tailwatch.log.Tenure;
+import io.tailwatch.log.TickClock;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
@@ -53,6 +54,7 @@ public final class Restorer {
     private final Groups groups;
     private final Control control;
     private final Supplier<QueryLimit> limit;
+    private final long startedNanos;
     private volatile @Nullable String problem;
 
     // On its loop.
@@ -73,6 +75,7 @@ public final class Restorer {
         this.groups = groups;
         this.control = control;
         this.limit = limit;
+        startedNanos = platform.nanos();
     }
 
     /** Does nothing in a cluster that was not founded by a restore. */
@@ -89,15 +92,20 @@ public final class Restorer {
         return Optional.ofNullable(problem).filter(_ -> isWanted()).stream().toList();
     }
 
-    /** The order that opens a cluster which has all of this backup. */
-    static Command.TakeOver takeOver(QueryFile.Header backup, long nowMillis) {
+    /**
+     * The order that opens a cluster which has all of this backup.
+     *
+     * @param stoppedMillis by when the old cluster had stopped, having taken positions for ticks a little ahead
+     */
+    static Command.TakeOver takeOver(QueryFile.Header backup, long stoppedMillis, long nowMillis) {
         var schedule = backup.settings().schedule();
         long firstTick = schedule.manual() ? backup.fixedThrough() + 1 : schedule.tickAt(nowMillis);
+        long knownFrom = schedule.manual() ? firstTick : Math.max(firstTick, schedule.tickAt(stoppedMillis) + TickClock.MAX_TICKS_AHEAD + 1);
         // The backup's age, if the clocks are right. Whatever they are, a later restore of the same backup gets more.
         long age = Math.floorMod(
                 nowMillis * Command.Leap.VERSIONS_PER_MILLISECOND + backup.lead() - backup.version(), MARGIN);
         return new Command.TakeOver(
-                firstTick, firstTick, backup.version() + age + MARGIN, backup.lead() + MARGIN, true);
+                firstTick, knownFrom, backup.version() + age + MARGIN, backup.lead() + MARGIN, true);
     }
 
     /** A cluster that has had ticks, and now follows its own successor, is never restored again. */
@@ -182,7 +190,8 @@ public final class Restorer {
         if (liveness.mayBeAhead() || liveness.mayBeBehind() || !liveness.hasMajority()) {
             throw new ChangeException(ChangeException.Kind.UNAVAILABLE, "this server cannot confirm the time");
         }
-        Command.TakeOver order = takeOver(backup, liveness.nowMillis());
+        long now = liveness.nowMillis();
+        Command.TakeOver order = takeOver(backup, now - Duration.ofNanos(platform.nanos() - startedNanos).toMillis(), now);
         // On the manual clock the ticks begin with the first that is named.
         return control.submit(order.firstTick() > 0 ? new Command.Name(order.firstTick()) : Command.NOTHING)
                 .thenCompose(_ -> control.submit(order));

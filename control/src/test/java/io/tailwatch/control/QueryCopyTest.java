@@ -267,6 +267,15 @@ class QueryCopyTest {
     }
 
     @Test
+    void ticksThatTheOldClusterMayHaveTakenAheadAreNotWhole() throws IOException {
+        QueryFile.Header backup = reader(file(OptionalLong.empty())).header();
+        long tick = Schedule.WALL.tickAt(NOW);
+
+        assertThat(Restorer.takeOver(backup, NOW, NOW).knownFrom()).isEqualTo(tick + 3);
+        assertThat(Restorer.takeOver(backup, NOW - 5000, NOW).knownFrom()).isEqualTo(tick);
+    }
+
+    @Test
     void nothingIsCopiedOrTakenOverTwice() throws IOException {
         addMany(10, 0, 2);
         byte[] backup = file(OptionalLong.empty());
@@ -276,7 +285,7 @@ class QueryCopyTest {
         ControlState before = next.state;
 
         parts.forEach(next::apply);
-        next.apply(Restorer.takeOver(reader(backup).header(), NOW + DAY));
+        next.apply(Restorer.takeOver(reader(backup).header(), NOW, NOW + DAY));
 
         assertThat(next.state.queries().newest(0).deleted()).isTrue();
         assertThat(next.state.clusterState()).isEqualTo(before.clusterState());
@@ -285,6 +294,6 @@ class QueryCopyTest {
     private long restore(byte[] backup, long nowMillis) throws IOException {
         next.apply(Command.Leap.at(nowMillis, "next"));
         copy(backup, Integer.MAX_VALUE);
-        return next.apply(Restorer.takeOver(reader(backup).header(), nowMillis)).version();
+        return next.apply(Restorer.takeOver(reader(backup).header(), nowMillis, nowMillis)).version();
     }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class TickClock {
     public static final long NEVER = Long.MAX_VALUE;
 
-    static final int MAX_TICKS_AHEAD = 2;
+    public static final int MAX_TICKS_AHEAD = 2;
 
     private final Schedule schedule;
     private final Liveness liveness;

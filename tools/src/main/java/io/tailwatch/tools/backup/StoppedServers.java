@@ -41,7 +41,7 @@ public final class StoppedServers {
     private final boolean despiteDamage;
     private final Consumer<String> notes;
 
-    /** @param despiteDamage to take what comes before the damage, if no whole log is as new */
+    /** Despite damage it takes what comes before that, if no whole log is as new. */
     public StoppedServers(boolean despiteDamage, Consumer<String> notes) {
         this.despiteDamage = despiteDamage;
         this.notes = notes;
