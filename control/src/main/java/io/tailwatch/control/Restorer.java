@@ -100,7 +100,9 @@ public final class Restorer {
     static Command.TakeOver takeOver(QueryFile.Header backup, long stoppedMillis, long nowMillis) {
         var schedule = backup.settings().schedule();
         long firstTick = schedule.manual() ? backup.fixedThrough() + 1 : schedule.tickAt(nowMillis);
-        long knownFrom = schedule.manual() ? firstTick : Math.max(firstTick, schedule.tickAt(stoppedMillis) + TickClock.MAX_TICKS_AHEAD + 1);
+        long knownFrom = schedule.manual()
+                ? firstTick
+                : Math.max(firstTick, schedule.tickAt(stoppedMillis) + TickClock.MAX_TICKS_AHEAD + 1);
         // The backup's age, if the clocks are right. Whatever they are, a later restore of the same backup gets more.
         long age = Math.floorMod(
                 nowMillis * Command.Leap.VERSIONS_PER_MILLISECOND + backup.lead() - backup.version(), MARGIN);
@@ -191,7 +193,8 @@ public final class Restorer {
             throw new ChangeException(ChangeException.Kind.UNAVAILABLE, "this server cannot confirm the time");
         }
         long now = liveness.nowMillis();
-        Command.TakeOver order = takeOver(backup, now - Duration.ofNanos(platform.nanos() - startedNanos).toMillis(), now);
+        Command.TakeOver order = takeOver(
+                backup, now - Duration.ofNanos(platform.nanos() - startedNanos).toMillis(), now);
         // On the manual clock the ticks begin with the first that is named.
         return control.submit(order.firstTick() > 0 ? new Command.Name(order.firstTick()) : Command.NOTHING)
                 .thenCompose(_ -> control.submit(order));

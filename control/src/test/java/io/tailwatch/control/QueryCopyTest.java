@@ -294,6 +294,7 @@ class QueryCopyTest {
     private long restore(byte[] backup, long nowMillis) throws IOException {
         next.apply(Command.Leap.at(nowMillis, "next"));
         copy(backup, Integer.MAX_VALUE);
-        return next.apply(Restorer.takeOver(reader(backup).header(), nowMillis, nowMillis)).version();
+        return next.apply(Restorer.takeOver(reader(backup).header(), nowMillis, nowMillis))
+                .version();
     }
 }

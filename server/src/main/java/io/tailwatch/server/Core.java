@@ -11,6 +11,7 @@ import io.tailwatch.control.ControlView;
 import io.tailwatch.control.Membership;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.ReplicatedQueryBook;
+import io.tailwatch.control.Restorer;
 import io.tailwatch.control.steering.RegionRoom;
 import io.tailwatch.control.steering.Steering;
 import io.tailwatch.engine.partition.CostProfile;
@@ -69,6 +70,7 @@ public final class Core implements Admin {
     private final Steering steering;
     private final TickDriver ticks;
     private final QueryBook queries;
+    private final Restorer restorer;
     private final ResultStore results;
     private final Streams streams;
     private final Standstill standstill;
@@ -135,6 +137,7 @@ public final class Core implements Admin {
                         memory::mostRegionPaths),
                 this::report);
         queries = new ReplicatedQueryBook(platform, config.schedule(), liveness, control, memory::queryLimit);
+        restorer = new Restorer(platform, config, liveness, groups, control, memory::queryLimit);
         Gauge.builder("tailwatch.kept.results.bytes", results::heapBytes)
                 .tag("in", "heap")
                 .register(registry);
@@ -190,6 +193,10 @@ public final class Core implements Admin {
     /** Gives this server's work to the others, and completes when it may stop. */
     public CompletableFuture<Void> leave() {
         return drainer.leave();
+    }
+
+    public Restorer restorer() {
+        return restorer;
     }
 
     public PositionLog log() {
@@ -256,6 +263,7 @@ public final class Core implements Admin {
                         retirement.problem().stream().toList(),
                         view.isLeftBehind() ? List.of(LEFT_BEHIND) : List.<String>of(),
                         standstill.problems(),
+                        restorer.problems(),
                         groups.problems(),
                         sharedProblems().toList(),
                         log.problems(),

@@ -6,6 +6,7 @@ import io.tailwatch.consensus.Advice;
 import io.tailwatch.consensus.DataLock;
 import io.tailwatch.consensus.DataStamp;
 import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.control.Restorer;
 import io.tailwatch.control.steering.Warmth;
 import io.tailwatch.gateway.http.Gateway;
 import io.tailwatch.log.ShardedLog;
@@ -145,6 +146,7 @@ public final class Server implements AutoCloseable {
         var _ = parts.whenFirstReady().thenApply(coresAreFree::complete);
         // Before HTTP, so that the replicas load meanwhile.
         parts.start();
+        parts.restorer().start(options.configFile().resolveSibling(Restorer.FILE));
         // Its loops must stop before what they call.
         own(platform);
 

@@ -1,0 +1,190 @@
+package io.tailwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.control.Restorer;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.Status;
+import io.tailwatch.roads.GraphFolder;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.server.Server;
+import io.tailwatch.server.ServerOptions;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.Ports;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clusters of one server in this JVM. The old one has closed ticks 100 to 104 on the manual clock. */
+@Timeout(120)
+class BackupCommandTest {
+    @TempDir
+    Path folder;
+
+    private final List<AutoCloseable> started = new ArrayList<>();
+    private final String host = "127.0.0.1:" + Ports.freeRun(2, 0, 0);
+    private RoadGraph graph;
+    private ClientOptions oldOptions;
+    private TailwatchClient client;
+    private StandingQuery ride;
+
+    @BeforeEach
+    void backUpARunningCluster() throws Exception {
+        graph = CityGenerator.generate(300, 1);
+        GraphFolder.write(graph, folder.resolve("g"));
+        Run.succeeding(folder, "init --hosts " + host + " --clock manual --window 3 --shards 2 --out @/old");
+        oldOptions = Credentials.clientOptions(new ClusterFolder(folder.resolve("old")));
+        start("old");
+        play(100, 102);
+        ride = client.addQuery(Query.of(7, 5, 3));
+        client.addQuery(Query.of(8, 6, 3));
+        play(103, 104);
+        client.endQuery(8);
+        assertThat(Run.succeeding(folder, "backup --cluster @/old --out @/backup"))
+                .contains("1 standing query", " s old");
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        while (!started.isEmpty()) {
+            started.removeLast().close();
+        }
+    }
+
+    /** The client has the old cluster's authority and token. */
+    private void start(String name) {
+        started.add(Server.start(new ServerOptions(
+                folder.resolve(name + "/config.json"),
+                0,
+                folder.resolve("g"),
+                folder.resolve(name + "-data"),
+                1,
+                null)));
+        client = new TailwatchClient(oldOptions);
+        started.add(client);
+    }
+
+    private void awaitReady() throws InterruptedException {
+        while (!client.isReady(client.servers().getFirst())) {
+            Thread.sleep(20);
+        }
+    }
+
+    private void play(long from, long through) throws InterruptedException {
+        for (long tick = from; tick <= through; tick++) {
+            PositionBatch.Builder batch = new PositionBatch.Builder(tick);
+            for (int vehicle = 0; vehicle < 10; vehicle++) {
+                batch.add(vehicle, graph.edgeId(vehicle), 0);
+            }
+            assertThat(client.send(batch.build()).join().count(Outcome.ACCEPTED))
+                    .isEqualTo(10);
+            client.closeTick(tick);
+        }
+    }
+
+    private String restoring(String file, String more) {
+        return "init --hosts %s --restore @/%s --keys-from @/old --out @/new%s".formatted(host, file, more);
+    }
+
+    @Test
+    void theRestoredClusterGoesOnWithTheOldQueriesKeysAndTokens() throws Exception {
+        JsonNode shown = client.request("GET", "/v1/queries/7", null);
+        String phone = client.request("POST", "/v1/queries/7/token", null)
+                .path("token")
+                .asText();
+        long lost = client.addQuery(Query.of(9, 1, 3)).addedVersion();
+        String oldId = client.status().path("cluster_id").asText();
+        assertThat(Run.of(folder, "backup --data @/old-data --out @/other").err())
+                .contains("in use");
+        assertThat(Files.readString(folder.resolve("backup"))).doesNotContain("tw_");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve("backup"))))
+                .isEqualTo("rw-------");
+        stop();
+
+        assertThat(Run.succeeding(folder, restoring("backup", " --shards 3"))).contains("Stop the old", "revived");
+        start("new");
+        awaitReady();
+
+        JsonNode status = client.status();
+        assertThat(status.path("cluster_id").asText()).isNotEqualTo(oldId);
+        assertThat(status.path("window").asInt()).isEqualTo(3);
+        assertThat(status.path("shards")).hasSize(3);
+        assertThat(client.request("GET", "/v1/queries/7", null)).isEqualTo(shown);
+        assertThatThrownBy(() -> client.request("DELETE", "/v1/queries/7?unchanged_since=" + lost, null))
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        refusal -> assertThat(refusal.status()).isEqualTo(412));
+        assertThat(client.addQuery(Query.of(9, 2, 3)).addedVersion()).isGreaterThan(lost);
+
+        play(105, 110);
+        List<Status> got = new CopyOnWriteArrayList<>();
+        try (var onPhone = new TailwatchClient(oldOptions.withCredentials(oldOptions.caCert(), phone))) {
+            onPhone.subscribeToQuery(
+                            7,
+                            ride.firstTick(),
+                            110,
+                            (event, _) -> got.add(event.results().getFirst().status()))
+                    .done()
+                    .join();
+        }
+        // Ticks 103 and 104 were the old cluster's, and a window of 3 needs five ticks.
+        assertThat(got).hasSize(8).endsWith(Status.EXACT, Status.EXACT);
+        assertThat(got.subList(0, 6)).containsOnly(Status.INCOMPLETE);
+
+        client.endQuery(7);
+        stop();
+        assertThat(folder.resolve("new/" + Restorer.FILE)).doesNotExist();
+        assertThat(Run.succeeding(folder, restoring("backup", " --shards 3"))).contains("left as it is");
+        assertThat(Run.succeeding(folder, "backup --data @/new-data --out @/second"))
+                .contains("1 standing query");
+        assertThat(Files.readString(folder.resolve("second"))).contains("\"lineage\":\"" + oldId);
+        assertThat(Run.of(folder, restoring("second", "")).err()).contains("not restored from this backup");
+    }
+
+    @Test
+    void aServerWaitsForAWholeFileAndThenGoesOnByItself() throws Exception {
+        stop();
+        List<String> lines = Files.readAllLines(folder.resolve("backup"));
+        Files.write(folder.resolve("cut"), lines.subList(0, 2));
+        assertThat(Run.of(folder, restoring("cut", "")).err()).contains("cut short");
+        assertThat(Run.of(folder, restoring("old/config.json", "")).err()).contains("not a Tailwatch backup");
+        assertThat(Run.of(folder, "backup --data @/old-data --out @/old-data/raft/ledger")
+                        .err())
+                .contains("would be overwritten");
+
+        Run.succeeding(folder, restoring("backup", " --clock wall --tick-ms 200"));
+        Path file = folder.resolve("new/" + Restorer.FILE);
+        byte[] whole = Files.readAllBytes(file);
+        Files.delete(file);
+        start("new");
+        URI server = client.servers().getFirst();
+        while (!client.status(server).path("problems").toString().contains("waiting for the backup")) {
+            Thread.sleep(20);
+        }
+        assertThat(client.isReady(server)).isFalse();
+        assertThat(Run.of(folder, "backup --cluster @/new --out @/other").err()).contains("being restored");
+
+        Files.write(file, whole);
+        awaitReady();
+        assertThat(client.request("GET", "/v1/queries", null).findValuesAsText("query"))
+                .containsExactly("7");
+    }
+}
