@@ -128,7 +128,7 @@ paths:
             schema:
               type: array
               maxItems: 10000
-              items: {allOf: [$ref: '#/components/schemas/NewQuery'], required: [query]}
+              items: {$ref: '#/components/schemas/NewQuery'}
       responses:
         '200':
           description: One entry for each query, in the same order.
@@ -241,6 +241,7 @@ paths:
           description: Each event's id is its tick. The schema is that of its data.
           headers:
             Tailwatch-Added-Version: {description: Give it as added_version to reconnect., schema: {$ref: '#/components/schemas/Whole'}}
+            Tailwatch-First-Tick: {$ref: '#/components/headers/FirstTick'}
             Tailwatch-Rider: {description: The query's rider., schema: {$ref: '#/components/schemas/Whole'}}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
@@ -287,6 +288,8 @@ paths:
       responses:
         '200':
           description: Each event's id is its tick. The schema is that of its data.
+          headers:
+            Tailwatch-First-Tick: {$ref: '#/components/headers/FirstTick'}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/FeedEvent'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -344,7 +347,7 @@ paths:
       responses:
         '200':
           description: The tick is closed.
-          content: {application/json: {schema: {type: object, required: [tick]}}}
+          content: {application/json: {schema: {type: object, required: [tick], properties: {tick: {$ref: '#/components/schemas/Whole'}}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/members:
     post:
@@ -368,7 +371,7 @@ paths:
       responses:
         '200':
           description: Its work is being moved to the others.
-          content: {application/json: {schema: {type: object, required: [id]}}}
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: integer}}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/zones:
     put:
@@ -550,7 +553,9 @@ components:
       name: keepalive_ms
       in: query
       description: Send a keep-alive after about this much silence, and at most every 100 ms.
-      schema: {type: integer, minimum: 1, maximum: 300000, default: 15000}
+      schema: {type: integer, minimum: 1, maximum: 300000, default: 5000}
+  headers:
+    FirstTick: {description: Where a stream that named no tick begins., schema: {$ref: '#/components/schemas/Whole'}}
   responses:
     Error:
       description: 400, 401, 403, 404, 405, 408, 409, 412, 413, 429, 503 or 504.
@@ -562,8 +567,8 @@ components:
             additionalProperties: false
             properties:
               error: {type: string, minLength: 1}
-              not_owner: {const: true, description: 'With 503 and the header Tailwatch-Not-Owner: this is for another cluster to answer.'}
-              repeated: {const: true, description: 'With 412: an earlier copy added the query, and it has ended since.'}
+              not_owner: {type: boolean, description: 'With 503 and the header Tailwatch-Not-Owner: this is for another cluster to answer.'}
+              repeated: {type: boolean, description: 'With 412: an earlier copy added the query, and it has ended since.'}
     Query:
       description: The query.
       content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
@@ -582,21 +587,27 @@ components:
       type: object
       required: [tick, positions]
       properties:
-        tick: {$ref: '#/components/schemas/Id'}
+        tick:
+          description: A number or its digits. With ticks of one second, also an ISO 8601 time with its zone.
+          oneOf: [$ref: '#/components/schemas/Whole', {type: string}]
         positions:
           type: array
           maxItems: 65536
           items:
+            title: Position
+            description: >
+              Needs vehicle, and edge and offset_m or lat and lon. Two forms of one value must agree, and so must a time
+              of its own and the batch's tick. A position that breaks a rule is listed as invalid, and the rest are saved.
             type: object
-            required: [vehicle]
-            anyOf: [required: [edge, offset_m], required: [lat, lon]]
+            additionalProperties: true
             properties:
               vehicle: {$ref: '#/components/schemas/Id'}
+              vehicle_text: {type: string, description: 'The same id as vehicle, or in its place.'}
               edge: {$ref: '#/components/schemas/Id'}
               offset_m: {type: number, description: From the edge's from end. Rounded half up to 0.1.}
               lat: {type: number, description: With lon. Snapped to the nearest road within 50 m.}
               lon: {type: number}
-              bearing: {type: number, description: "Degrees clockwise from north. Roads that run that way are preferred."}
+              bearing: {type: number, description: "Degrees clockwise from north. Roads that run that way are preferred. Also named heading, course or cog."}
               speed: {type: number, description: "In any unit. Under 1, a bearing of 0 means none."}
     Receipt:
       type: object
@@ -615,20 +626,21 @@ components:
             additionalProperties: false
             properties:
               index: {type: integer, minimum: 0}
-              reason: {enum: [invalid, early, expired, unavailable, unknown, conflict, late]}
+              reason: {type: string, enum: [invalid, early, expired, unavailable, unknown, conflict, late]}
               detail: {type: string, description: 'Why it is invalid. For early and expired, the current tick.'}
     NewQuery:
+      description: Needs rider, and in an array query. An id's two forms must agree, and an empty one is absent.
       type: object
-      required: [rider]
+      additionalProperties: false
       properties:
         query: {$ref: '#/components/schemas/Id'}
         rider: {$ref: '#/components/schemas/Id'}
         k: {type: integer, minimum: 1, maximum: 100, default: 10}
         feed: {type: string, minLength: 1, maxLength: 128, default: default}
         exclude: {type: array, maxItems: 16, items: {$ref: '#/components/schemas/Id'}}
-        query_text: {type: string, description: Takes the place of query.}
-        rider_text: {type: string, description: Takes the place of rider.}
-        exclude_text: {type: array, maxItems: 16, items: {type: string}, description: Takes the place of exclude.}
+        query_text: {type: string, description: 'The same id as query, or in its place.'}
+        rider_text: {type: string, description: 'The same id as rider, or in its place.'}
+        exclude_text: {type: array, maxItems: 16, items: {type: string}, description: 'The same ids as exclude, or in its place.'}
         from_tick: {$ref: '#/components/schemas/Id'}
         until_tick: {$ref: '#/components/schemas/Id'}
         added_version: {$ref: '#/components/schemas/AddedVersion', description: Only in a listing. It is ignored in a request.}
@@ -669,8 +681,8 @@ components:
         query: {$ref: '#/components/schemas/Whole'}
         query_text: {$ref: '#/components/schemas/IdText'}
         tick: {$ref: '#/components/schemas/Whole'}
-        status: {enum: [exact, no_path, stale]}
-        reason: {enum: [late, incomplete]}
+        status: {type: string, enum: [exact, no_path, stale]}
+        reason: {type: string, enum: [late, incomplete]}
         rider_silent_ticks: {type: [integer, 'null'], description: Null if the rider is not live or that is unknown.}
         matches:
           type: array
@@ -705,7 +717,7 @@ components:
         deadline_ms: {$ref: '#/components/schemas/Deadline'}
         started: {$ref: '#/components/schemas/Started'}
         started_text: {type: array, items: {$ref: '#/components/schemas/IdText'}}
-        partial: {const: true, description: The feed may have had more queries in this tick. They ended long ago and are forgotten.}
+        partial: {type: boolean, description: The feed may have had more queries in this tick. They ended long ago and are forgotten.}
         results: {type: array, items: {$ref: '#/components/schemas/Result'}}
     Frames:
       description: Chosen by Accept. The layout is in docs/api.md.
@@ -744,6 +756,7 @@ components:
     Tenure:
       type: object
       required: [role]
+      additionalProperties: true
       properties:
         role: {type: string, enum: [following, owning, handed_over]}
         first_tick: {type: [integer, 'null'], format: int64, description: The first that it owns.}
@@ -751,25 +764,47 @@ components:
         limit:
           type: [object, 'null']
           description: Where a successor is to take over. It is final once the role is handed_over.
+          additionalProperties: true
           properties:
             tick: {type: integer, format: int64}
             successor: {type: string}
             urls: {type: array, items: {type: string}}
     Status:
+      description: Later releases add fields, here and in its parts.
       type: object
       required: [server, servers, clock, tick_ms, window, loads]
+      additionalProperties: true
       properties:
         server: {type: integer}
-        servers: {type: array, items: {type: object, required: [id, url, up]}}
+        version: {type: string}
+        commit: {type: string}
+        majority: {type: boolean, description: Whether this server reaches one.}
+        problems: {type: array, items: {type: string}, description: Empty if all is well.}
+        now_ms: {type: integer, format: int64, description: The cluster's Unix time.}
+        servers:
+          type: array
+          items:
+            title: Server
+            type: object
+            required: [id, url, up]
+            additionalProperties: true
+            properties:
+              id: {type: integer}
+              url: {type: string}
+              zone: {type: string}
+              up: {type: boolean}
+              retiring: {type: boolean}
+              draining: {type: [string, 'null'], description: 'Why it is giving work to the others, if it is.'}
         retired: {type: array, items: {type: integer}, description: The servers that have left for good.}
         survives_zone_loss: {type: boolean, description: Whether every group would now keep a majority without any one zone.}
         cluster_id: {type: string}
-        history: {type: [string, 'null'], description: 'Opaque. It changes when the cluster is founded, is restored, or goes on after an accepted loss.'}
-        restored_ms: {type: integer, format: int64, description: 'When the cluster was last restored or accepted a loss, or 0.'}
+        history: {type: [string, 'null'], description: Opaque. It is the same for the whole life of a cluster.}
+        restored_ms: {type: integer, format: int64, description: 'When the cluster was restored, or 0.'}
         graph: {type: string, description: The fingerprint of the graph's files.}
         tenure: {$ref: '#/components/schemas/Tenure'}
         standby:
           type: [object, 'null']
+          additionalProperties: true
           properties:
             of: {type: string, description: The id of the cluster that it follows.}
             copied_through: {type: [integer, 'null'], format: int64}
@@ -777,19 +812,64 @@ components:
             ticks_to_whole: {type: integer, format: int64}
             whole: {type: boolean, description: Whether it could take over now at no cost.}
         tokens_digest: {type: [string, 'null'], description: Equal on servers that have loaded the same tokens.}
-        certificates: {type: array, items: {type: object, required: [role, serial, expires_ms]}}
-        clock: {enum: [wall, manual]}
+        certificates:
+          type: array
+          items:
+            title: Certificate
+            type: object
+            required: [role, serial, expires_ms]
+            additionalProperties: true
+            properties: {role: {type: string}, serial: {type: string}, expires_ms: {type: integer, format: int64}}
+        clock: {type: string, enum: [wall, manual]}
         tick_ms: {type: integer}
         close_delay_ms: {type: integer}
         window: {type: integer}
-        shards: {type: array, items: {type: object}}
-        ticks: {type: array, items: {type: object}, description: This server's work in its latest ticks.}
+        fixed_through: {type: integer, format: int64, description: 'The newest tick whose queries are final, or -1.'}
+        control_leader: {type: [integer, 'null']}
+        control_voters: {type: array, items: {type: integer}}
+        shards:
+          type: array
+          items:
+            title: Shard
+            type: object
+            additionalProperties: true
+            properties:
+              shard: {type: integer}
+              leader: {type: [integer, 'null']}
+              replicas: {type: array, items: {type: integer}}
+              generation: {type: integer}
+              first_tick: {type: integer, format: int64, description: That of this generation.}
+        map:
+          title: RegionMap
+          type: [object, 'null']
+          additionalProperties: true
+          properties: {number: {type: integer, format: int64}, servers: {type: array, items: {type: integer}}}
+        headroom:
+          title: Headroom
+          type: object
+          additionalProperties: true
+          properties:
+            vehicles: {type: integer, format: int64}
+            room_for_vehicles: {type: integer, format: int64}
+            queries: {type: integer, format: int64}
+            room_for_queries: {type: integer, format: int64}
+            smallest_heap_bytes: {type: integer, format: int64}
+        process_cpu_ms: {type: integer, format: int64}
+        rss_bytes: {type: integer, format: int64}
+        ticks: {type: array, items: {type: object, additionalProperties: true}, description: This server's work in its latest ticks.}
         loads:
           type: array
           description: >
             For each server that is up, its CPU over its last ten ticks, and the results that it wrote to subscribers
             in the last minute.
           items:
+            title: Load
             type: object
             required: [server, match_cpu_ms, cores, on_time, stale]
-            additionalProperties: {type: number}
+            additionalProperties: true
+            properties:
+              server: {type: integer}
+              match_cpu_ms: {type: number}
+              cores: {type: number}
+              on_time: {type: number}
+              stale: {type: number}

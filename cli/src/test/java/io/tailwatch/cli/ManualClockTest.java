@@ -25,7 +25,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real server process whose ticks a client closes. */
 @Timeout(300)
@@ -73,7 +72,6 @@ class ManualClockTest {
     }
 
     @Test
-    @ExpectedToFail(value = "one wrong clock names the first tick", withExceptions = AssertionError.class)
     void aQueryBeginsAtTheTicksOfMostPositions() throws Exception {
         Run.succeeding(folder, "graph generate --intersections 100 --out @/g");
         var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
@@ -82,6 +80,8 @@ class ManualClockTest {
             client.send(new PositionBatch(UNIX_TICK + 100_000_000, new long[] {9}, new int[1], new int[1]))
                     .join();
             client.send(new PositionBatch(UNIX_TICK, new long[] {1, 2}, new int[2], new int[2]))
+                    .join();
+            client.send(new PositionBatch(0, new long[] {8}, new int[1], new int[1]))
                     .join();
 
             assertThat(client.addQuery(Query.of(7, 1, 10)).firstTick()).isEqualTo(UNIX_TICK);

@@ -22,6 +22,14 @@ final class Cursor {
         return lastDelivered;
     }
 
+    /** A server has said where a stream from now begins. False if an earlier one named an earlier tick. */
+    boolean beginsAt(long tick) {
+        if (nextTick == Subscription.FROM_NOW) {
+            nextTick = tick;
+        }
+        return tick <= nextTick;
+    }
+
     boolean isAtItsEnd() {
         return nextTick > untilTick;
     }

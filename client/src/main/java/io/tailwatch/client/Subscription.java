@@ -286,7 +286,15 @@ public final class Subscription implements AutoCloseable {
                 return Reply.comeAgain(leg.endpoint.url, "the query was identified after this request");
             }
         }
+        Long firstTick = connection.number("Tailwatch-First-Tick");
+        if (status == 200 && firstTick != null && !beginsAt(firstTick)) {
+            return Reply.comeAgain(leg.endpoint.url, "the first tick was settled after this request");
+        }
         return status == 200 ? agreed(leg, reply) : reply;
+    }
+
+    private synchronized boolean beginsAt(long tick) {
+        return cursor.beginsAt(tick);
     }
 
     private synchronized Reply agreed(Leg leg, Reply reply) {

@@ -13,6 +13,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.model.wire.ResultJson;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -291,5 +292,27 @@ class SubscriptionTest {
             assertThat(follow(options(finished), 0, Query.FOREVER)).isEmpty();
             assertThatThrownBy(() -> follow(options(refusing), 0, 1)).hasMessageContaining("401: who are you");
         }
+    }
+
+    @Test
+    void aStreamFromNowThatBreaksBeforeItsFirstEventSkipsNothing() throws IOException {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+            if (exchange.getRequestURI().getQuery().contains("from=")) {
+                write(exchange, event(from(exchange), 0, false));
+            } else {
+                exchange.getResponseHeaders().add("Tailwatch-First-Tick", "3");
+                write(exchange, FeedCodec.keepAlive());
+            }
+        })) {
+            assertThat(follow(options(server), Subscription.FROM_NOW, 4))
+                    .extracting(Result::tick)
+                    .containsExactly(3L, 4L);
+        }
+    }
+
+    @Test
+    void aCommentIsAKeepAliveWithoutABlankLine() throws IOException {
+        var stream = new ByteArrayInputStream(": keep-alive\n".getBytes(StandardCharsets.UTF_8));
+        assertThat(EventReader.of(stream, true).next()).isEmpty();
     }
 }

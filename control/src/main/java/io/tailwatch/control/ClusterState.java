@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fixedThrough the newest tick whose queries can no longer change, or -1
  * @param firstNamed manual clock: the first tick that was named or closed, or -1
+ * @param votes manual clock: how much the positions weigh that agree with {@code firstNamed}
  * @param published manual clock: the newest tick that every region has finished, or -1
  * @param plans region maps, oldest first; empty in a new cluster
  * @param rewoundTo manual clock: while published ticks are being done again, the first of them that is unfinished
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterState(
         long fixedThrough,
         long firstNamed,
+        long votes,
         long published,
         List<MapPlan> plans,
         @Nullable Long rewoundTo,
@@ -39,6 +41,9 @@ public record ClusterState(
 
     /** Regions only run the last few ticks, and a map lasts several. */
     private static final int KEPT_PLANS = 3;
+
+    /** A month of seconds, which is more than anyone sends before closing a tick. */
+    private static final long ANOTHER_DATE_TICKS = 30 * 86_400;
 
     /** Checkpoints before format 8 have no generations and no tenure. */
     public ClusterState {
@@ -52,7 +57,7 @@ public record ClusterState(
         Tenure tenure = origin == null
                 ? Tenure.FOUNDER
                 : origin.urls().isEmpty() ? Tenure.SUCCESSOR : Tenure.standbyOf(origin.predecessor(), origin.urls());
-        return new ClusterState(-1, -1, -1, List.of(), null, membership, Generations.FIRST, tenure);
+        return new ClusterState(-1, -1, 0, -1, List.of(), null, membership, Generations.FIRST, tenure);
     }
 
     public Lease lease() {
@@ -111,6 +116,7 @@ public record ClusterState(
         return new ClusterState(
                 Math.max(fixedThrough, tick),
                 firstNamed < 0 ? tick : firstNamed,
+                votes,
                 published,
                 plans,
                 rewoundTo,
@@ -119,10 +125,29 @@ public record ClusterState(
                 tenure);
     }
 
-    ClusterState naming(long tick) {
-        return firstNamed >= 0
-                ? this
-                : new ClusterState(fixedThrough, tick, published, plans, rewoundTo, membership, generations, tenure);
+    /**
+     * Until a tick is closed, a vehicle with a wrong date may have named the first. So a tick far from it takes its place
+     * if it has twice the votes. Since those double, it cannot move often.
+     */
+    ClusterState naming(long tick, long itsVotes) {
+        if (fixedThrough >= 0 && firstNamed >= 0) {
+            return this;
+        }
+        boolean near = firstNamed >= 0 && Math.abs(tick - firstNamed) < ANOTHER_DATE_TICKS;
+        if (near) {
+            return named(firstNamed, votes + itsVotes);
+        }
+        return firstNamed < 0 || itsVotes >= 2 * Math.max(1, votes) ? named(tick, itsVotes) : this;
+    }
+
+    /** A query's {@code from_tick} is meant, so no position outvotes it. */
+    ClusterState namingForGood(long tick) {
+        return firstNamed < 0 ? named(tick, Command.Name.FOR_GOOD) : this;
+    }
+
+    private ClusterState named(long tick, long itsVotes) {
+        return new ClusterState(
+                fixedThrough, tick, itsVotes, published, plans, rewoundTo, membership, generations, tenure);
     }
 
     /** What regions finished before the last rewind or recovery does not count. */
@@ -134,6 +159,7 @@ public record ClusterState(
         return new ClusterState(
                 fixedThrough,
                 firstNamed,
+                votes,
                 Math.max(published, tick),
                 plans,
                 tick < published ? Long.valueOf(tick + 1) : null,
@@ -149,7 +175,8 @@ public record ClusterState(
         }
         RegionMap map = plans.getLast().map();
         List<MapPlan> again = List.of(new MapPlan(tick, map.renumbered(map.number() + 1)));
-        return new ClusterState(fixedThrough, firstNamed, published, again, tick, membership, generations, tenure);
+        return new ClusterState(
+                fixedThrough, firstNamed, votes, published, again, tick, membership, generations, tenure);
     }
 
     /** Numbers must follow on, so that one number never stands for two maps. */
@@ -165,6 +192,7 @@ public record ClusterState(
         return new ClusterState(
                 fixedThrough,
                 firstNamed,
+                votes,
                 published,
                 Stream.concat(kept.stream(), Stream.of(plan)).toList(),
                 rewoundTo,
@@ -174,15 +202,17 @@ public record ClusterState(
     }
 
     ClusterState with(Membership changed) {
-        return new ClusterState(fixedThrough, firstNamed, published, plans, rewoundTo, changed, generations, tenure);
+        return new ClusterState(
+                fixedThrough, firstNamed, votes, published, plans, rewoundTo, changed, generations, tenure);
     }
 
     ClusterState with(Generations changed) {
-        return new ClusterState(fixedThrough, firstNamed, published, plans, rewoundTo, membership, changed, tenure);
+        return new ClusterState(
+                fixedThrough, firstNamed, votes, published, plans, rewoundTo, membership, changed, tenure);
     }
 
     ClusterState with(Tenure changed) {
         return new ClusterState(
-                fixedThrough, firstNamed, published, plans, rewoundTo, membership, generations, changed);
+                fixedThrough, firstNamed, votes, published, plans, rewoundTo, membership, generations, changed);
     }
 }

@@ -113,7 +113,11 @@ public sealed interface Command {
         }
     }
 
-    record Name(long tick) implements Command {}
+    /** Manual clock: proposes the first tick. Earlier releases' entries have no votes, and count only if they come first. */
+    record Name(long tick, int votes) implements Command {
+        /** More than any positions can outvote. */
+        static final int FOR_GOOD = Integer.MAX_VALUE;
+    }
 
     /** Every region has finished the tick under that map or a later one. Earlier releases named no map. */
     record Publish(long tick, @Nullable Long map) implements Command {}

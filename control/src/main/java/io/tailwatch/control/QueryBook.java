@@ -127,8 +127,8 @@ public interface QueryBook {
     /** Completes once {@link #fixedThrough} has reached the tick. On the manual clock that is when it is closed. */
     CompletableFuture<Void> whenFixed(long tick);
 
-    /** Manual clock: a position names this tick. The first tick ever named becomes the current one. */
-    CompletableFuture<Void> nameTick(long tick);
+    /** Manual clock: positions name this tick. The first that is named is the current one, unless another date outvotes it. */
+    CompletableFuture<Void> nameTick(long tick, int votes);
 
     /** Manual clock: the current tick, once one has been named or closed. */
     OptionalLong currentTick();

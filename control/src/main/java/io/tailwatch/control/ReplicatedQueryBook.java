@@ -226,8 +226,8 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public CompletableFuture<Void> nameTick(long tick) {
-        return control.submit(new Command.Name(tick));
+    public CompletableFuture<Void> nameTick(long tick, int votes) {
+        return control.submit(new Command.Name(tick, votes));
     }
 
     @Override

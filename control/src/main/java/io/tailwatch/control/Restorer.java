@@ -196,7 +196,10 @@ public final class Restorer {
         Command.TakeOver order = takeOver(
                 backup, now - Duration.ofNanos(platform.nanos() - startedNanos).toMillis(), now);
         // On the manual clock the ticks begin with the first that is named.
-        return control.submit(order.firstTick() > 0 ? new Command.Name(order.firstTick()) : Command.NOTHING)
+        return control.submit(
+                        order.firstTick() > 0
+                                ? new Command.Name(order.firstTick(), Command.Name.FOR_GOOD)
+                                : Command.NOTHING)
                 .thenCompose(_ -> control.submit(order));
     }
 

@@ -104,7 +104,7 @@ final class Transition {
             case Command.Fix(long tick) -> fix(tick);
             case Command.KeepEnded(int ticks) -> endedKeptTicks = ticks;
             case Command.Leap(long least) -> leap(least);
-            case Command.Name(long tick) -> clusterState = clusterState.naming(tick);
+            case Command.Name(long tick, int votes) -> clusterState = clusterState.naming(tick, votes);
             case Command.Publish publish -> clusterState = clusterState.publishing(publish);
             case Command.Rewind(long tick) -> clusterState = clusterState.rewinding(tick);
             case Command.Plan(MapPlan plan, boolean recovery) -> clusterState = clusterState.planning(plan, recovery);
@@ -283,7 +283,7 @@ final class Transition {
         wanted.stream()
                 .filter(query -> query.fromTick() != Query.AT_ONCE)
                 .findFirst()
-                .ifPresent(query -> clusterState = clusterState.naming(query.fromTick()));
+                .ifPresent(query -> clusterState = clusterState.namingForGood(query.fromTick()));
         long currentTick = earliestTick > 0 ? earliestTick : Math.max(0, clusterState.firstNamed());
         for (Query query : fresh) {
             long firstTick = query.fromTick() == Query.AT_ONCE ? currentTick : Math.max(earliestTick, query.fromTick());

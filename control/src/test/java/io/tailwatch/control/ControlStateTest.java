@@ -121,8 +121,8 @@ class ControlStateTest {
     @Test
     void onTheManualClockTheFirstNamedTickIsCurrentUntilAClose() {
         AppliedLog log = new AppliedLog(Schedule.MANUAL);
-        log.apply(new Command.Name(40));
-        log.apply(new Command.Name(10));
+        log.apply(new Command.Name(40, 2));
+        log.apply(new Command.Name(10, 100));
         assertThat(log.add(-1, Query.of(1, 5, 10), from(2, 20, 90)).ticks()).containsExactly(40, Query.FOREVER, 20, 90);
         log.apply(new Command.Fix(45));
         assertThat(log.add(-1, Query.of(3, 5, 10), from(4, 20, 90)).ticks()).containsExactly(46, Query.FOREVER, 46, 90);

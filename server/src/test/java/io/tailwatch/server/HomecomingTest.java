@@ -28,6 +28,7 @@ class HomecomingTest {
         return new ClusterState(
                 fixedThrough,
                 0,
+                0,
                 -1,
                 List.of(plans),
                 null,

@@ -187,6 +187,7 @@ public final class Gateway implements AutoCloseable {
                 .setHandle100ContinueAutomatically(true)
                 .setMaxChunkSize(CHUNK_BYTES)
                 .setAcceptBacklog(ACCEPT_BACKLOG)
+                .setTcpKeepAlive(true)
                 .setIdleTimeout(IDLE_SECONDS);
         KeyFiles keys = parts.keys();
         if (keys != null) {

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class OneAtATime extends ChannelDuplexHandler {
 
     /** A reply can be written before its request's last part is passed on. */
     private boolean owesReply;
+
+    private boolean requestIsWhole;
+    private boolean replyHasBegun;
 
     // The reply that has been written and not flushed yet.
     private @Nullable ChannelPromise reply;
@@ -57,6 +61,7 @@ final class OneAtATime extends ChannelDuplexHandler {
     public void write(ChannelHandlerContext connection, Object message, ChannelPromise promise) {
         ChannelPromise taken = promise;
         boolean interim = message instanceof HttpResponse head && head.status().equals(HttpResponseStatus.CONTINUE);
+        replyHasBegun |= !interim;
         if (message instanceof LastHttpContent && !interim) {
             // Later, since the server may be in the middle of this write.
             taken = promise.unvoid().addListener(_ -> connection.executor().execute(() -> startNext(connection)));
@@ -66,6 +71,14 @@ final class OneAtATime extends ChannelDuplexHandler {
             idle.add(connection.channel());
         }
         var _ = connection.write(message, taken);
+    }
+
+    /** The server's silence, as before an export's first tick, is no reason to close. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext connection, Object event) {
+        if (!(event instanceof IdleStateEvent && requestIsWhole && !replyHasBegun)) {
+            connection.fireUserEventTriggered(event);
+        }
     }
 
     @Override
@@ -113,6 +126,8 @@ final class OneAtATime extends ChannelDuplexHandler {
     private void pass(ChannelHandlerContext connection, Object message) {
         answering |= message instanceof HttpRequest;
         owesReply |= message instanceof HttpRequest;
+        replyHasBegun &= !(message instanceof HttpRequest);
+        requestIsWhole = message instanceof LastHttpContent;
         if (owesReply && message instanceof LastHttpContent) {
             idle.remove(connection.channel());
         } else {

@@ -211,7 +211,10 @@ public final class FakeBook implements QueryBook {
     }
 
     @Override
-    public synchronized CompletableFuture<Void> nameTick(long tick) {
+    public synchronized CompletableFuture<Void> nameTick(long tick, int votes) {
+        if (failure != null) {
+            return CompletableFuture.failedFuture(new ChangeException(failure, "planted failure"));
+        }
         firstTick = firstTick < 0 ? tick : firstTick;
         return CompletableFuture.completedFuture(null);
     }
@@ -228,6 +231,6 @@ public final class FakeBook implements QueryBook {
 
     @Override
     public CompletableFuture<Void> close(long tick) {
-        return nameTick(tick).thenRun(() -> fix(tick));
+        return nameTick(tick, 0).thenRun(() -> fix(tick));
     }
 }

@@ -8,6 +8,10 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.Member;
 import io.vertx.ext.web.Route;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -103,5 +107,56 @@ class OperatorApiTest {
                 server.get("/v1/status", "Origin", origin).assertRefused(403, "another site");
             }
         }
+    }
+
+    @Test
+    void aProbeMayAskWithOptionsAndIsNoRefusedRequest() throws Exception {
+        var options = HttpRequest.newBuilder(api.uri("/readyz"))
+                .method("OPTIONS", HttpRequest.BodyPublishers.noBody())
+                .build();
+        HttpResponse<Void> ready = api.client.send(options, HttpResponse.BodyHandlers.discarding());
+        assertThat(ready.statusCode()).isEqualTo(200);
+        assertThat(ready.headers().firstValue("Cache-Control")).contains("no-store");
+
+        api.cluster.ready = false;
+        assertThat(api.client
+                        .send(options, HttpResponse.BodyHandlers.discarding())
+                        .statusCode())
+                .isEqualTo(503);
+        assertThat(api.get("/metrics").body()).doesNotContain("tailwatch_refused_requests_total{status=\"503\"} 1");
+    }
+
+    @Test
+    void aPreflightAllowsTheHeadersThatItAsksFor() throws Exception {
+        var preflight = HttpRequest.newBuilder(api.uri("/v1/queries/7/results"))
+                .method("OPTIONS", HttpRequest.BodyPublishers.noBody())
+                .header("Origin", api.uri("").toString())
+                .header("Access-Control-Request-Headers", "traceparent,x-requested-with")
+                .build();
+        assertThat(api.client
+                        .send(preflight, HttpResponse.BodyHandlers.discarding())
+                        .headers()
+                        .firstValue("Access-Control-Allow-Headers"))
+                .contains("traceparent,x-requested-with");
+    }
+
+    /** A generated client throws at a field that its schema neither declares nor allows, and the status gains fields. */
+    @Test
+    void everyPartOfTheStatusAllowsFurtherFields() {
+        List<JsonNode> objects = new ArrayList<>();
+        for (var left = new ArrayDeque<>(List.of(OpenApi.DOCUMENT.at("/components/schemas/Status")));
+                !left.isEmpty(); ) {
+            JsonNode schema = left.remove();
+            schema.forEach(left::add);
+            if (schema.has("$ref")) {
+                left.add(OpenApi.DOCUMENT.at(schema.get("$ref").asText().substring(1)));
+            }
+            if (schema.has("properties")) {
+                objects.add(schema);
+            }
+        }
+        assertThat(objects)
+                .hasSizeGreaterThan(1)
+                .allMatch(schema -> schema.path("additionalProperties").asBoolean());
     }
 }

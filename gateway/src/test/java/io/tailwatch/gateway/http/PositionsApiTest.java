@@ -64,7 +64,7 @@ class PositionsApiTest {
     void onTheManualClockAServerSavesNothingUnlessItKnowsWhichTicksHaveClosed() throws Exception {
         try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
             String positions = "{'tick':1,'positions':[" + GOOD + "]}";
-            manual.cluster.book.nameTick(0).join();
+            manual.cluster.book.nameTick(0, 1).join();
             manual.cluster.book.failure = ChangeException.Kind.UNAVAILABLE;
             manual.send("POST", "/v1/positions", positions).assertRefused(503, "which ticks have closed");
             manual.get("/v1/vehicles/5/path").assertJson("{'positions':[]}");

@@ -34,6 +34,7 @@ class DrainerTest {
     private static final ClusterState STATE = new ClusterState(
             -1,
             -1,
+            0,
             -1,
             List.of(),
             null,

@@ -48,7 +48,7 @@ public record SimulatedGateway(
                 .toArray();
 
         CompletableFuture<Void> named = schedule.manual()
-                ? PositionRoutes.readManualClock(book, tick)
+                ? PositionRoutes.readManualClock(book, tick, 1)
                 : CompletableFuture.completedFuture(null);
         return named.thenCompose(_ -> log.save(tick, batch.vehicles().clone(), points))
                 .thenApply(outcomes -> receipt(tick, outcomes));

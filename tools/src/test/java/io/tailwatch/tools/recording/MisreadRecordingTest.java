@@ -217,4 +217,22 @@ class MisreadRecordingTest {
             assertThat(positions.read(1).edgeIds()).containsExactly(edge);
         }
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Heading, 0, 99",
+        "cog, 0, 99",
+        "altitude, 0, 0",
+        "'edge,offset_m', '0,0.0', 0",
+        "'edge,offset_m', '0,90', -1"
+    })
+    void aBearingCountsUnderAnyNameAndTwoPlacesMustAgree(String columns, String values, int edge) throws IOException {
+        Path file = Files.writeString(
+                folder.resolve("forms.csv"),
+                "tick,vehicle,lat,lon,%s\n1,1,0,0.000054,%s\n2,1,0,0.000054,%s\n"
+                        .formatted(columns, values, values.replace("90", "0")));
+        try (Positions positions = Positions.open(file, AVENUE, Snapping.NEAREST)) {
+            assertThat(positions.read(1).edgeIds()).containsExactly(edge);
+        }
+    }
 }
