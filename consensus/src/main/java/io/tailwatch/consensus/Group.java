@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import java.util.stream.Stream;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
@@ -81,8 +82,9 @@ final class Group {
                 .map(mover::claim);
     }
 
-    Optional<String> problem() {
-        return fenceFinder.problem().or(keeper::trouble).or(failures::problem);
+    Stream<String> problems() {
+        return Stream.concat(
+                fenceFinder.problem().stream(), keeper.trouble().or(failures::problem).stream());
     }
 
     CompletableFuture<byte[]> handle(byte[] request) {

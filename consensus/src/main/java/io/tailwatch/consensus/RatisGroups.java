@@ -326,7 +326,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         current.stream()
                 .map(groups::get)
                 .filter(Objects::nonNull)
-                .forEach(group -> group.problem().ifPresent(problems::add));
+                .flatMap(Group::problems).forEach(problems::add);
         current.stream()
                 .filter(directory::isStalled)
                 .forEach(group -> problems.add(Groups.name(group)

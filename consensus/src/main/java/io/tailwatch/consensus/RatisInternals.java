@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -39,6 +40,13 @@ final class RatisInternals {
         } catch (ReflectiveOperationException e) {
             throw new IOException("cannot find the cache evictor of " + log, e);
         }
+    }
+
+    /** Ratis forgets a log that fails to load, but this thread of it would live on, and hold its direct buffer of 4 MB. */
+    static void endCacheEvictorOf(RaftGroupMemberId replica) {
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith(replica + "-cacheEviction"))
+                .forEach(Thread::interrupt);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -43,6 +44,7 @@ final class Replica implements AutoCloseable {
     private record Write(long index, long sinceMillis) {}
 
     private final RaftGroupId groupId;
+    private final ReplicaFolder folder;
     private final HostedMachine machine;
     private final PeerRpc rpc;
     private final RaftServer server;
@@ -69,6 +71,7 @@ final class Replica implements AutoCloseable {
             Predicate<RequestVoteRequestProto> mayAskForVote)
             throws IOException {
         groupId = RatisNames.groupId(local.config().clusterId(), group);
+        this.folder = folder;
         this.machine = machine;
         Snapshot snapshot = machine.snapshot();
         rpc = new PeerRpc(local, group, folder, machine, mayAskForVote);
@@ -99,7 +102,11 @@ final class Replica implements AutoCloseable {
             cacheEvictor = RatisInternals.adoptCacheEvictor(division.getRaftLog());
         } catch (IOException | RuntimeException e) {
             machine.close();
-            server.close();
+            try {
+                server.close();
+            } finally {
+                RatisInternals.endCacheEvictorOf(RaftGroupMemberId.valueOf(server.getId(), groupId));
+            }
             throw e;
         }
         proposer = new Proposer(group, division, this::timeWrite);
@@ -334,6 +341,7 @@ final class Replica implements AutoCloseable {
         if (closed || failure().isPresent()) {
             return;
         }
+        long purgedBefore = log().getStartIndex();
         // Only closed segments are purged, and positions must leave the disk in a fixed time however few there are.
         RatisInternals.closeOpenSegment(log());
         checkpoints.addLast(machine.snapshot().at().getIndex());
@@ -341,6 +349,7 @@ final class Replica implements AutoCloseable {
             purge(checkpoints.removeFirst());
         }
         machine.checkpoint(log());
+        folder.deleteSegmentsBefore(purgedBefore);
     }
 
     /** Waits for a follower that is catching up, or it might be sent snapshots for ever; but not so long that the disk fills. */

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import java.util.Comparator;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.runtime.disk.PageCache;
 import java.io.IOException;
@@ -62,8 +63,40 @@ final class ReplicaFolder {
         return checkpoint;
     }
 
-    List<Path> segments() throws IOException {
-        return list(log, "log_*");
+    /** In the log's order. */
+    List<Segment> segments() throws IOException {
+        return list(log, "log_*").stream()
+                .flatMap(file -> Segment.of(file).stream())
+                .sorted(Comparator.comparingLong(Segment::first).thenComparingLong(Segment::last))
+                .toList();
+    }
+
+    /** Ratis ignores a segment that it fails to purge. One that still cannot be deleted keeps no other on the disk. */
+    void deleteSegmentsBefore(long index) throws IOException {
+        IOException failure = null;
+        for (Segment segment : segments()) {
+            try {
+                if (segment.last() < index) {
+                    Files.deleteIfExists(segment.file());
+                }
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw new IOException("a purged segment stays on the disk: " + failure, failure);
+        }
+    }
+
+    /** A purge that failed, or was cut short by a power cut, leaves a gap, and Ratis loads no log that has one. */
+    private void deleteSegmentsBeforeGap(long checkpointIndex) throws IOException {
+        List<Segment> segments = segments();
+        for (int i = 1; i < segments.size(); i++) {
+            long first = segments.get(i).first();
+            if (first - 1 > segments.get(i - 1).last() && first - 1 <= checkpointIndex) {
+                deleteSegmentsBefore(first);
+            }
+        }
     }
 
     Path vote() {
@@ -104,6 +137,7 @@ final class ReplicaFolder {
     /** Reads the checkpoint, and readies the rest for Ratis. */
     Snapshot load() throws IOException {
         Snapshot snapshot = Snapshot.decode(DurableFiles.read(checkpoint));
+        deleteSegmentsBeforeGap(snapshot.at().getIndex());
         // Ratis's copy of the voters has no checksum. Ours has, and the log holds every later change.
         Files.write(log.resolve("raft-meta.conf"), snapshot.voters().toByteArray());
         // What a killed process wrote, or an operator copied, may be in memory only, and Ratis counts it as on disk.
@@ -115,8 +149,8 @@ final class ReplicaFolder {
     /** Writes a vote file with the highest term that these files show, or {@code known}. */
     void restoreVote(long known) throws IOException {
         long term = known;
-        for (Path segment : segments()) {
-            term = Math.max(term, LogTail.lastTerm(segment));
+        for (Segment segment : segments()) {
+            term = Math.max(term, LogTail.lastTerm(segment.file()));
         }
         DurableFiles.replace(vote(), VoteFile.encode(term, ""));
     }

@@ -21,11 +21,6 @@ import org.jspecify.annotations.Nullable;
  * that the caller holds. All of its log counts, since what this server did not know to be committed may have been.
  */
 public final class StoppedControlLog {
-    private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
-
-    /** @param last {@code Long.MAX_VALUE} for the one that was being written */
-    private record Segment(Path file, long first, long last) {}
-
     /**
      * @param end the last entry before any damage
      * @param damage why later entries may be missing
@@ -71,7 +66,7 @@ public final class StoppedControlLog {
     public Extent read(Consumer<byte[]> checkpoint, Consumer<byte[]> entries) throws IOException {
         LogPlace end = readCheckpoint(checkpoint);
         long writtenMillis = Files.getLastModifiedTime(replica.checkpoint()).toMillis();
-        for (Segment segment : segments()) {
+        for (Segment segment : replica.segments()) {
             if (segment.last() <= end.index()) {
                 continue;
             }
@@ -111,16 +106,4 @@ public final class StoppedControlLog {
         return new LogPlace(snapshot.at().getTerm(), snapshot.at().getIndex());
     }
 
-    private List<Segment> segments() throws IOException {
-        List<Segment> segments = new ArrayList<>();
-        for (Path file : replica.segments()) {
-            Matcher name = SEGMENT.matcher(String.valueOf(file.getFileName()));
-            if (name.matches()) {
-                long last = name.group(2) == null ? Long.MAX_VALUE : Long.parseLong(name.group(2));
-                segments.add(new Segment(file, Long.parseLong(name.group(1)), last));
-            }
-        }
-        segments.sort(Comparator.comparingLong(Segment::first).thenComparingLong(Segment::last));
-        return segments;
-    }
 }

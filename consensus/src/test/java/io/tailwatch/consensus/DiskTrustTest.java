@@ -138,6 +138,33 @@ class DiskTrustTest {
         }
     }
 
+    /** Each of those threads held a direct buffer of 4 MB. */
+    @Test
+    @Execution(CONCURRENT)
+    void aLogThatFailsToLoadAgainAndAgainLeavesNoThreadsAndNamesItsError() throws Exception {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 50, 1_000);
+            cluster.stop(0);
+            Path segment = segments(cluster.disk(0)).getFirst();
+            byte[] whole = Files.readAllBytes(segment);
+            byte[] damaged = whole.clone();
+            damaged[2_000] ^= 4;
+            Files.write(segment, damaged);
+
+            cluster.start(0);
+            await("both reports", () -> cluster.waits(0) && cluster.reports(0, "shard 0 cannot be loaded"));
+            String name = "0@" + RatisNames.groupId(cluster.config.clusterId(), SHARD);
+            await(
+                    "the end of its threads",
+                    () -> Thread.getAllStackTraces().keySet().stream()
+                            .noneMatch(thread -> thread.getName().startsWith(name)));
+
+            Files.write(segment, whole);
+            cluster.awaitWhole(SHARD, 0);
+        }
+    }
+
     @Test
     @Execution(CONCURRENT)
     void aLedgerThatCannotBeReadIsNotTakenForLost() throws IOException {

@@ -1,5 +1,8 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.runtime.disk.DurableFiles;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tailwatch.consensus.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +39,50 @@ class PurgeTest {
             cluster.startAll();
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    /** A folder with a file in it stands in for a segment that cannot be deleted. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSegmentThatAPurgeLeftIsReportedAndGoesLater(boolean restarts, @TempDir Path folder) throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.PURGING)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 3, 8);
+            Replica replica = cluster.get(0).replica(SHARD);
+            var files = new ReplicaFolder(cluster.disk(0), cluster.config.clusterId(), SHARD);
+            Path stuck;
+            Path original = folder.resolve("original");
+            synchronized (replica) {
+                cluster.commit(SHARD, 20, 4_000);
+                stuck = files.segments().reversed().get(1).file();
+                Files.move(stuck, original);
+                Files.createDirectories(stuck.resolve("inside"));
+            }
+            await("the report", () -> {
+                cluster.commit(SHARD, 1, 8);
+                return cluster.reports(0, "a purged segment stays on the disk")
+                        && cluster.reports(0, stuck.toString());
+            });
+            long gapAt = replica.log().getNextIndex();
+            await("later purges", () -> {
+                cluster.commit(SHARD, 1, 8);
+                return replica.log().getStartIndex() > gapAt;
+            });
+
+            if (restarts) {
+                cluster.stop(0);
+                cluster.disk(0);
+            }
+            synchronized (replica) {
+                DurableFiles.deleteTree(stuck);
+                Files.move(original, stuck);
+            }
+            if (restarts) {
+                cluster.start(0);
+            }
+            await("its deletion", () -> Files.notExists(stuck));
+            cluster.awaitWhole(SHARD, 0);
         }
     }
 
