@@ -1,5 +1,7 @@
 # A grown cluster that was restored on new addresses did not start
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** A cluster with an added server was restored on new addresses. That server stayed listed at its old one, and the cluster did not start.

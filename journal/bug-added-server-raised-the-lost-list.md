@@ -1,5 +1,7 @@
 # A server of a restored cluster made the lost history's members win
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** reading, after an independent check by a model that wrote none of the product had suspected it.
 
 **How it showed.** A cluster was restored from copies, and added a server. The lost history resumed out of its reach. `add-server` was run for a lost server, and the newest server was the first to call it. On real servers all eight then took the lost list of members, and the query that was acknowledged after the restore was gone.

@@ -1,5 +1,7 @@
 # Backups made as the manual said did not start, or started under another graph
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** two independent checks, by models that wrote none of the product.
 
 **How it showed.** `DATA/raft`, restored alone, was taken under another road graph, and its positions were read as other places. If the founders had retired it never started.

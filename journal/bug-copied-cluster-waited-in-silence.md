@@ -1,5 +1,7 @@
 # `cluster` did not say that a copied folder needs `accept-loss`
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an earlier review, and then shown on a real server.
 
 **How it showed.** On a copy of a one-server cluster's folder, it showed only its progress, and gave up after five minutes.

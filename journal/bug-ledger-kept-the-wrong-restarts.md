@@ -1,5 +1,7 @@
 # A ledger forgot a restore, and remembered restarts of a lost history
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent reading by a model that wrote none of the product. Both show in tests.
 
 **How it showed.** Sixteen power cuts pushed a restore out of the ledger, so a server that returned later could lose its entries with no report.

@@ -1,5 +1,7 @@
 # A lone founder that is rolled back to before the cluster grew serves alone
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 Status: open for the start, where no fix is possible. Fixed for all that follows the first call of another server.
 
 **Found by.** Reading, while [founding](bug-founded-twice.md) was mended. It shows on real replicas in a test.

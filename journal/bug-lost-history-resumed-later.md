@@ -1,5 +1,7 @@
 # A lost history that resumed after the restore beat it
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 Status: fixed for which history survives a restore from copies or an accepted loss. Open for the lost history's start, where no fix is possible.
 
 **Found by** an independent check by a model that wrote none of the product.

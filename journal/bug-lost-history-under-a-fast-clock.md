@@ -1,5 +1,7 @@
 # A lost history that had resumed under a fast clock beat the restore
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** reading, while [restores of snapshots](bug-snapshots-joined-histories.md) were mended.
 
 **How it showed.** Three real servers resumed under clocks an hour ahead. Two were restored under right clocks, and took a query. The third started last, as the manual says. The two set every replica aside, and the cluster asked for `accept-loss`.

@@ -1,5 +1,7 @@
 # A lost history's server that was added again while it worked stayed unready
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 Status: fixed.
 
 **Found by** a check of [another fix](bug-added-server-raised-the-lost-list.md) on real servers, in three runs of three.

@@ -1,5 +1,7 @@
 # A lost history's leader that was added again overwrote a restored server's replica
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent check by a model that wrote none of the product, as a lead. It then showed in five of six runs on real servers.
 
 **How it showed.** A backup of three servers was restored, while the three that had replaced them resumed out of its reach. `add-server` was run for one of those. A restored server then reported saved data as lost, or started afresh.

@@ -1,5 +1,7 @@
 # After going back to volumes from before a move, one addition let the lost members win
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** It is [an earlier case](bug-snapshots-from-before-a-move.md) with one `add-server` after the return to the old volumes. When the lost servers started, all six took the lost list of members, and none was ready.

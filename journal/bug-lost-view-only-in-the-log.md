@@ -1,5 +1,7 @@
 # A server without a control replica reported its lost queries only in its log
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by.** An independent check by a model that wrote none of the product, in one run.
 
 **How it showed.** Five of six servers were restored while the sixth, which was no control voter, ran on. It took up the restored history, and its `problems` had no line on the queries that it had dropped.

@@ -1,5 +1,7 @@
 # A restored cluster counted by the members of the history that it had given up
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** A server was added and retired after a backup, and left running. The restored cluster looked well, but `add-server` exited with 0 and the new server never joined.

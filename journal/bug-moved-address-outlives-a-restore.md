@@ -1,5 +1,7 @@
 # A server that was not restored seeks a moved server at its later address
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 Status: open. No fix has been tried. It came with [finding moved servers](bug-added-server-cannot-move.md), which stays, since without it such a cluster did not start at all.
 
 **Found by** an independent check by a model that wrote none of the product, in two runs of two.

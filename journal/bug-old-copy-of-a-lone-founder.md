@@ -1,5 +1,7 @@
 # An old file copy of a lone founder made two whole disks give way
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** A cluster grew from one server to three. After a power cut the founder's data and configuration came back from a file backup of before that, and it started first. Acknowledged queries and positions were set aside on the other two, and nothing asked for `accept-loss`.

@@ -1,5 +1,7 @@
 # A lost server that had been refilled made the lost history's members win
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent check by a model that wrote none of the product. It came with [another fix](bug-lost-members-win-after-an-addition.md), and was never released.
 
 **How it showed.** A cluster was restored from copies, while the three servers that had replaced it resumed out of its reach. One of those was refilled from an empty disk, and `add-server` was run for another. All six took the lost list, and a query that was acknowledged after the restore was gone.

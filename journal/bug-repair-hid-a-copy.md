@@ -1,5 +1,7 @@
 # A backup that needed repair passed for the original at its second start
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by.** Reading. It shows on real replicas in a test.
 
 **How it showed.** A founder's backup from before the cluster grew has an empty vote file, or a damaged end of a log. It starts and waits, as a copy must. It is started again, and leads alone.

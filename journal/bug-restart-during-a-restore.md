@@ -1,5 +1,7 @@
 # A restart during the restore of a rolling backup left the cluster waiting
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** reading, and by an independent check by a model that wrote none of the product.
 
 **How it showed.** Three copies were taken one after another, and restored. One server was restarted before its groups had resumed. It then called its files lost, and every group asked for `accept-loss`. Nothing was lost.

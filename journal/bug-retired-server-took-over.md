@@ -1,5 +1,7 @@
 # A retired server that came back from its backup took over the running cluster
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 Status: open. It is fixed while the true cluster keeps its majority; see "Not covered".
 
 **Found by** an independent check by a model that wrote none of the product.

@@ -1,5 +1,7 @@
 # A rolled-back volume voted, and acknowledged data was lost
 
+The wait for expiry and `accept-loss` are gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** the project's own [reasoning on disks](disk-trust.md), which took it for a limit. An independent check by a model that wrote none of the product showed it on real servers.
 
 **How it showed.** Server 2 was killed as server 1's volume was snapshotted. Servers 0 and 1 went on, and lost power. Servers 1, from the snapshot, and 2 then served without 1,800 accepted positions and a query.

@@ -1,5 +1,7 @@
 # A rolled-back founder that was given a new server joined two histories
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** reading, while [the lone founder](bug-lone-founder-rolled-back.md) was mended.
 
 **How it showed.** On real servers, a founder is rolled back with its configuration to before it grew, and a new server is added to it. Then the two former servers start. All three were ready, the founder listed queries 1 to 4, 100 and 101, and the others 1 to 4. No loss was reported.

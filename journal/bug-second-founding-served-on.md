@@ -1,5 +1,7 @@
 # A second founding served on after it had met the first
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by.** Reading, after [founding](bug-founded-twice.md) was mended.
 
 **How it showed.** The founder of a grown cluster is given `new-cluster` by mistake. The others return, and both sides report another history. But the founder stays ready, and acknowledges what is lost once its folder is emptied.

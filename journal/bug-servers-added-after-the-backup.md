@@ -1,5 +1,7 @@
 # Servers that were added after a backup ran a second cluster, or split the restored one
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** Three servers were backed up, grew to seven, and were restored. The other four were started afterwards, as the manual says. They kept their list of seven, were a majority of it,

@@ -1,5 +1,7 @@
 # Volumes from before a move lost their members to the history that they undid
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** Three servers were moved by copying. Two were added, and two founders retired. The three went back to their old volumes, and served. When the added servers started, all five took the lost list of members, and no query was answered again.

@@ -1,5 +1,7 @@
 # A server that ran through a restore kept the lost queries
 
+The mechanism that this describes is gone: see [no choice between histories](no-choice-between-histories.md).
+
 **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** Two servers were restored with `accept-loss` while the third hung. It woke, was ready, denied a query that had since been acknowledged, and wrote no results.

@@ -1,6 +1,5 @@
 package io.tailwatch.consensus;
 
-import java.util.stream.Stream;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The parts that run one group on this server, and the thread that they share. Any of them may wait for the disk. */
@@ -83,8 +83,7 @@ final class Group {
     }
 
     Stream<String> problems() {
-        return Stream.concat(
-                fenceFinder.problem().stream(), keeper.trouble().or(failures::problem).stream());
+        return Stream.concat(fenceFinder.problem().stream(), keeper.trouble().or(failures::problem).stream());
     }
 
     CompletableFuture<byte[]> handle(byte[] request) {

@@ -326,7 +326,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         current.stream()
                 .map(groups::get)
                 .filter(Objects::nonNull)
-                .flatMap(Group::problems).forEach(problems::add);
+                .flatMap(Group::problems)
+                .forEach(problems::add);
         current.stream()
                 .filter(directory::isStalled)
                 .forEach(group -> problems.add(Groups.name(group)

@@ -1,6 +1,5 @@
 package io.tailwatch.consensus;
 
-import org.apache.ratis.protocol.RaftGroupMemberId;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -21,6 +20,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;

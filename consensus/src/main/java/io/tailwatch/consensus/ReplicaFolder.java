@@ -1,6 +1,5 @@
 package io.tailwatch.consensus;
 
-import java.util.Comparator;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.runtime.disk.PageCache;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;

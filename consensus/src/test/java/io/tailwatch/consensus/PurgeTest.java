@@ -1,11 +1,9 @@
 package io.tailwatch.consensus;
 
-import io.tailwatch.runtime.disk.DurableFiles;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.tailwatch.consensus.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PurgeTest {
     private static final int SHARD = 1;
@@ -61,8 +61,7 @@ class PurgeTest {
             }
             await("the report", () -> {
                 cluster.commit(SHARD, 1, 8);
-                return cluster.reports(0, "a purged segment stays on the disk")
-                        && cluster.reports(0, stuck.toString());
+                return cluster.reports(0, "a purged segment stays on the disk") && cluster.reports(0, stuck.toString());
             });
             long gapAt = replica.log().getNextIndex();
             await("later purges", () -> {

@@ -139,10 +139,9 @@ public sealed interface Command {
     record RetireMember(int id) implements Command {}
 
     /**
-     * After a restore, servers may hold lists of members from the history that was given up. This takes the newest that
-     * the leader has heard by the time that it leads, and gives the outcome a version that none of them reaches.
+     * Only in the logs of release 0.4.0, which chose between lists of members after a restore.
      *
-     * @param brokenAtMillis the least version, made from when the cluster last resumed after a restore, an accepted loss or a power cut
+     * @param brokenAtMillis the least version that the outcome has
      */
     record ReconcileMembers(long heardVersion, List<Member> heard, long brokenAtMillis) implements Command {}
 

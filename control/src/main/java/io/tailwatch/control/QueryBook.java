@@ -108,7 +108,7 @@ public interface QueryBook {
      */
     Page begunOrEndedSince(long tick, long afterId, int limit);
 
-    /** Changes when the cluster is founded, is restored or accepts a loss. Empty while that is not known. */
+    /** Names the cluster's founding. Empty while that is not known. */
     default String history() {
         return "";
     }
