@@ -1,5 +1,7 @@
 # While one shard was away for over 225 ticks, a running archive lost the other shards' positions
 
+**Overturned:** the archive reads each shard by itself, so no ticks are held back. See [leases](lease.md).
+
 Found by an independent check, by a model that wrote none of the product. Two of five servers that shared one shard were paused for 400 ticks, and the other shards went on acknowledging.
 The archive then missed 146 ticks with 2,242 acknowledged positions. It says so, and `incident` refuses those ticks. **Fixed for absences of up to 600 ticks, and open beyond.**
 

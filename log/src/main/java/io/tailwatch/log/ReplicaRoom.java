@@ -47,6 +47,11 @@ public final class ReplicaRoom {
         return share;
     }
 
+    synchronized void dropForgotten(Generations generations) {
+        shares.keySet().removeIf(generations::hasForgotten);
+        lackedAt.keySet().removeIf(generations::hasForgotten);
+    }
+
     Stream<String> problems() {
         return lackedAt.keySet().stream()
                 .filter(group -> hasLacked(group) && !hasSuccessor.test(group))

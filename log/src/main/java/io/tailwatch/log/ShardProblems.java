@@ -10,10 +10,25 @@ import java.util.stream.Stream;
 record ShardProblems(Shards shards, int window) {
     /** A server that is cut off knows nothing of the shards. */
     Stream<String> lines() {
+        if (!shards.liveness().hasMajority()) {
+            return Stream.empty();
+        }
         Generations generations = shards.generations();
-        return IntStream.range(0, shards.liveness().hasMajority() ? shards.count() : 0)
+        Stream<String> ofShards = IntStream.range(0, shards.count())
                 .mapToObj(shard -> describe(shard, generations.of(shard)).map(text -> "shard " + shard + " " + text))
                 .flatMap(Optional::stream);
+        return Stream.concat(lapse().stream(), ofShards);
+    }
+
+    private Optional<String> lapse() {
+        Lease lease = shards.clock().lease();
+        boolean hasLapsed = !shards.clock().manual()
+                && lease.tenure().role() == Tenure.Role.OWNING
+                && shards.clock().closed() >= lease.fixedThrough() + Lease.TICKS;
+        return hasLapsed
+                ? Optional.of(
+                        "the shards' leases have run out, so positions are refused until the control group is heard from")
+                : Optional.empty();
     }
 
     private Optional<String> describe(int shard, ShardLine line) {

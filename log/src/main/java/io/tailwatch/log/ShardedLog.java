@@ -146,6 +146,7 @@ public final class ShardedLog implements PositionLog {
         Generations generations = shards.generations();
         leaders.dropForgotten(generations);
         calls.dropForgotten(generations);
+        heap.dropForgotten(generations);
         scratches.keySet().removeIf(generations::hasForgotten);
         boolean waiting = false;
         for (int group : generations.groups(shards.count()).toArray()) {

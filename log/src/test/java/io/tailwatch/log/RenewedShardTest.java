@@ -32,6 +32,7 @@ class RenewedShardTest {
         assertThat(save(RENEWED, 5)).isEqualTo(Outcome.UNAVAILABLE);
         goTo(RENEWED + 10);
         assertThat(cluster.log(0).sealedThrough(0)).isEqualTo(LEASE_END);
+        assertThat(cluster.log(0).problems()).singleElement().asString().contains("leases have run out");
         assertThat(save(RENEWED, 5)).isEqualTo(Outcome.UNAVAILABLE);
 
         cluster.servers.getFirst().clock.grant(SimulatedLog.ENDLESS);

@@ -6,6 +6,7 @@ import io.tailwatch.consensus.Run;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
 import io.tailwatch.log.ShardLine;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.Liveness;
 import java.time.Duration;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a shard's lease stops being extended, and when the shard gets a new generation. Only time depends on these
- * choices: {@link ShardLine} keeps any of them safe. See journal/lease.md. On the steering loop only.
+ * Decides when a shard's lease stops being extended, and when the shard gets a new generation. A wrong guess costs only
+ * time: {@link ShardLine} keeps it safe. See journal/lease.md. On the steering loop only.
  */
 final class Renewals {
     private static final Logger LOG = LoggerFactory.getLogger(Renewals.class);
@@ -72,7 +73,7 @@ final class Renewals {
         }
         Silence silence = observe(shard, group, nanos);
         if (!line.isSuspended()) {
-            boolean isDue = nanos - silence.since >= SUSPEND_AFTER.toNanos() || hasStoodStill(state);
+            boolean isDue = nanos - silence.since >= SUSPEND_AFTER.toNanos() && boundsAllThatWasTaken(state);
             return isDue ? Optional.of(new Command.Suspend(shard, generation)) : Optional.empty();
         }
         if (nanos - silence.stuckSince < RENEW_AFTER.toNanos() || tickIn(HEAD_START) <= line.leaseEnd()) {
@@ -100,9 +101,9 @@ final class Renewals {
         return silence;
     }
 
-    /** After an outage of the control group, a lease that has run out in part or whole is not first extended again. */
-    private boolean hasStoodStill(ClusterState state) {
-        return state.fixedThrough() + 1 < tickIn(SUSPEND_AFTER.negated());
+    /** Releases without leases saved positions however long the control group stood still, so it must first have caught up. */
+    private boolean boundsAllThatWasTaken(ClusterState state) {
+        return state.tenure().role() != Tenure.Role.OWNING || state.fixedThrough() + 1 >= tickIn(Duration.ZERO);
     }
 
     private long tickIn(Duration wait) {

@@ -161,7 +161,6 @@ public final class Steering {
     private void lead(ClusterState state) {
         attend(Duty.MEMBERS, () -> joined(state).or(() -> retired(state)).map(this::commit));
         attend(Duty.MAPS, () -> maps.next(state, parts.platform.nanos()).map(this::makeMap));
-        // Before the ticks, since each of those extends the leases.
         attend(Duty.SHARDS, () -> commitAll(renewals.next(state, parts.platform.nanos())));
         attend(Duty.TICKS, () -> nextTick(state).map(this::commit));
     }

@@ -47,9 +47,9 @@ class RenewalsTest {
     void aLostShardIsRenewedJustBeforeItsLeaseEndsAndTheOldGenerationIsForgottenWithItsTicks() {
         cluster.advance(31_000);
         assertThat(line().newest()).isEqualTo(new Generation(1, 1036, 1032, FOUNDERS));
-        cluster.advance(195_000);
+        cluster.advance(240_000);
         assertThat(line().generations()).map(Generation::number).containsExactly(0, 1);
-        cluster.advance(30_000);
+        cluster.advance(5000);
         assertThat(line().generations()).map(Generation::number).containsExactly(1);
     }
 
@@ -78,15 +78,18 @@ class RenewalsTest {
         assertThat(line().newest().number()).isEqualTo(2);
     }
 
+    /** As after an upgrade from a release whose shards went on saving without the control group. */
     @Test
-    void afterAnOutageOfAllTheLeaseIsNotFirstExtendedButTheShardHasTimeToReturn() {
+    void noGenerationBeginsAtATickThatPassedWhileTheControlGroupStoodStill() {
         cluster.groups.leads = false;
         cluster.advance(100_000);
+        cluster.stalls = Command.Fix.class::isInstance;
         cluster.groups.leads = true;
-        cluster.advance(24_000);
-        assertThat(line().newest().number()).isZero();
-        cluster.advance(2000);
-        assertThat(line().newest().firstTick()).isBetween(1033L, 1034L);
+        cluster.advance(40_000);
+        assertThat(line().isSuspended()).isFalse();
+        cluster.release();
+        cluster.advance(30_000);
+        assertThat(line().newest().firstTick()).isEqualTo(1174);
     }
 
     private ShardLine line() {
