@@ -79,7 +79,10 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     PathAnswer answerFrom(ShardMachine machine) {
         PathAnswer answer;
         try {
-            answer = new PathAnswer(PathAnswer.Kind.BODY, body(machine));
+            answer = isExport() && tick < machine.exportedFrom()
+                    ? PathAnswer.expired(
+                            "ticks before " + machine.exportedFrom() + " have expired", machine.exportedFrom())
+                    : new PathAnswer(PathAnswer.Kind.BODY, body(machine));
         } catch (PositionTable.ExpiredException e) {
             answer = PathAnswer.expired(
                     String.valueOf(e.getMessage()), machine.table().retainedFrom());

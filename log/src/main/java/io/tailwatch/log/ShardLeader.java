@@ -170,7 +170,11 @@ final class ShardLeader {
 
     /** A seal past the lease would show a region an empty tick, whose positions a successor may have. */
     private long sealable(long closed, Lease lease) {
-        return parts.clock().manual() ? closed : Math.min(closed, lease.lastTick(group));
+        if (parts.clock().manual()) {
+            return closed;
+        }
+        // Until the first tick is fixed, the lease reaches only the first ticks of 1970.
+        return lease.fixedThrough() < 0 ? -1 : Math.min(closed, lease.lastTick(group));
     }
 
     /** Past the budget, senders keep the rest and try again. */

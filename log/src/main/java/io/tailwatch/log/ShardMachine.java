@@ -66,6 +66,7 @@ final class ShardMachine implements Machine {
     private final NavigableMap<Long, Long> leaps = new ConcurrentSkipListMap<>();
 
     private final boolean manual;
+    private final int ticksKept;
     private final List<Stray> strays = new ArrayList<>();
     /** The entry being applied lies at its end. */
     private byte[] entryBytes = {};
@@ -91,6 +92,7 @@ final class ShardMachine implements Machine {
                 new PathServer(table, window, plane, (count, task) -> platform.forEach(Priority.LIVE, count, task));
         retention = new Retention(config);
         manual = config.schedule().manual();
+        ticksKept = Retention.ticksKept(config.schedule(), config.window());
         this.onSeal = onSeal;
         this.scratch = scratch;
     }
@@ -108,6 +110,15 @@ final class ShardMachine implements Machine {
     boolean leaptOver(long tick) {
         Map.Entry<Long, Long> leap = leaps.ceilingEntry(tick);
         return leap != null && leap.getValue() <= tick;
+    }
+
+    /** The oldest tick worth exporting. A group's first seal covers all since 1970, which expire only a minute later. */
+    long exportedFrom() {
+        Map.Entry<Long, Long> first = leaps.firstEntry();
+        long retained = table.retainedFrom();
+        return first == null || first.getValue() > 0
+                ? retained
+                : Math.max(retained, Math.min(table.firstNotSilent(retained), first.getKey()) - ticksKept);
     }
 
     /** Nothing may be served from it any more. */

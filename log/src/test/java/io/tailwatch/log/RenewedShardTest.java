@@ -25,6 +25,17 @@ class RenewedShardTest {
     private final PositionLog gateway = cluster.log(2);
 
     @Test
+    void aGroupSealsNothingUntilItsClusterHasFixedATick() {
+        var young = new SimulatedLog(1, 3, 1, Schedule.WALL);
+        young.servers.forEach(server -> server.clock.grant(new Lease(-1, Generations.FIRST, Tenure.FOUNDER)));
+        var read = young.log(0).readTick(0, 0);
+
+        young.advance(3000);
+
+        assertThat(read).isNotDone();
+    }
+
+    @Test
     void aLeaderWhoseViewStandsStillAcceptsAndSealsNothingPastItsLease() {
         cluster.servers.getFirst().clock.grant(new Lease(LEASE_END - Lease.TICKS, Generations.FIRST, Tenure.FOUNDER));
         goTo(LEASE_END);

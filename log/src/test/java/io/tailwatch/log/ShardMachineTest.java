@@ -43,6 +43,24 @@ class ShardMachineTest {
     private final List<Entry> log = new ArrayList<>();
 
     @Test
+    void aYoungGroupExportsNoTicksFromLongBeforeItsFounding() {
+        ShardMachine machine = machine(config(Schedule.WALL));
+        long early = START - 1000;
+        var position = PackedPositions.pack(early, new long[] {1}, new long[] {HERE}, 1);
+        append(machine, new Entry(-1, false, early, List.of(position)));
+        append(machine, new Entry(START, false, START, List.of()));
+
+        PathAnswer answer = PathQuestion.positions(0, 0).answerFrom(machine);
+
+        assertThat(answer.expiry(START).keptFrom()).isBetween(early - 300, early);
+        assertThat(PathQuestion.positionsIn(PathQuestion.positions(0, early)
+                                .answerFrom(machine)
+                                .body())
+                        .vehicles())
+                .containsExactly(1);
+    }
+
+    @Test
     void aReplicaRestoredFromAnyCheckpointEqualsTheOthers() {
         for (int seed = 0; seed < 6; seed++) {
             log.clear();
