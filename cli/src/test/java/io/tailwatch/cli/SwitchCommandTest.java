@@ -1,0 +1,142 @@
+package io.tailwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.GraphFolder;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.server.Server;
+import io.tailwatch.server.ServerOptions;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.Traffic;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.Ports;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** With keys and tokens, and a server of each cluster in this JVM. */
+@Timeout(240)
+class SwitchCommandTest {
+    private static final int TICK_MILLIS = 200;
+    private static final int WINDOW = 4;
+    private static final int QUERIES = 5;
+
+    @TempDir
+    Path folder;
+
+    private final List<AutoCloseable> started = new ArrayList<>();
+
+    @AfterEach
+    void stop() throws Exception {
+        for (AutoCloseable part : started.reversed()) {
+            part.close();
+        }
+    }
+
+    private static String init(String name, String options) {
+        return "init --hosts 127.0.0.1:%d --out @/%s %s".formatted(Ports.freeRun(2, 0, 0), name, options);
+    }
+
+    private Server start(String name, RoadGraph graph, String options) {
+        Run.succeeding(folder, init(name, options));
+        GraphFolder.write(graph, folder.resolve(name + "-graph"));
+        Server server = Server.start(new ServerOptions(
+                cluster(name).configFile(), 0, folder.resolve(name + "-graph"), folder.resolve(name + "-data"), 1, null));
+        started.add(server);
+        return server;
+    }
+
+    private ClusterFolder cluster(String name) {
+        return new ClusterFolder(folder.resolve(name));
+    }
+
+    private URI urlOf(String name) throws IOException {
+        return cluster(name).urls().getFirst();
+    }
+
+    private TailwatchClient connect(ClientOptions options) {
+        TailwatchClient client = new TailwatchClient(options);
+        started.add(client);
+        return client;
+    }
+
+    private static long tickIn(String output) {
+        Matcher tick = Pattern.compile("^Switched at tick (\\d+)").matcher(output);
+        assertThat(tick.find()).as(output).isTrue();
+        return Long.parseLong(tick.group(1));
+    }
+
+    @Test
+    void clientsGoToAnotherMapAndBackAndOnWhenTheOwnerIsGone() throws Exception {
+        RoadGraph before = CityGenerator.generate(300, 1);
+        RoadGraph after = SwitchLoad.rebuilt(before);
+        Server old = start("old", before, "--tick-ms %d --window %d --shards 2".formatted(TICK_MILLIS, WINDOW));
+        start("new", after, "--standby-of @/old --shards 3");
+        ClientOptions options = Credentials.clientOptions(cluster("old"));
+        TailwatchClient client = connect(options.withServers(List.of(urlOf("new"), urlOf("old"))));
+        var load = new SwitchLoad(client, new Traffic(before, Scenario.STEADY, 200, QUERIES, 1), TICK_MILLIS);
+        String token = client.request("POST", "/v1/queries/0/token", null).path("token").asText();
+        load.await(SwitchLoad::isComputed);
+        assertThat(client.isReady(urlOf("new"))).isFalse();
+        assertThat(Run.of(folder, "status --cluster @/new").out()).contains("A standby of cluster");
+
+        long there = tickIn(Run.succeeding(folder, "switch --to @/new"));
+        assertThat(tickIn(Run.succeeding(folder, "switch --to @/new"))).isEqualTo(there);
+        assertThat(client.isReady(urlOf("old"))).isFalse();
+        StandingQuery later = client.addQuery(new Query(100, 1, 1, "other", List.of(), Query.AT_ONCE, Query.FOREVER));
+        assertThat(later.addedVersion()).isGreaterThan(load.queries.getFirst().addedVersion());
+        var phoneHeard = new CompletableFuture<Long>();
+        var _ = connect(options.withServers(List.of(urlOf("new"))).withCredentials(options.caCert(), token))
+                .subscribeToQuery(0, there, (event, _) -> phoneHeard.complete(event.tick()));
+        assertThat(phoneHeard.get()).isEqualTo(there);
+        load.await(event -> event.tick() >= there && SwitchLoad.isComputed(event));
+
+        long back = tickIn(Run.succeeding(folder, "switch --to @/old"));
+        long last = load.await(event -> event.tick() >= back && SwitchLoad.isComputed(event)).tick();
+        assertThat(client.addQuery(later.query())).isEqualTo(later);
+        load.stop();
+        assertThat(load.assertExact(before, WINDOW, tick -> tick < there, QUERIES)).isPositive();
+        assertThat(load.assertExact(after, WINDOW, tick -> tick >= there && tick < back, QUERIES)).isPositive();
+        assertThat(load.assertExact(before, WINDOW, tick -> tick >= back && tick <= last, QUERIES)).isPositive();
+
+        Run.succeeding(folder, "switch --to @/new --only-follow");
+        old.close();
+        String forced = Run.succeeding(folder, "switch --to @/new --force");
+        assertThat(forced).contains("may be lost");
+        assertThat(SwitchLoad.isComputed(load.await(event -> event.tick() == tickIn(forced)))).isFalse();
+        load.await(event -> event.tick() > tickIn(forced) && SwitchLoad.isComputed(event));
+        load.assertOneEventForEachTick();
+    }
+
+    @Test
+    void whatCannotBeFollowedIsRefused() {
+        Run.succeeding(folder, init("wall", "--window 4"));
+        Run.succeeding(folder, init("manual", "--clock manual"));
+
+        assertRefused(init("new", "--standby-of @/wall --tick-ms 500"), "1000 ms");
+        assertRefused(init("new", "--standby-of @/manual"), "wall clock");
+        assertRefused(init("new", "--standby-of @/nothing"), "holds no cluster");
+        assertRefused("cluster --graph @/g --data @/new --standby-of @/wall", "init --standby-of");
+        assertThat(cluster("new").exists()).isFalse();
+    }
+
+    private void assertRefused(String command, String cause) {
+        Run run = Run.of(folder, command);
+        assertThat(run.exitCode()).as(run.toString()).isEqualTo(Main.BAD_INPUT);
+        assertThat(run.err()).contains(cause);
+    }
+}
