@@ -6,9 +6,9 @@ import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
-import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import io.tailwatch.simulator.Scenario;
@@ -55,7 +55,12 @@ class SwitchCommandTest {
         Run.succeeding(folder, init(name, options));
         GraphFolder.write(graph, folder.resolve(name + "-graph"));
         Server server = Server.start(new ServerOptions(
-                cluster(name).configFile(), 0, folder.resolve(name + "-graph"), folder.resolve(name + "-data"), 1, null));
+                cluster(name).configFile(),
+                0,
+                folder.resolve(name + "-graph"),
+                folder.resolve(name + "-data"),
+                1,
+                null));
         started.add(server);
         return server;
     }
@@ -89,7 +94,9 @@ class SwitchCommandTest {
         ClientOptions options = Credentials.clientOptions(cluster("old"));
         TailwatchClient client = connect(options.withServers(List.of(urlOf("new"), urlOf("old"))));
         var load = new SwitchLoad(client, new Traffic(before, Scenario.STEADY, 200, QUERIES, 1), TICK_MILLIS);
-        String token = client.request("POST", "/v1/queries/0/token", null).path("token").asText();
+        String token = client.request("POST", "/v1/queries/0/token", null)
+                .path("token")
+                .asText();
         load.await(SwitchLoad::isComputed);
         assertThat(client.isReady(urlOf("new"))).isFalse();
         assertThat(Run.of(folder, "status --cluster @/new").out()).contains("A standby of cluster");
@@ -106,18 +113,23 @@ class SwitchCommandTest {
         load.await(event -> event.tick() >= there && SwitchLoad.isComputed(event));
 
         long back = tickIn(Run.succeeding(folder, "switch --to @/old"));
-        long last = load.await(event -> event.tick() >= back && SwitchLoad.isComputed(event)).tick();
+        long last = load.await(event -> event.tick() >= back && SwitchLoad.isComputed(event))
+                .tick();
         assertThat(client.addQuery(later.query())).isEqualTo(later);
         load.stop();
-        assertThat(load.assertExact(before, WINDOW, tick -> tick < there, QUERIES)).isPositive();
-        assertThat(load.assertExact(after, WINDOW, tick -> tick >= there && tick < back, QUERIES)).isPositive();
-        assertThat(load.assertExact(before, WINDOW, tick -> tick >= back && tick <= last, QUERIES)).isPositive();
+        assertThat(load.assertExact(before, WINDOW, tick -> tick < there, QUERIES))
+                .isPositive();
+        assertThat(load.assertExact(after, WINDOW, tick -> tick >= there && tick < back, QUERIES))
+                .isPositive();
+        assertThat(load.assertExact(before, WINDOW, tick -> tick >= back && tick <= last, QUERIES))
+                .isPositive();
 
         Run.succeeding(folder, "switch --to @/new --only-follow");
         old.close();
         String forced = Run.succeeding(folder, "switch --to @/new --force");
         assertThat(forced).contains("may be lost");
-        assertThat(SwitchLoad.isComputed(load.await(event -> event.tick() == tickIn(forced)))).isFalse();
+        assertThat(SwitchLoad.isComputed(load.await(event -> event.tick() == tickIn(forced))))
+                .isFalse();
         load.await(event -> event.tick() > tickIn(forced) && SwitchLoad.isComputed(event));
         load.assertOneEventForEachTick();
     }

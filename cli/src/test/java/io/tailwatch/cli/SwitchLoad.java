@@ -80,7 +80,8 @@ final class SwitchLoad {
     void assertOneEventForEachTick() {
         List<Long> ticks = events.stream().map(FeedEvent::tick).toList();
         long first = queries.getFirst().firstTick();
-        assertThat(ticks).isEqualTo(LongStream.range(first, first + ticks.size()).boxed().toList());
+        assertThat(ticks)
+                .isEqualTo(LongStream.range(first, first + ticks.size()).boxed().toList());
     }
 
     /** Compares the first so many queries' results of those ticks with brute force on that graph, and counts them. */
@@ -101,7 +102,9 @@ final class SwitchLoad {
                 .toList();
         computed.parallelStream().forEach(result -> {
             Result expected = oracle.answer(queries.get((int) result.query()).query(), result.tick());
-            assertThat(result.sameAnswer(expected)).as("%s, not %s", expected, result).isTrue();
+            assertThat(result.sameAnswer(expected))
+                    .as("%s, not %s", expected, result)
+                    .isTrue();
         });
         return computed.size();
     }
@@ -110,9 +113,15 @@ final class SwitchLoad {
     static RoadGraph rebuilt(RoadGraph old) {
         return new RoadGraph(
                 new RoadGraph.Nodes(
-                        IntStream.range(0, old.nodeCount()).mapToLong(old::nodeId).toArray(),
-                        IntStream.range(0, old.nodeCount()).mapToDouble(old::lat).toArray(),
-                        IntStream.range(0, old.nodeCount()).mapToDouble(old::lon).toArray()),
+                        IntStream.range(0, old.nodeCount())
+                                .mapToLong(old::nodeId)
+                                .toArray(),
+                        IntStream.range(0, old.nodeCount())
+                                .mapToDouble(old::lat)
+                                .toArray(),
+                        IntStream.range(0, old.nodeCount())
+                                .mapToDouble(old::lon)
+                                .toArray()),
                 new RoadGraph.Edges(
                         IntStream.range(0, old.edgeCount()).map(old::edgeId).toArray(),
                         IntStream.range(0, old.edgeCount()).map(old::from).toArray(),

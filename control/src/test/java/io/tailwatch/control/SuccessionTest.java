@@ -107,6 +107,9 @@ class SuccessionTest {
         standby.apply(new Command.TakeOver(T, 0, 0, 0, false));
         standby.apply(new Command.Fix(T + 1));
         assertThat(tenure(standby).lastToClose()).isEqualTo(T - 3);
+        assertThat(standby.state.clusterState().lease().isWhole(1000, T))
+                .as("a newer view may have given the copies up")
+                .isFalse();
 
         standby.apply(new Command.Copied("old", T - 1, 0, false, 0));
         Lease lease = standby.state.clusterState().lease();

@@ -83,9 +83,12 @@ public record Tenure(
         return copy != null && copy.through() >= 0 && copies() ? copy.through() : lastTick();
     }
 
-    /** Whether a result that is made here from these ticks is the one that the last tick's owner would give. */
+    /**
+     * Whether a result that is made here from these ticks is the one that the last tick's owner would give. A newer view
+     * may have given up, and sealed, a tick that this one still awaits.
+     */
     public boolean vouchesFor(long fromTick, long tick) {
-        return knownFrom <= fromTick && (tick >= firstTick || (copy != null && copy.alike()));
+        return knownFrom <= fromTick && tick <= lastToClose() && (tick >= firstTick || (copy != null && copy.alike()));
     }
 
     /** Whether this cluster's streams have that tick, or may yet. */

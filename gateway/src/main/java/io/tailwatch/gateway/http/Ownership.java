@@ -1,24 +1,25 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;
+import io.tailwatch.transport.Liveness;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Turns away what is another cluster's to answer, so that to a client a switch is a failover. */
-final class Ownership {
-    private final Gateway.Parts parts;
-
+record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
     Ownership(Gateway.Parts parts) {
-        this.parts = parts;
+        this(parts.config(), parts.liveness(), parts.book());
     }
 
     /** For all that concerns the queries or the vehicles as they are now. */
     void require() {
-        Tenure tenure = parts.book().tenure();
+        Tenure tenure = book.tenure();
         if (tenure.role() != Tenure.Role.OWNING) {
             throw refusal(tenure);
         }
@@ -31,13 +32,12 @@ final class Ownership {
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Failures.cause(failure) instanceof ChangeException refused
                                         && refused.kind() == ChangeException.Kind.NOT_OWNER
-                                ? Refusal.notOwner(
-                                        parts.config().clusterId(), "this cluster has just handed over", true)
+                                ? Refusal.notOwner(config.clusterId(), "this cluster has just handed over", true)
                                 : failure));
     }
 
     void requireStream(long fromTick) {
-        Tenure tenure = parts.book().tenure();
+        Tenure tenure = book.tenure();
         if (!tenure.streams(fromTick)) {
             throw refusal(tenure);
         }
@@ -45,16 +45,16 @@ final class Ownership {
 
     /** The successor is ready a tick before this ends, so a load balancer always has one of the two. */
     void requireReady() {
-        Tenure tenure = parts.book().tenure();
+        Tenure tenure = book.tenure();
         if (tenure.role() == Tenure.Role.FOLLOWING && tenure.copy() == null) {
             throw new Refusal(503, "this cluster is being restored");
         }
-        requireStream(parts.config().schedule().tickAt(parts.liveness().nowMillis()));
+        requireStream(config.schedule().tickAt(liveness.nowMillis()));
     }
 
     /** A predecessor's tick is closed, so saving in it only finds what has been copied. */
     CompletableFuture<byte[]> save(long tick, int count, Supplier<CompletableFuture<byte[]>> save) {
-        Tenure tenure = parts.book().tenure();
+        Tenure tenure = book.tenure();
         if (tenure.owns(tick)) {
             return save.get();
         }
@@ -84,7 +84,7 @@ final class Ownership {
 
     private Refusal refusal(Tenure tenure) {
         return Refusal.notOwner(
-                parts.config().clusterId(),
+                config.clusterId(),
                 switch (tenure.role()) {
                     case FOLLOWING -> "this cluster has not taken over from the one before it";
                     case OWNING ->

@@ -1,5 +1,6 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
@@ -47,7 +48,7 @@ final class SearchRound {
 
     /** Begins the region's own queries once they are fixed, and gives free threads what there is to do. */
     void dispatch(List<Result> known) {
-        if (!begun && !concluded && parts.control().closed() >= task.tick()) {
+        if (!begun && !concluded && isSettled(parts.control().clusterState())) {
             begun = true;
             QuerySet queries = parts.control().querySetAt(task.tick());
             // This view is no older than the one that routed the reads, and has fixed the tick.
@@ -65,6 +66,11 @@ final class SearchRound {
         if (jobs.idle() && !concluded) {
             awaited.forEach(batch -> parts.peers().suspect(batch.server()));
         }
+    }
+
+    /** A successor fixes its first ticks before it knows whether the last copies will come. */
+    private boolean isSettled(ClusterState view) {
+        return task.tick() <= Math.min(view.fixedThrough(), view.tenure().lastToClose());
     }
 
     /** Whether there is nothing left to do or to wait for. Probes that came too late leave results missing even so. */

@@ -12,9 +12,9 @@ import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulation.clients.Crew;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import java.util.List;
@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 /** What the routes do between a parsed request and its reply. A refusal is thrown, or fails the future. */
 public record SimulatedGateway(
         Executor eventLoop,
-        Schedule schedule,
+        ClusterConfig config,
         RoadGraph graph,
         Liveness liveness,
         PositionLog log,
@@ -40,6 +40,14 @@ public record SimulatedGateway(
         return Refusal.of(failure).status();
     }
 
+    public static boolean isNotOwner(Throwable failure) {
+        return Refusal.of(failure).body().containsKey("not_owner");
+    }
+
+    private Ownership ownership() {
+        return new Ownership(config, liveness, book);
+    }
+
     public CompletableFuture<?> save(PositionBatch batch) {
         Refusal.requireMajority(liveness);
         long tick = batch.tick();
@@ -47,25 +55,31 @@ public record SimulatedGateway(
                 .mapToLong(i -> graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]))
                 .toArray();
 
-        CompletableFuture<Void> named = schedule.manual()
+        CompletableFuture<Void> named = config.schedule().manual()
                 ? PositionRoutes.readManualClock(book, tick, 1)
                 : CompletableFuture.completedFuture(null);
-        return named.thenCompose(_ -> log.save(tick, batch.vehicles().clone(), points))
+        return named.thenCompose(_ -> ownership()
+                        .save(
+                                tick,
+                                points.length,
+                                () -> log.save(tick, batch.vehicles().clone(), points)))
                 .thenApply(outcomes -> receipt(tick, outcomes));
     }
 
     public CompletableFuture<Long> version() {
         Refusal.requireMajority(liveness);
-        return book.version();
+        return book.version().whenComplete((_, _) -> ownership().require());
     }
 
     public CompletableFuture<?> put(Query query, OptionalLong unchangedSince) {
-        return change(unchangedSince, since -> book.add(List.of(query), since))
+        return ownership()
+                .change(() -> change(unchangedSince, since -> book.add(List.of(query), since)))
                 .thenApply(added -> QueryJson.Added.of(added.getFirst()));
     }
 
     public CompletableFuture<?> delete(long id, OptionalLong unchangedSince) {
-        return change(unchangedSince, since -> book.end(id, OptionalLong.empty(), since))
+        return ownership()
+                .change(() -> change(unchangedSince, since -> book.end(id, OptionalLong.empty(), since)))
                 .thenApply(QueryJson.Shown::of);
     }
 
@@ -79,7 +93,7 @@ public record SimulatedGateway(
     }
 
     public CompletableFuture<Optional<Streams.Handle>> followFeed(String feed, long from, Sink sink) {
-        return sync(schedule.manual())
+        return sync(config.schedule().manual())
                 .thenApplyAsync(_ -> open(new Subject.Feed(feed), Format.FEED_EVENTS, from, sink), eventLoop);
     }
 
@@ -98,13 +112,14 @@ public record SimulatedGateway(
     }
 
     private Optional<Streams.Handle> open(Subject subject, Format format, long from, Sink sink) {
+        ownership().requireStream(Math.max(from, subject.firstTick()));
         return streams.open(new Subscription(subject, format, OptionalLong.of(from), 15_000), sink);
     }
 
     private CompletableFuture<Void> sync(boolean needed) {
         Refusal.requireMajority(liveness);
         return needed
-                ? Refusal.unavailableIfFails(book.sync(), "read the queries")
+                ? Refusal.unavailableIfFails(book.sync(), "read the queries").thenRun(ownership()::require)
                 : CompletableFuture.completedFuture(null);
     }
 

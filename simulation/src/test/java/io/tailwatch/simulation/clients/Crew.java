@@ -46,11 +46,18 @@ public final class Crew {
     long lastTick = Long.MAX_VALUE;
 
     long streams;
+    private final List<SimulatedCluster> clusters;
     private final Consumer<Event> history;
     private final Set<Job> jobs = new LinkedHashSet<>();
 
     public Crew(SimulatedCluster cluster, Consumer<Event> history) {
-        this.cluster = cluster;
+        this(List.of(cluster), history);
+    }
+
+    /** With several clusters, a server's id stands for a load balancer that leads to a server of each. */
+    public Crew(List<SimulatedCluster> clusters, Consumer<Event> history) {
+        this.clusters = clusters;
+        cluster = clusters.getFirst();
         this.history = history;
         world = cluster.world;
         schedule = cluster.config.schedule();
@@ -91,7 +98,14 @@ public final class Crew {
     /** The request is carried out however late it is read, even if its client has given up by then. */
     public void call(int server, double timeoutMillis, Request request, Consumer<Exchange> then) {
         var call = new Call(server, then);
-        SimulatedServer target = cluster.server(server);
+        List<SimulatedCluster> order = clusters.size() > 1 && world.chance(0.5) ? clusters.reversed() : clusters;
+        send(call, order, timeoutMillis, request);
+    }
+
+    private void send(Call call, List<SimulatedCluster> order, double timeoutMillis, Request request) {
+        SimulatedCluster to = order.getFirst();
+        SimulatedServer target =
+                to.server(to == cluster ? call.server : call.server % to.ids().size());
         SimulatedServer.Running running = target == null ? null : target.running();
         if (running == null) {
             boolean silent = target != null && !target.host.powered;
@@ -102,7 +116,15 @@ public final class Crew {
         running.eventLoop().later(world.between(0.1, 2), () -> {
             var _ = CompletableFuture.completedFuture(running)
                     .thenCompose(request::apply)
-                    .whenCompleteAsync(call::answer, running.eventLoop());
+                    .whenCompleteAsync(
+                            (value, failure) -> {
+                                if (failure != null && order.size() > 1 && SimulatedGateway.isNotOwner(failure)) {
+                                    send(call, order.subList(1, order.size()), timeoutMillis, request);
+                                } else {
+                                    call.answer(value, failure);
+                                }
+                            },
+                            running.eventLoop());
         });
     }
 

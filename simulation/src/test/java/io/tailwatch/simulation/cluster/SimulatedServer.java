@@ -68,7 +68,7 @@ public final class SimulatedServer {
         SimulatedLoop eventLoop = jvm.newLoop("http");
         var gateway = new SimulatedGateway(
                 eventLoop,
-                schedule,
+                cluster.config,
                 SimulatedCluster.ROADS.graph(),
                 liveness,
                 seams.around(jvm, PositionLog.class, core.log()),

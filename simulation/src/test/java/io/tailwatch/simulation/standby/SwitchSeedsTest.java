@@ -1,0 +1,71 @@
+package io.tailwatch.simulation.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.simulation.cluster.Seams;
+import io.tailwatch.simulation.standby.TwoClusters.Outcome;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs seeds such as {@code -Dswitches=100-199} on all cores. {@code -Dtrace} prints all that happens. */
+class SwitchSeedsTest {
+    private static final double FAULT_CHANCE = 0.35;
+
+    @Test
+    void noFaultAtAnyStepBreaksAPromise() {
+        assertThat(sweep(System.getProperty("switches", "0-29")))
+                .as("failed seeds")
+                .isEmpty();
+    }
+
+    @Test
+    void withoutAFaultASwitchCostsNoResult() {
+        LongStream.range(0, 6).parallel().forEach(seed -> {
+            Outcome outcome = TwoClusters.run(seed, 0, Seams.PLAIN);
+            assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
+            assertThat(outcome.gap()).isFalse();
+            assertThat(outcome.dropped()).isZero();
+            long from = outcome.switches().getFirst() - 5;
+            assertThat(outcome.history().stream()
+                            .filter(event -> event instanceof Event.Received received && received.id() >= from)
+                            .map(event -> ((Event.Received) event).data()))
+                    .isNotEmpty()
+                    .noneMatch(data -> data.contains("incomplete"));
+        });
+    }
+
+    public static void main(String[] arguments) {
+        System.out.println("Failed: " + sweep(System.getProperty("switches")));
+    }
+
+    private static List<Long> sweep(String seeds) {
+        long[] ends = Arrays.stream(seeds.split("-")).mapToLong(Long::parseLong).toArray();
+        record Tally(long seed, boolean failed, int switches, int faults, boolean gap, int dropped) {}
+        List<Tally> all = LongStream.rangeClosed(ends[0], ends[ends.length - 1])
+                .parallel()
+                .mapToObj(seed -> {
+                    Outcome run = TwoClusters.run(seed, FAULT_CHANCE, Seams.PLAIN);
+                    if (!run.broken().isEmpty()) {
+                        System.out.println(run);
+                    }
+                    return new Tally(
+                            seed,
+                            !run.broken().isEmpty(),
+                            run.switches().size(),
+                            run.faults(),
+                            run.gap(),
+                            run.dropped());
+                })
+                .toList();
+        System.out.printf(
+                "%d switches under %d faults; %d lacked a tick, and %d limits were dropped%n",
+                all.stream().mapToInt(Tally::switches).sum(),
+                all.stream().mapToInt(Tally::faults).sum(),
+                all.stream().filter(Tally::gap).count(),
+                all.stream().mapToInt(Tally::dropped).sum());
+        return all.stream().filter(Tally::failed).map(Tally::seed).toList();
+    }
+}

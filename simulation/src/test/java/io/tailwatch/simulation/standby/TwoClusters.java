@@ -1,0 +1,308 @@
+package io.tailwatch.simulation.standby;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.faults.check.Checker;
+import io.tailwatch.faults.check.Evidence;
+import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.check.Rule;
+import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.History;
+import io.tailwatch.log.Tenure;
+import io.tailwatch.log.Tenure.Role;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Switch;
+import io.tailwatch.server.standby.Follower;
+import io.tailwatch.simulation.clients.Clients;
+import io.tailwatch.simulation.clients.Crew;
+import io.tailwatch.simulation.cluster.Seams;
+import io.tailwatch.simulation.cluster.SimulatedCluster;
+import io.tailwatch.simulation.cluster.SimulatedServer;
+import io.tailwatch.simulation.faults.Fault;
+import io.tailwatch.simulation.faults.Injector;
+import io.tailwatch.simulation.world.World;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Origin;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One run: clients of two clusters go on while the ticks pass from one to the other, and faults strike at each step. */
+final class TwoClusters {
+    /**
+     * @param faults how many struck
+     * @param gap whether a successor lacked a tick that its first result needs
+     * @param dropped limits that ended without a handover
+     */
+    record Outcome(
+            long seed,
+            Set<Rule> broken,
+            String report,
+            List<Event> history,
+            List<Long> switches,
+            int faults,
+            boolean gap,
+            int dropped) {
+        @Override
+        public String toString() {
+            return "Seed %d broke %s, with switches at %s\n%s".formatted(seed, broken, switches, report);
+        }
+    }
+
+    /** As some server's view first shows it. */
+    private enum Step {
+        FOLLOWING,
+        LIMITED,
+        CONFIRMED,
+        HANDED_OVER,
+        TAKEN_OVER,
+        ALL_COPIED
+    }
+
+    /** Their excuses go by one cluster's servers, and a successor has only the results that it has computed itself. */
+    private static final Set<Rule> OF_ONE_CLUSTER = EnumSet.of(Rule.INCOMPLETE_RESUME, Rule.HELD_UP);
+
+    /** A successor says {@code expired} for the ticks that it lacks, which these allow only after two windows. */
+    private static final Set<Rule> OF_EXPIRY = EnumSet.of(Rule.WRONG_REASON, Rule.NO_OUTCOME);
+
+    private static final List<Fault> FAULTS = Arrays.stream(Fault.values())
+            .filter(fault -> fault != Fault.ADD_SERVER && fault != Fault.RETIRE_SERVER)
+            .toList();
+
+    /** For a renewal, two windows, a limit that is dropped and another. */
+    private static final double SWITCH_MILLIS = 400_000;
+
+    private static final Schedule SCHEDULE = Schedule.WALL;
+
+    private final World world;
+    private final double faultChance;
+    private final int window;
+    private final List<SimulatedCluster> clusters;
+    private final SimulatedOther.Link link = new SimulatedOther.Link();
+    private final Crew crew;
+    private final List<Injector> injectors;
+    private final Evidence evidence = new Evidence();
+    private final List<Event> history = new ArrayList<>();
+    private final Map<Long, SimulatedCluster> owners = new HashMap<>();
+    private final Set<Step> reached = EnumSet.noneOf(Step.class);
+    private final List<Long> switches = new ArrayList<>();
+    private final Set<Long> limits = new HashSet<>();
+    private long operatorBackMillis;
+    private int faults;
+    private boolean lacksRecentTicks;
+
+    private TwoClusters(long seed, double faultChance, Seams seams, Consumer<String> trace) {
+        this.faultChance = faultChance;
+        world = new World(seed, trace);
+        window = world.any(List.of(1, 2, 3, 6, 12));
+        link.oneWayMillis = world.chance(0.5) ? 15 : 0;
+        clusters = List.of(
+                new SimulatedCluster(world, config("old", null), seams),
+                new SimulatedCluster(world, config("new", new Origin("old", "old", List.of("http://old"))), seams));
+        clusters.forEach(cluster -> cluster.abroad = _ ->
+                new Follower.Abroad(SimulatedOther.GRAPH, false, (_, _) -> new SimulatedOther(other(cluster), link)));
+        crew = new Crew(clusters, this::record);
+        injectors = clusters.stream()
+                .map(cluster -> new Injector(new Crew(cluster, this::recordIfOfBoth)))
+                .toList();
+    }
+
+    private ClusterConfig config(String id, Origin origin) {
+        return new ClusterConfig(
+                ClusterConfig.FORMAT,
+                id,
+                IntStream.range(0, world.random().nextInt(3, 5))
+                        .mapToObj(server -> SimulatedCluster.member(server, 0))
+                        .toList(),
+                world.random().nextInt(1, 5),
+                window,
+                SCHEDULE,
+                "cost",
+                origin);
+    }
+
+    private SimulatedCluster other(SimulatedCluster cluster) {
+        return clusters.get(1 - clusters.indexOf(cluster));
+    }
+
+    /** @param faultChance at each step */
+    static Outcome run(long seed, double faultChance, Seams seams) {
+        var run = new TwoClusters(
+                seed, faultChance, seams, System.getProperty("trace") == null ? null : System.out::println);
+        try {
+            run.play();
+            Findings findings = Checker.check(run.evidence, SimulatedCluster.ROADS.graph());
+            Set<Rule> broken = EnumSet.noneOf(Rule.class);
+            broken.addAll(findings.broken());
+            broken.removeAll(OF_ONE_CLUSTER);
+            broken.removeAll(run.lacksRecentTicks ? OF_EXPIRY : Set.of());
+            return run.outcome(seed, broken, findings.report());
+        } catch (World.Broken | RuntimeException | AssertionError failure) {
+            StringWriter report = new StringWriter();
+            failure.printStackTrace(new PrintWriter(report));
+            return run.outcome(seed, Set.of(Rule.UNEXPECTED), report.toString());
+        }
+    }
+
+    private Outcome outcome(long seed, Set<Rule> broken, String report) {
+        return new Outcome(
+                seed, broken, report, history, switches, faults, lacksRecentTicks, limits.size() - switches.size());
+    }
+
+    private void play() {
+        record(new Event.Setup(History.FORMAT, SCHEDULE, window, true));
+        Clients clients = new Clients(crew, world.random().nextInt(8, 20));
+        clients.start();
+        world.every(10, this::look);
+        for (int left = world.chance(0.3) ? 2 : 1; left > 0; left--) {
+            SimulatedCluster to = target();
+            order(to);
+            int before = switches.size();
+            if (!world.runUntil(() -> switches.size() > before, SWITCH_MILLIS)) {
+                world.fail("the switch never ended: " + tenures(), null);
+            }
+            world.run(world.spread(10, 8000));
+        }
+        injectors.forEach(Injector::heal);
+        long healedMillis = Math.max(world.millis(), link.cutUntilMillis);
+        if (!world.runUntil(() -> hasResultsSince(healedMillis), SWITCH_MILLIS)) {
+            record(new Event.Trouble(world.millis(), "results never became exact: " + tenures()));
+        }
+        clients.finish();
+        if (!world.runUntil(() -> crew.unfinished().isEmpty(), SWITCH_MILLIS)) {
+            clients.giveUp();
+        }
+    }
+
+    private SimulatedCluster target() {
+        return clusters.get(1 - switches.size() % 2);
+    }
+
+    private boolean hasResultsSince(long millis) {
+        return history.reversed().stream()
+                .limit(500)
+                .anyMatch(event -> event instanceof Event.Received received
+                        && SCHEDULE.closeMillis(received.id()) > millis
+                        && received.data().contains("\"exact\""));
+    }
+
+    /** As the command does. A pause stands for its death and its repetition. */
+    private void order(SimulatedCluster to) {
+        var _ = new SimulatedOther(to, new SimulatedOther.Link())
+                .call(10_000, server -> server.core().advance(new Switch.Order(to.config.clusterId(), false, false)))
+                .whenComplete((report, _) -> {
+                    world.trace(report);
+                    if (report != null && report.stage() == Switch.Stage.DONE) {
+                        switches.add(report.tick());
+                        reached.clear();
+                    } else {
+                        world.after(Math.max(250, operatorBackMillis - world.millis()), () -> order(to));
+                    }
+                });
+    }
+
+    private Stream<ClusterState> views(SimulatedCluster cluster) {
+        return cluster.servers().stream()
+                .map(SimulatedServer::running)
+                .filter(Objects::nonNull)
+                .map(server -> server.core().control().view().clusterState());
+    }
+
+    private List<List<Tenure>> tenures() {
+        return clusters.stream()
+                .map(cluster -> views(cluster).map(ClusterState::tenure).toList())
+                .toList();
+    }
+
+    private void look() {
+        for (SimulatedCluster cluster : clusters) {
+            views(cluster).forEach(view -> {
+                noteLease(cluster, view);
+                Tenure tenure = view.tenure();
+                lacksRecentTicks |= tenure.role() == Role.OWNING
+                        && tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * window + 2);
+                Step step = cluster == target() ? stepOfSuccessor(view.tenure()) : stepOfOwner(view.tenure());
+                if (step != null && reached.add(step)) {
+                    world.trace("STEP " + step + " " + view.tenure());
+                    strike();
+                }
+            });
+        }
+    }
+
+    /** Only the end of a lease moves. */
+    private void noteLease(SimulatedCluster cluster, ClusterState view) {
+        long last = view.lease()
+                .lastTick(Groups.of(0, view.generations().of(0).newest().number()));
+        for (long tick = Math.max(view.tenure().firstTick(), view.fixedThrough()); tick <= last; tick++) {
+            if (owners.computeIfAbsent(tick, _ -> cluster) != cluster) {
+                world.fail("both clusters own tick " + tick + ": " + tenures(), null);
+            }
+        }
+    }
+
+    private Step stepOfOwner(Tenure tenure) {
+        if (tenure.limit() == null || switches.contains(tenure.limit().tick())) {
+            return null;
+        }
+        limits.add(tenure.limit().tick());
+        return tenure.role() == Role.HANDED_OVER
+                ? Step.HANDED_OVER
+                : tenure.limit().confirmed() ? Step.CONFIRMED : Step.LIMITED;
+    }
+
+    private Step stepOfSuccessor(Tenure tenure) {
+        if (tenure.role() == Role.FOLLOWING) {
+            return tenure.copy().through() >= 0 ? Step.FOLLOWING : null;
+        }
+        return !limits.contains(tenure.firstTick()) || switches.contains(tenure.firstTick())
+                ? null
+                : tenure.copies() ? Step.TAKEN_OVER : Step.ALL_COPIED;
+    }
+
+    /** At once, just after, or at any time before the next step. */
+    private void strike() {
+        while (world.chance(faultChance)) {
+            faults++;
+            double lasts = world.spread(100, world.chance(0.1) ? 40_000 : 8000);
+            world.after(
+                    world.chance(0.4) ? 0 : world.spread(1, reached.contains(Step.CONFIRMED) ? 3000 : 32_000), () -> {
+                        double kind = world.between(0, 1);
+                        if (kind < 0.15) {
+                            world.trace("FAULT between the sites for " + lasts);
+                            link.cutUntilMillis = world.millis() + (long) lasts;
+                        } else if (kind < 0.2) {
+                            operatorBackMillis = world.millis() + (long) (5 * lasts);
+                        } else {
+                            Injector injector = world.any(injectors);
+                            world.trace("FAULT in cluster " + injectors.indexOf(injector));
+                            injector.inject(kind < 0.45 ? Fault.BLACKOUT : world.any(FAULTS), lasts);
+                        }
+                    });
+        }
+    }
+
+    /** What a fault excuses is told by server, and the clients cannot tell two clusters' servers apart. */
+    private void recordIfOfBoth(Event event) {
+        if (event instanceof Event.WaitedOut || event instanceof Event.Trouble) {
+            record(event);
+        }
+    }
+
+    private void record(Event event) {
+        world.trace(event);
+        history.add(event);
+        evidence.accept(event);
+    }
+}
