@@ -576,7 +576,7 @@ components:
     Whole: {type: integer, format: int64, minimum: 0}
     Id:
       description: From 0 to 2^63-1, as a number or a string.
-      oneOf: [$ref: '#/components/schemas/Whole', {type: string, pattern: '^[0-9]+$'}]
+      anyOf: [$ref: '#/components/schemas/Whole', {type: string, pattern: '^[0-9]+$'}]
     IdText: {type: string, pattern: '^[0-9]+$', description: 'The same id, if it is over 2^53, where JavaScript rounds numbers.'}
     AddedVersion:
       description: With its id, a query's identity in one cluster. It is 0 for a query that was added before release 0.4.0.
@@ -589,7 +589,7 @@ components:
       properties:
         tick:
           description: A number or its digits. With ticks of one second, also an ISO 8601 time with its zone.
-          oneOf: [$ref: '#/components/schemas/Whole', {type: string}]
+          anyOf: [$ref: '#/components/schemas/Whole', {type: string}]
         positions:
           type: array
           maxItems: 65536

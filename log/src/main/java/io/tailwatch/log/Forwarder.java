@@ -23,6 +23,7 @@ final class Forwarder {
 
     private final LogParts parts;
     private final Splitter splitter;
+    private final Lull lull = new Lull();
     private final ByGroup<LeaderCalls> leaders;
 
     // Requests share their messages' fate, so those for closed ticks travel apart. So do those that a seal waits for.
@@ -49,7 +50,9 @@ final class Forwarder {
         }
         long now = parts.liveness().nowMillis();
         // A copy is a whole shard's tick, and its close waits for it.
-        long sendBy = sender == PositionLog.COPIER ? now : parts.rounds().sendByMillis(save.tick(), now);
+        long sendBy = sender == PositionLog.COPIER || lull.letsThrough(save.count(), now)
+                ? now
+                : parts.rounds().sendByMillis(save.tick(), now);
         Holding holding = save.tick() <= parts.clock().closed()
                 ? late
                 : sendBy < parts.rounds().endMillis(now) ? closing : timely;

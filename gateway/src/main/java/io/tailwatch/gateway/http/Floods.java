@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Floods {
     static final long MOST_DEBT_BYTES = 4 << 20;
-    static final long BYTES_FORGIVEN_A_SECOND = 512 << 10;
+    static final long BYTES_FORGIVEN_A_SECOND = 256 << 10;
 
     /** A fleet that has outgrown the cluster threefold still has its known vehicles saved. */
     private static final int CREDIT = 2;
 
-    private static final int MOST_DEBTORS = 4096;
+    private static final int MOST_SENDERS = 4096;
     private static final int UNSTATED_BYTES = 64 << 10;
     private static final AttributeKey<Standing> STANDING = AttributeKey.valueOf("standing");
 
@@ -49,8 +49,8 @@ final class Floods {
 
     private final LongSupplier nanos;
 
-    /** The longest unchanged first. */
-    private final SequencedMap<Sender, Debt> debts = new LinkedHashMap<>();
+    /** The longest unheard first. */
+    private final SequencedMap<Sender, Debt> debts = new LinkedHashMap<>(16, 0.75f, true);
 
     Floods(LongSupplier nanos) {
         this.nanos = nanos;
@@ -82,53 +82,36 @@ final class Floods {
                 Objects.requireNonNullElse(standing.get(), Standing.NEW));
         synchronized (this) {
             Debt debt = debtOf(sender);
-            // Near the limit, what is under way is taken to be wasted too.
-            if (debt != null
-                    && debt.bytes > MOST_DEBT_BYTES / 2.0
-                    && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
+            // Once it owes a little, what it has under way is taken to be wasted too.
+            if (debt.bytes > MOST_DEBT_BYTES / 8.0 && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
                 return null;
             }
-            return new Pass(sender, standing, debt, bytes);
+            debt.bytesInFlight += bytes;
+            return new Pass(debt, standing, bytes);
         }
     }
 
-    private @Nullable Debt debtOf(Sender sender) {
-        Debt debt = debts.get(sender);
-        if (debt != null) {
-            long now = nanos.getAsLong();
-            debt.bytes = Math.max(0, debt.bytes - (double) (now - debt.atNanos) / 1e9 * BYTES_FORGIVEN_A_SECOND);
-            debt.atNanos = now;
+    private Debt debtOf(Sender sender) {
+        long now = nanos.getAsLong();
+        Debt debt = debts.computeIfAbsent(sender, _ -> new Debt());
+        debt.bytes = Math.max(0, debt.bytes - (double) Math.max(0, now - debt.atNanos) / 1e9 * BYTES_FORGIVEN_A_SECOND);
+        debt.atNanos = now;
+        if (debts.size() > MOST_SENDERS) {
+            debts.pollFirstEntry();
         }
         return debt;
     }
 
-    private synchronized void charge(Sender sender, double bytes) {
-        Debt debt = Objects.requireNonNullElseGet(debtOf(sender), Debt::new);
-        debt.bytes = Math.min(debt.bytes + bytes, 2.0 * MOST_DEBT_BYTES);
-        debt.atNanos = nanos.getAsLong();
-        if (debt.bytes <= 0) {
-            debts.remove(sender);
-            return;
-        }
-        debts.putLast(sender, debt);
-        if (debts.size() > MOST_DEBTORS) {
-            debts.pollFirstEntry();
-        }
-    }
-
     /** One request that was let in. */
     final class Pass {
-        private final Sender sender;
+        private final Debt debt;
         private final Attribute<Standing> standing;
-        private final @Nullable Debt debt;
         private final long statedBytes;
 
-        private Pass(Sender sender, Attribute<Standing> standing, @Nullable Debt debt, long statedBytes) {
-            this.sender = sender;
-            this.standing = standing;
+        private Pass(Debt debt, Attribute<Standing> standing, long statedBytes) {
             this.debt = debt;
+            this.standing = standing;
             this.statedBytes = statedBytes;
-            countInFlight(statedBytes);
         }
 
         /** For its body, which had this size once it was unpacked. */
@@ -137,20 +120,16 @@ final class Floods {
                 double owed = bytes * (wasted - CREDIT * saved);
                 if (owed != 0) {
                     standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
-                    charge(sender, owed);
+                }
+                synchronized (Floods.this) {
+                    debt.bytes = Math.clamp(debt.bytes + owed, 0, 1.25 * MOST_DEBT_BYTES);
                 }
             };
         }
 
         void end() {
-            countInFlight(-statedBytes);
-        }
-
-        private void countInFlight(long bytes) {
-            if (debt != null) {
-                synchronized (Floods.this) {
-                    debt.bytesInFlight += bytes;
-                }
+            synchronized (Floods.this) {
+                debt.bytesInFlight -= statedBytes;
             }
         }
     }

@@ -159,4 +159,10 @@ class OperatorApiTest {
                 .hasSizeGreaterThan(1)
                 .allMatch(schema -> schema.path("additionalProperties").asBoolean());
     }
+
+    /** Jackson reads a number as a string too, so a generated client finds that an id fits both forms. */
+    @Test
+    void noSchemaAsksForExactlyOneOfItsForms() {
+        assertThat(OpenApi.DOCUMENT.findValues("oneOf")).isEmpty();
+    }
 }

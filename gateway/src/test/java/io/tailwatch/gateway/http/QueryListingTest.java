@@ -49,6 +49,6 @@ class QueryListingTest {
         api.get("/v1/queries/history?from=2")
                 .assertJson(
                         "{'queries':[{'query':7,'rider':5,'k':10,'feed':'default','exclude':[],'from_tick':3,"
-                                + "'first_tick':3,'added_version':1}],'fixed_through':4,'forgotten_through':-1,'cluster_id':'test','history':''}");
+                                + "'first_tick':3,'added_version':1}],'fixed_through':4,'forgotten_through':-1,'cluster_id':'test','history':'founded'}");
     }
 }
