@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoppedControlLog {
     /**
+     * How far the log goes.
+     *
      * @param end the last entry before any damage
      * @param damage why later entries may be missing
      */

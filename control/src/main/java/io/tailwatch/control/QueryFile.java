@@ -24,6 +24,8 @@ public final class QueryFile {
     public static final String MEDIA_TYPE = "application/x-ndjson";
 
     /**
+     * The first line.
+     *
      * @param lead how far the cluster's versions are ahead of the time
      * @param forgotten the newest version whose changes are not listed
      * @param forgottenThrough no query that ended after this tick is left out for its age

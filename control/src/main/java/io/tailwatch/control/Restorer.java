@@ -122,9 +122,7 @@ public final class Restorer {
             return;
         }
         CompletableFuture<Void> attempt = isDue()
-                ? control.submit(Command.NOTHING)
-                        .thenApplyAsync(_ -> restore(loop, file, origin), loop)
-                        .thenCompose(done -> done)
+                ? control.submit(Command.NOTHING).thenCompose(_ -> restoreOn(loop, file, origin))
                 : CompletableFuture.completedFuture(null);
         loop.when(attempt, (_, failure) -> {
             if (failure != null) {
@@ -152,7 +150,7 @@ public final class Restorer {
         switch (failure) {
             case ChangeException passing
             when passing.kind() != ChangeException.Kind.TOO_MANY -> LOG.debug("The restore was interrupted", passing);
-            case ChangeException _, BadInputException _, UncheckedIOException _ ->
+            case ChangeException _, BadInputException _, IOException _, UncheckedIOException _ ->
                 report(CANNOT + failure.getMessage());
             default -> throw new CompletionException(failure);
         }
@@ -167,7 +165,17 @@ public final class Restorer {
         mayHurry = false;
     }
 
-    private CompletableFuture<Void> restore(Loop loop, Path file, Origin origin) {
+    private CompletableFuture<Void> restoreOn(Loop loop, Path file, Origin origin) {
+        return loop.call(() -> {
+            try {
+                return restore(loop, file, origin);
+            } catch (IOException | BadInputException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        });
+    }
+
+    private CompletableFuture<Void> restore(Loop loop, Path file, Origin origin) throws IOException {
         if (!isWanted()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -176,16 +184,12 @@ public final class Restorer {
             report("waiting for the backup: copy %s from the folder that init wrote to %s".formatted(FILE, file));
             return CompletableFuture.completedFuture(null);
         }
-        try {
-            check(file, origin);
-            problem = null;
-            LOG.info("Restoring {}", file);
-            QueryFileReader reader = QueryFileReader.of(file);
-            return Futures.after(QueryCopy.run(reader, control, limit.get(), loop), (_, _) -> close(reader))
-                    .thenCompose(_ -> open(reader.header()));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        check(file, origin);
+        problem = null;
+        LOG.info("Restoring {}", file);
+        QueryFileReader reader = QueryFileReader.of(file);
+        return Futures.after(QueryCopy.run(reader, control, limit.get(), loop), (_, _) -> close(reader))
+                .thenCompose(_ -> open(reader.header()));
     }
 
     private CompletableFuture<Void> open(QueryFile.Header backup) {

@@ -47,7 +47,7 @@ public final class StoppedServers {
         this.notes = notes;
     }
 
-    /** @param named servers' data folders, or the folders of local clusters */
+    /** Each path is a server's data folder, or a local cluster's folder. */
     public QueryFileReader read(List<Path> named) throws IOException {
         List<Path> folders = new ArrayList<>();
         for (Path path : named) {
