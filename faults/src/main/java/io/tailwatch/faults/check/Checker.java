@@ -18,6 +18,7 @@ public final class Checker {
         new ResultCheck(evidence, graph, positions, lives, findings).run();
         new MajorityCheck(evidence, findings).run();
         new RecoveryCheck(evidence, positions, findings).run();
+        new RenewalCheck(evidence, findings).run();
         return findings;
     }
 }

@@ -174,7 +174,7 @@ final class PositionCheck {
             if (story.isDoubtful() && !winners.containsKey(position.vehicle())) {
                 doubtful.add(position.vehicle());
                 if (wasWaitedOut(tick, position.vehicle(), story)) {
-                    findings.count("positions in doubt that expired while their shard waited for proof", 1);
+                    findings.count("positions in doubt that expired with their lost generation", 1);
                 } else {
                     findings.breach(Rule.NO_OUTCOME, "tick %d %s: %s", tick, position, String.valueOf(story.unknown));
                 }
@@ -206,7 +206,7 @@ final class PositionCheck {
         return new Tick(saved.build(), doubtful, retried, refused);
     }
 
-    /** Only a doubt that the power cut itself raised is excused, and only in a shard that had to wait. */
+    /** Only a doubt that the loss itself raised is excused, and only in a shard that was lost. */
     private boolean wasWaitedOut(long tick, long vehicle, Story story) {
         Exchange unknown = story.unknown;
         Exchange expired = story.expired;

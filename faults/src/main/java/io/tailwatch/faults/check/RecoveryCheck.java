@@ -63,7 +63,7 @@ final class RecoveryCheck {
 
     private void addRow(Fault fault, long firstTick, long endTick) {
         long ended = schedule.tickAt(fault.toMs());
-        long limit = schedule.tickAt(fault.toMs() + Health.RECOVERY_LIMIT.toMillis());
+        long limit = evidence.health.recoveryLimit(fault, schedule, evidence.setup().window());
         OptionalLong well = evidence.health.firstWell(ended, limit, fault.servers());
         if (well.isEmpty()) {
             findings.breach(

@@ -8,6 +8,7 @@ public enum Rule {
     NO_OUTCOME(1, "sending a position again never gave its outcome"),
     WRONG_REASON(1, "a position's outcome was not the true one"),
     WRONG_RESULT(2, "a result differs from brute force"),
+    CERTAIN_TOO_SOON(2, "a result that could need an earlier generation's ticks was not marked incomplete"),
     SKIPPED_TICK(3, "a stream skipped a tick"),
     REPEATED_TICK(3, "a stream repeated a tick"),
     WRONG_QUERIES(3, "an event does not hold exactly the queries that stood at its tick"),

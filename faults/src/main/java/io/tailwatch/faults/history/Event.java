@@ -106,8 +106,22 @@ public sealed interface Event {
     /** These servers were down in this period, or could not exchange messages promptly with the rest. */
     record Outage(List<Integer> servers, long fromMs, long toMs) implements Event {}
 
-    /** These shards fell silent in this period, and went on only when all their positions until then had expired. */
+    /** These shards fell silent in this period, and their generations were forgotten before they came back. */
     record WaitedOut(List<Integer> shards, int ofShards, long fromMs, long toMs) implements Event {}
+
+    /** A status showed that the shard has a new generation. */
+    record Renewed(int shard, int generation, long firstTick) implements Event {
+        /** The first tick whose paths need nothing from before. */
+        public long wholeFrom(int window) {
+            return firstTick + 2L * window - 2;
+        }
+    }
+
+    /** What these servers must do again by themselves, whichever others stay away. */
+    record Goal(long fromMs, List<Integer> servers, Limits limits) implements Event {
+        /** Until results have matches, if only as a best effort; until every shard saves; until results are exact. */
+        public record Limits(int matchesSeconds, int savedSeconds, int exactSeconds) {}
+    }
 
     /** The server could not reach a majority at any time in this period. */
     record Minority(int server, long fromMs, long toMs) implements Event {}

@@ -1,5 +1,7 @@
 package io.tailwatch.faults.history;
 
+import io.tailwatch.model.Schedule;
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.time.Duration;
@@ -17,13 +19,18 @@ public final class Health implements Consumer<Event> {
     /** How long the cluster may take to be exact again, once a fault has ended. */
     public static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
 
-    private static final int TICKS_IN_A_ROW = 3;
+    public static final int TICKS_IN_A_ROW = 3;
+
+    /** Once every window is whole. */
+    private static final int TICKS_TO_BE_EXACT = 10;
 
     private record Turn(int server, long tick) {}
 
     private final Map<Long, Integer> serverOfFeedStream = new HashMap<>();
     private final Set<Turn> saved = new HashSet<>();
     private final Set<Turn> fresh = new HashSet<>();
+
+    private final List<Event.Renewed> renewals = new CopyOnWriteArrayList<>();
 
     @Override
     public void accept(Event event) {
@@ -34,6 +41,7 @@ public final class Health implements Consumer<Event> {
             case Event.Sent sent
             when sent.purpose() == Event.Purpose.PROBE && Replies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED ->
                 note(sent);
+            case Event.Renewed renewed -> renewals.add(renewed);
             default -> {}
         }
     }
@@ -53,6 +61,16 @@ public final class Health implements Consumer<Event> {
         saved.add(new Turn(
                 sent.exchange().server(),
                 PositionBatchCodec.decode(sent.batch()).tick()));
+    }
+
+    /** The last tick at which servers may become well after a fault. A generation that began in it must first fill its window. */
+    public long recoveryLimit(Event.Fault fault, Schedule schedule, int window) {
+        long limit = schedule.tickAt(fault.toMs() + RECOVERY_LIMIT.toMillis());
+        long from = schedule.tickAt(fault.fromMs());
+        return renewals.stream()
+                .filter(renewed -> renewed.firstTick() >= from && renewed.firstTick() <= limit)
+                .mapToLong(renewed -> renewed.wholeFrom(window) + TICKS_TO_BE_EXACT)
+                .reduce(limit, Math::max);
     }
 
     /** The first tick in this range that begins three in a row at which all these servers were well. */

@@ -52,6 +52,10 @@ public record Fault(Kind kind, Target target) {
         FORGETFUL_MAJORITY,
         ROLLED_BACK_MAJORITY,
         ALL_DOWN_ONE_LATE,
+        TWO_LOST,
+        LOST_THEN_RESTART,
+        LOST_THEN_LATE_RESTART,
+        OLD_GENERATION,
         CUT_REPLICAS,
         EVEN_SPLIT,
         CUT_VOTERS,
@@ -86,6 +90,11 @@ public record Fault(Kind kind, Target target) {
             return this == ZONE_CUT || this == ZONE_DOWN || this == ZONES_APART;
         }
 
+        /** Whether it keeps a shard without a leader for long enough to excuse a new generation. */
+        boolean mayRenew() {
+            return Set.of(ALL_DOWN_ONE_LATE, TWO_LOST, LOST_THEN_RESTART, OLD_GENERATION).contains(this);
+        }
+
         /** The most ticks that it may cost any one query, from its start to the next fault. Null for no limit. */
         @Nullable
         Integer mostStaleTicks() {
@@ -101,7 +110,7 @@ public record Fault(Kind kind, Target target) {
 
         boolean suits(int servers) {
             return switch (this) {
-                case CUT_REPLICAS, TWO_SLOW_DISKS, ZONE_CUT, ZONE_DOWN, ZONES_APART -> servers >= 5;
+                case CUT_REPLICAS, TWO_SLOW_DISKS, ZONE_CUT, ZONE_DOWN, ZONES_APART, TWO_LOST, LOST_THEN_RESTART, OLD_GENERATION -> servers >= 5;
                 case EVEN_SPLIT -> servers % 2 == 0;
                 case CUT_VOTERS -> servers >= 7;
                 case RETIRE_SERVER -> servers >= 4;
@@ -128,6 +137,17 @@ public record Fault(Kind kind, Target target) {
             Kind.OLD_DISK,
             Kind.DAMAGED_DISK);
 
+    /** The first three are no faults, and drawing the later ones too would change every recorded seed's plan. */
+    private static final Set<Kind> NEVER_DRAWN = Set.of(
+            Kind.NONE,
+            Kind.ADD_SERVER,
+            Kind.RETIRE_SERVER,
+            Kind.ZONES_APART,
+            Kind.TWO_LOST,
+            Kind.LOST_THEN_RESTART,
+            Kind.LOST_THEN_LATE_RESTART,
+            Kind.OLD_GENERATION);
+
     /** Every kind that needs no zones, and the basic ones at every role. It starts with five servers and grows to seven. */
     public static List<Fault> all() {
         List<Fault> plan = new ArrayList<>();
@@ -145,13 +165,11 @@ public record Fault(Kind kind, Target target) {
         return plan;
     }
 
-    /** Faults drawn from a seed, which leave the number of servers as it is. Drawing {@code zones-apart} too would change every recorded seed's plan. */
+    /** Faults drawn from a seed, which leave the number of servers as it is. */
     public static List<Fault> random(int count, int servers, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         List<Kind> kinds = Arrays.stream(Kind.values())
-                .filter(kind -> kind.suits(servers)
-                        && !Set.of(Kind.NONE, Kind.ADD_SERVER, Kind.RETIRE_SERVER, Kind.ZONES_APART)
-                                .contains(kind))
+                .filter(kind -> kind.suits(servers) && !NEVER_DRAWN.contains(kind))
                 .toList();
         Target[] targets = Target.values();
         return Stream.generate(() ->

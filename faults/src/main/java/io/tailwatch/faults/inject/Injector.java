@@ -33,6 +33,7 @@ public final class Injector {
     private final Load load;
     private final Operator operator;
     private final Slowdowns slowdowns;
+    private final Losses losses;
     private final Consumer<Event> history;
     private final SplittableRandom random;
 
@@ -43,6 +44,7 @@ public final class Injector {
         this.history = history;
         operator = new Operator(wire);
         slowdowns = new Slowdowns(bed, operator, history);
+        losses = new Losses(bed, wire, load, operator);
         random = new SplittableRandom(seed);
     }
 
@@ -65,6 +67,10 @@ public final class Injector {
                 Progress.note("%d  %s".formatted(fromMs, current));
                 inject(fault.kind(), server, roles);
                 well = load.awaitRecovery(current, fromMs, fault.kind().mostStaleTicks());
+                if (!fault.kind().mayRenew()
+                        && !Roles.generations(Load.status(wire)).equals(Roles.generations(roles.status()))) {
+                    history.accept(new Event.Trouble(System.currentTimeMillis(), current + " cost a shard its generation"));
+                }
             }
             if (well) {
                 operator.awaitWhole();
@@ -116,7 +122,11 @@ public final class Injector {
             case ROLLING_RESTART -> restartInTurn(roles.serversFrom(server));
             case FORGETFUL_MAJORITY -> forgetWhileLeaderSleeps(roles.replicasWith(server));
             case ROLLED_BACK_MAJORITY -> rollBackBesideLaggard(roles.replicasWith(server), roles);
-            case ALL_DOWN_ONE_LATE -> restartWithout(server, roles);
+            case ALL_DOWN_ONE_LATE -> losses.restartWithout(server, roles);
+            case TWO_LOST -> losses.loseTwo(roles.replicasWith(server).subList(0, 2), roles);
+            case LOST_THEN_RESTART -> losses.loseOneAndRestartSoon(roles.replicasWith(server), roles);
+            case LOST_THEN_LATE_RESTART -> losses.loseOneAndRestartLater(roles.replicasWith(server), roles);
+            case OLD_GENERATION -> losses.wakeOldGeneration(roles.replicasWith(server).subList(0, 2), roles);
             case CUT_REPLICAS -> split(roles.replicasWith(server).subList(0, 2), roles);
             case EVEN_SPLIT -> split(roles.serversFrom(server).subList(0, half), roles);
             case CUT_VOTERS -> split(roles.voters().subList(0, roles.voters().size() / 2 + 1), roles);
@@ -225,33 +235,6 @@ public final class Injector {
     /** A server that has lost data cannot vote until the missing one is back, which is now. */
     private void withoutVote(int server, long fromMs) {
         history.accept(new Event.Outage(List.of(server), fromMs, System.currentTimeMillis()));
-    }
-
-    /** Two power cuts. The late server misses the start of the first recovery, and the whole of the second. */
-    private void restartWithout(int late, Roles roles) throws IOException, InterruptedException {
-        for (boolean outlastsTheWait : new boolean[] {false, true}) {
-            operator.awaitWhole();
-            // What an earlier fault left in doubt must be settled now, since this one's wait does not excuse it.
-            Thread.sleep(PAUSE);
-            List<Integer> others = roles.allBut(List.of(late));
-            var recovery = new RecoveryWithout(late, others, Load.status(wire), operator);
-            long killedMs = System.currentTimeMillis();
-            bed.kill(roles.servers());
-            Thread.sleep(PAUSE);
-            long startMs = System.currentTimeMillis();
-            for (int server : others) {
-                bed.start(server);
-            }
-            recovery.awaitAllThatNeedNotWait();
-            Thread.sleep(PAUSE);
-            recovery.awaitAllThatNeedNotWait();
-            if (outlastsTheWait) {
-                history.accept(recovery.waitedOut(killedMs, System.currentTimeMillis()));
-                recovery.awaitExpiry(startMs, load.schedule());
-                Thread.sleep(PAUSE);
-            }
-            bed.start(late);
-        }
     }
 
     private void fillDisk(int server) throws IOException, InterruptedException {

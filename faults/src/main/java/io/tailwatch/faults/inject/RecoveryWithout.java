@@ -1,5 +1,8 @@
 package io.tailwatch.faults.inject;
 
+import io.tailwatch.consensus.Groups;
+import java.util.function.Predicate;
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.inject.Operator.StuckException;
@@ -8,8 +11,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * What the others must do after a power cut while one server stays down. A group of three that included it waits: a shard until the
- * positions in doubt have expired, and the control group for good. All else recovers at once.
+ * What the others must do after a power cut while one server stays down. A group of three that included it never goes on without it:
+ * a shard gets a new generation, and the control group waits. All else recovers at once.
  *
  * @param before the status before the power cut
  */
@@ -17,53 +20,59 @@ record RecoveryWithout(int absent, List<Integer> others, JsonNode before, Operat
     /** In place of a shard's number. */
     private static final int CONTROL = -1;
 
-    /** The manual promises the wait of this window for any smaller one. */
-    private static final int LEAST_WINDOW = 60;
-
     /** Also demands that the rest have no leader, and that their voters name the absent server. */
     void awaitAllThatNeedNotWait() throws StuckException, InterruptedException {
         for (int server : others) {
             operator.awaitStatus(
                     server,
                     "for the groups to resume, or to name server " + absent,
-                    now -> groups().allMatch(group ->
-                            isLed(group, now) != mustWait(group) && namesAbsent(group, now) == waitsOn(server, group)));
+                    now -> groups().allMatch(group -> isRenewed(group, now)
+                            ? mustWait(group)
+                            : isLed(group, now) != mustWait(group) && namesAbsent(group, now) == waitsOn(server, group)));
             if (groups().noneMatch(group -> waitsOn(server, group))) {
                 operator.awaitReady(server);
             }
         }
     }
 
-    /** No shard may go on early, and then all must, with every server ready unless the control group waits. */
-    void awaitExpiry(long startMs, Schedule schedule) throws StuckException, InterruptedException {
-        int window = Math.max(before.required("window").asInt(), LEAST_WINDOW);
-        long expiryMs = schedule.closeMillis(schedule.tickAt(startMs) + 2L * window + Schedule.KEPT_TICKS);
-        while (groups().anyMatch(this::mustWait) && System.currentTimeMillis() < expiryMs) {
+    boolean controlWaits() {
+        return mustWait(CONTROL);
+    }
+
+    void watchNothingGoOn(Duration time) throws StuckException, InterruptedException {
+        for (long endMs = System.currentTimeMillis() + time.toMillis(); System.currentTimeMillis() < endMs; ) {
             for (int server : others) {
-                JsonNode now = operator.awaitStatus(server, "for a status", _ -> true);
-                if (System.currentTimeMillis() < expiryMs
-                        && groups().anyMatch(group -> mustWait(group) && isLed(group, now))) {
-                    throw new StuckException("a group went on without proof before the expiry: " + now);
-                }
+                awaitWithoutUnproven(server, "for a status", _ -> true);
             }
             Thread.sleep(1000);
         }
+    }
+
+    /** Of exactly the shards that wait. Every server is then ready. */
+    void awaitRenewals() throws StuckException, InterruptedException {
         for (int server : others) {
-            operator.awaitStatus(
+            awaitWithoutUnproven(
                     server,
                     "for every shard to go on without server " + absent,
-                    now -> groups().allMatch(group -> isLed(group, now) == (group != CONTROL || !mustWait(group))));
-            if (!mustWait(CONTROL)) {
-                operator.awaitReady(server);
-            }
+                    now -> groups().allMatch(group -> isLed(group, now) && isRenewed(group, now) == mustWait(group)));
+            operator.awaitReady(server);
         }
     }
 
-    Event.WaitedOut waitedOut(long fromMs, long toMs) {
-        List<Integer> shards = groups().filter(group -> group != CONTROL && mustWait(group))
-                .boxed()
-                .toList();
-        return new Event.WaitedOut(shards, before.path("shards").size(), fromMs, toMs);
+    private void awaitWithoutUnproven(int server, String goal, Predicate<JsonNode> test)
+            throws StuckException, InterruptedException {
+        Predicate<JsonNode> unproven =
+                now -> groups().anyMatch(group -> mustWait(group) && isLed(group, now) && !isRenewed(group, now));
+        JsonNode seen = operator.awaitStatus(server, goal, unproven.or(test));
+        if (unproven.test(seen)) {
+            throw new StuckException("a group went on without proof: " + seen);
+        }
+    }
+
+    private boolean isRenewed(int group, JsonNode status) {
+        return group != CONTROL
+                && status.at("/shards/" + group + "/generation").asInt()
+                        > Roles.generations(before).get(group);
     }
 
     private IntStream groups() {
@@ -88,8 +97,8 @@ record RecoveryWithout(int absent, List<Integer> others, JsonNode before, Operat
     }
 
     private boolean namesAbsent(int group, JsonNode status) {
-        String line = "nothing vouches for the replica of "
-                + (group == CONTROL ? "the control group" : "shard " + group) + ":";
+        int number = group == CONTROL ? Groups.CONTROL : Groups.of(group, Roles.generations(before).get(group));
+        String line = "nothing vouches for the replica of " + Groups.name(number) + ":";
         return status.path("problems")
                 .valueStream()
                 .map(JsonNode::asText)

@@ -60,6 +60,14 @@ record Roles(JsonNode status, List<Integer> servers, int gateway, SplittableRand
         return choice.get(random.nextInt(choice.size()));
     }
 
+    /** Each shard's newest. */
+    static List<Integer> generations(JsonNode status) {
+        return status.path("shards")
+                .valueStream()
+                .map(shard -> shard.path("generation").asInt())
+                .toList();
+    }
+
     static List<Integer> ids(JsonNode array) {
         return array.valueStream().map(JsonNode::asInt).toList();
     }

@@ -157,7 +157,7 @@ public final class Testbed implements AutoCloseable {
     /** Sends every kill before waiting for any, so that no server sees another die. */
     void kill(List<Integer> ids) {
         ids.forEach(this::reportIfEnded);
-        ids.forEach(id -> downSinceMs.put(id, System.currentTimeMillis()));
+        ids.forEach(id -> downSinceMs.putIfAbsent(id, System.currentTimeMillis()));
         ids.forEach(id -> server(id).process().destroyForcibly());
         ids.forEach(id -> server(id).process().onExit().join());
     }
@@ -172,6 +172,12 @@ public final class Testbed implements AutoCloseable {
     void pause(int id) throws IOException, InterruptedException {
         signal(id, "STOP");
         pausedSinceMs.put(id, System.currentTimeMillis());
+    }
+
+    /** As a machine without power, it refuses no connection. It must be killed before it starts again. */
+    void silence(int id) throws IOException, InterruptedException {
+        downSinceMs.put(id, System.currentTimeMillis());
+        signal(id, "STOP");
     }
 
     void resume(int id) throws IOException, InterruptedException {

@@ -1,5 +1,8 @@
 package io.tailwatch.faults.load;
 
+import java.util.function.LongSupplier;
+import java.util.HashSet;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
@@ -40,6 +43,7 @@ public final class Load implements AutoCloseable {
 
     private final Crew crew;
     private final Health health = new Health();
+    private final int window;
     private final long seed;
     private final SplittableRandom random;
     private final Senders senders;
@@ -57,7 +61,7 @@ public final class Load implements AutoCloseable {
                 false,
                 status.required("tick_ms").asLong(),
                 status.required("close_delay_ms").asLong());
-        int window = status.required("window").asInt();
+        window = status.required("window").asInt();
         history.accept(new Event.Setup(History.FORMAT, schedule, window, faultsKnown));
         crew = new Crew(wire, schedule, history.andThen(health));
         this.seed = seed;
@@ -152,6 +156,7 @@ public final class Load implements AutoCloseable {
     }
 
     private void observe() throws InterruptedException {
+        Set<Event.Renewed> renewals = new HashSet<>();
         while (!crew.isFinishing()) {
             Exchange status = crew.wire.call(crew.wire.anyServer(), "GET", "/v1/status", STATUS_TIMEOUT);
             crew.record(new Event.Observed(status));
@@ -159,6 +164,15 @@ public final class Load implements AutoCloseable {
                 Stream<JsonNode> voters =
                         Replies.json(status).path("control_voters").valueStream();
                 crew.record(new Event.Voters(voters.map(JsonNode::asInt).toList(), status.repliedMs()));
+                Replies.json(status)
+                        .path("shards")
+                        .valueStream()
+                        .map(shard -> new Event.Renewed(
+                                shard.path("shard").asInt(),
+                                shard.path("generation").asInt(),
+                                shard.path("first_tick").asLong()))
+                        .filter(renewed -> renewed.generation() > 0 && renewals.add(renewed))
+                        .forEach(crew::record);
             }
             Thread.sleep(2000);
         }
@@ -185,10 +199,6 @@ public final class Load implements AutoCloseable {
         }
     }
 
-    public Schedule schedule() {
-        return crew.schedule;
-    }
-
     /** The server that a measured subscriber is reading from. */
     public int gateway() {
         return steady.getFirst().server();
@@ -197,13 +207,23 @@ public final class Load implements AutoCloseable {
     /** Records a fault that ends now, and waits until every server is well or the time for that has passed. */
     public boolean awaitRecovery(String fault, long fromMs, @Nullable Integer mostStaleTicks)
             throws InterruptedException {
-        long toMs = System.currentTimeMillis();
         List<Integer> servers = crew.wire.servers();
-        crew.record(new Event.Fault(fault, fromMs, toMs, servers, mostStaleTicks));
-        long first = crew.schedule.tickAt(toMs);
-        long last = crew.schedule.tickAt(toMs + Health.RECOVERY_LIMIT.toMillis());
-        while (health.firstWell(first, last, servers).isEmpty()) {
-            if (System.currentTimeMillis() > crew.schedule.deadlineMillis(last + 3)) {
+        var ended = new Event.Fault(fault, fromMs, System.currentTimeMillis(), servers, mostStaleTicks);
+        crew.record(ended);
+        return awaitWell(
+                servers, crew.schedule.tickAt(ended.toMs()), () -> health.recoveryLimit(ended, crew.schedule, window));
+    }
+
+    /** Records a goal, and waits until it is reached or the time for that has passed. */
+    public void awaitGoal(long fromMs, List<Integer> servers, Event.Goal.Limits limits) throws InterruptedException {
+        crew.record(new Event.Goal(fromMs, servers, limits));
+        long last = crew.schedule.tickAt(fromMs + 1000L * limits.exactSeconds());
+        var _ = awaitWell(servers, crew.schedule.tickAt(fromMs) + 1, () -> last);
+    }
+
+    private boolean awaitWell(List<Integer> servers, long first, LongSupplier last) throws InterruptedException {
+        while (health.firstWell(first, last.getAsLong(), servers).isEmpty()) {
+            if (System.currentTimeMillis() > crew.schedule.deadlineMillis(last.getAsLong() + Health.TICKS_IN_A_ROW)) {
                 return false;
             }
             Thread.sleep(200);

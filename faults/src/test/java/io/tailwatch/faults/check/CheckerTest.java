@@ -1,5 +1,7 @@
 package io.tailwatch.faults.check;
 
+import io.tailwatch.faults.history.Event.Goal.Limits;
+import io.tailwatch.faults.history.Health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.faults.history.Event;
@@ -384,6 +386,42 @@ class CheckerTest {
     void findsAServerThatNeverRecovers() throws IOException {
         events.add(new Event.Fault("restart", 103_000, 104_000, List.of(0, 1)));
         assertThat(broken()).containsExactly(Rule.NO_RECOVERY);
+    }
+
+    @Test
+    void findsAResultThatIsCertainBeforeANewGenerationHasFilledItsWindow() throws IOException {
+        events.add(new Event.Renewed(0, 1, FIRST - 2 * WINDOW + 2));
+        events.add(new Event.Renewed(0, 3, LAST + 1));
+        assertThat(broken()).isEmpty();
+        events.add(new Event.Renewed(0, 2, FIRST - 2 * WINDOW + 3));
+        assertThat(broken()).containsExactly(Rule.CERTAIN_TOO_SOON);
+    }
+
+    @Test
+    void onlyAGenerationThatBeganInAFaultGivesItMoreTime() {
+        var health = new Health();
+        var fault = new Event.Fault("two-lost", 100_000, 110_000, List.of(0));
+        health.accept(new Event.Renewed(0, 1, 99));
+        health.accept(new Event.Renewed(0, 3, 171));
+        assertThat(health.recoveryLimit(fault, CLOCK, 60)).isEqualTo(170);
+        health.accept(new Event.Renewed(0, 2, 130));
+        assertThat(health.recoveryLimit(fault, CLOCK, 60)).isEqualTo(130 + 118 + 10);
+    }
+
+    @Test
+    void findsEachPartOfAGoalThatIsReachedTooLate() throws IOException {
+        deliver(50, Result.incomplete(QUERY.id(), TICK));
+        for (long tick = TICK + 1; tick <= LAST; tick++) {
+            var batch = new PositionBatch(tick, new long[] {1}, new int[] {0}, new int[] {500});
+            Exchange accepted = reply(tick * 1000, 200, "{\"accepted\":1,\"rejected\":[]}");
+            events.add(new Event.Sent(Purpose.TRAFFIC, PositionBatchCodec.encode(batch), accepted));
+        }
+        events.add(new Event.Goal(START_MS - 2000, List.of(0), new Limits(3, 3, 3)));
+        assertThat(broken()).isEmpty();
+        for (Limits tooShort : List.of(new Limits(2, 3, 3), new Limits(3, 2, 3), new Limits(3, 3, 2))) {
+            events.set(events.size() - 1, new Event.Goal(START_MS - 2000, List.of(0), tooShort));
+            assertThat(broken()).as("%s", tooShort).containsExactly(Rule.NO_RECOVERY);
+        }
     }
 
     @Test
