@@ -40,6 +40,7 @@ final class LeaderDirectory {
 
     private static final Logger LOG = LoggerFactory.getLogger(LeaderDirectory.class);
     static final String SUBJECT = "groups";
+    private static final byte[] NO_CLAIMS = Json.write(List.of());
 
     private final Liveness liveness;
     private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
@@ -197,12 +198,12 @@ final class LeaderDirectory {
         }
         for (Member member : liveness.members()) {
             int server = member.id();
-            liveness.announced(server, SUBJECT).ifPresent(bytes -> {
-                ByteBuffer announced = ByteBuffer.wrap(bytes);
-                if (!announced.equals(lastAnnounced.put(server, announced))) {
-                    take(server, Json.read(bytes, Claim[].class));
-                }
-            });
+            // A process that has just started leads nothing, whatever the one before it claimed.
+            byte[] bytes = liveness.announced(server, SUBJECT).orElse(NO_CLAIMS);
+            ByteBuffer announced = ByteBuffer.wrap(bytes);
+            if (!announced.equals(lastAnnounced.put(server, announced))) {
+                take(server, Json.read(bytes, Claim[].class));
+            }
         }
     }
 

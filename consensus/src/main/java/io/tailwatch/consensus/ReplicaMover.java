@@ -145,7 +145,7 @@ final class ReplicaMover {
         } else if (dead.isPresent()) {
             drop(replica, voters, dead.get());
         } else {
-            LOG.info("Server {} votes in {} again", back.get(), Groups.name(group));
+            LOG.info("Seating server {} in {}", back.get(), Groups.name(group));
             begin(replica.setVotersAtOnce(with(voters, back.get())));
         }
         return true;

@@ -33,7 +33,7 @@ final class TargetPlacement {
     private final Duration replaceAfter;
     private final Map<Integer, Long> upAt = new HashMap<>();
     private final Map<Integer, Long> heardAt = new HashMap<>();
-    private final Map<Integer, Long> downAt = new HashMap<>();
+    private final Map<Integer, Long> deadAt = new HashMap<>();
     private volatile Set<Integer> dead = Set.of();
     private volatile Set<Integer> returning = Set.of();
     private volatile List<Object> placedFor = List.of();
@@ -140,13 +140,15 @@ final class TargetPlacement {
             boolean up = liveness.isUp(server) || !liveness.hasMajority();
             note(upAt, server, up, nowMillis);
             note(heardAt, server, up || liveness.serves(server) || liveness.standsAside(server), nowMillis);
-            note(downAt, server, !liveness.isUp(server), nowMillis);
         }
         long soon = replaceAfter.toMillis() / 3;
         // A silent process may only be cut off, and could vote again with no proof. One that has ended never can.
         dead = those(
                 members, server -> since(heardAt, server, nowMillis) >= (liveness.hasEnded(server) ? soon / 4 : soon));
-        returning = those(members, server -> since(downAt, server, nowMillis) < RETURNING_MILLIS);
+        dead.forEach(server -> deadAt.put(server, nowMillis));
+        deadAt.values().removeIf(at -> nowMillis - at >= RETURNING_MILLIS);
+        // Where each server is in every group, a seat can be nobody else's, though this one has not seen it lost.
+        returning = Set.copyOf(members.size() <= Placement.SHARD_REPLICAS ? members : deadAt.keySet());
 
         List<Integer> staying =
                 members.stream().filter(server -> !retiring.contains(server)).toList();

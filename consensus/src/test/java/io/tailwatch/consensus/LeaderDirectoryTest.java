@@ -90,6 +90,19 @@ class LeaderDirectoryTest {
         return own.isReady(self, new TargetPlacement(cluster, liveness, Duration.ofHours(1)));
     }
 
+    @Test
+    void aLeaderThatHasRestartedLeadsNothingBeforeItSaysSo() {
+        LeaderDirectory observer = directoryOf(2);
+        List<Integer> all = List.of(0, 1, 2);
+        directoryOf(0).refresh(List.of(new LeaderDirectory.Claim(GROUP, 5, 0, all, all, List.of(), false)));
+        observer.refresh(List.of());
+        assertThat(observer.leader(GROUP)).hasValue(0);
+
+        board.remove(0);
+        observer.refresh(List.of());
+        assertThat(observer.leader(GROUP)).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void theTrueLeaderIsKnownAfterAnotherWithdrawsAClaimToItsTerm(int leader) {

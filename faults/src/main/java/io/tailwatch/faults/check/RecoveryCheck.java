@@ -3,7 +3,6 @@ package io.tailwatch.faults.check;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Fault;
-import io.tailwatch.faults.history.Health;
 import io.tailwatch.faults.history.Replies;
 import io.tailwatch.model.Schedule;
 import java.util.Collection;
@@ -63,7 +62,8 @@ final class RecoveryCheck {
 
     private void addRow(Fault fault, long firstTick, long endTick) {
         long ended = schedule.tickAt(fault.toMs());
-        long limit = evidence.health.recoveryLimit(fault, schedule, evidence.setup().window());
+        long limit =
+                evidence.health.recoveryLimit(fault, schedule, evidence.setup().window());
         OptionalLong well = evidence.health.firstWell(ended, limit, fault.servers());
         if (well.isEmpty()) {
             findings.breach(

@@ -1,7 +1,7 @@
 package io.tailwatch.faults.check;
 
-import io.tailwatch.faults.history.Health;
 import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Health;
 import io.tailwatch.faults.history.Replies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
@@ -50,7 +50,8 @@ final class RenewalCheck {
     private void checkReached(Event.Goal goal) {
         Set<Long> withMatches = deliveries()
                 .filter(delivery -> !delivery.event().isLateAt(delivery.atMs()))
-                .filter(delivery -> delivery.event().results().stream().anyMatch(result -> result.vehicles().length > 0))
+                .filter(delivery ->
+                        delivery.event().results().stream().anyMatch(result -> result.vehicles().length > 0))
                 .map(Evidence.Delivery::id)
                 .collect(Collectors.toSet());
         judge(goal, "matches", goal.limits().matchesSeconds(), withMatches::contains);
@@ -65,7 +66,8 @@ final class RenewalCheck {
     private void judge(Event.Goal goal, String what, int limitSeconds, LongPredicate holdsAt) {
         long start = schedule.tickAt(goal.fromMs());
         OptionalLong first = LongStream.rangeClosed(start + 1, schedule.tickAt(goal.fromMs() + 1000L * limitSeconds))
-                .filter(tick -> LongStream.range(tick, tick + Health.TICKS_IN_A_ROW).allMatch(holdsAt))
+                .filter(tick ->
+                        LongStream.range(tick, tick + Health.TICKS_IN_A_ROW).allMatch(holdsAt))
                 .findFirst();
         if (first.isPresent()) {
             findings.addRow("    from tick %d, %s again after %d s"

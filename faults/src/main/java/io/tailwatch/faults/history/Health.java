@@ -1,8 +1,7 @@
 package io.tailwatch.faults.history;
 
-import io.tailwatch.model.Schedule;
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.time.Duration;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 

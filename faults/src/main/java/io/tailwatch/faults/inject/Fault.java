@@ -92,7 +92,8 @@ public record Fault(Kind kind, Target target) {
 
         /** Whether it keeps a shard without a leader for long enough to excuse a new generation. */
         boolean mayRenew() {
-            return Set.of(ALL_DOWN_ONE_LATE, TWO_LOST, LOST_THEN_RESTART, OLD_GENERATION).contains(this);
+            return Set.of(ALL_DOWN_ONE_LATE, TWO_LOST, LOST_THEN_RESTART, OLD_GENERATION)
+                    .contains(this);
         }
 
         /** The most ticks that it may cost any one query, from its start to the next fault. Null for no limit. */
@@ -110,7 +111,14 @@ public record Fault(Kind kind, Target target) {
 
         boolean suits(int servers) {
             return switch (this) {
-                case CUT_REPLICAS, TWO_SLOW_DISKS, ZONE_CUT, ZONE_DOWN, ZONES_APART, TWO_LOST, LOST_THEN_RESTART, OLD_GENERATION -> servers >= 5;
+                case CUT_REPLICAS,
+                        TWO_SLOW_DISKS,
+                        ZONE_CUT,
+                        ZONE_DOWN,
+                        ZONES_APART,
+                        TWO_LOST,
+                        LOST_THEN_RESTART,
+                        OLD_GENERATION -> servers >= 5;
                 case EVEN_SPLIT -> servers % 2 == 0;
                 case CUT_VOTERS -> servers >= 7;
                 case RETIRE_SERVER -> servers >= 4;

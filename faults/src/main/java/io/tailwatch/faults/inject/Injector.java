@@ -69,7 +69,8 @@ public final class Injector {
                 well = load.awaitRecovery(current, fromMs, fault.kind().mostStaleTicks());
                 if (!fault.kind().mayRenew()
                         && !Roles.generations(Load.status(wire)).equals(Roles.generations(roles.status()))) {
-                    history.accept(new Event.Trouble(System.currentTimeMillis(), current + " cost a shard its generation"));
+                    history.accept(
+                            new Event.Trouble(System.currentTimeMillis(), current + " cost a shard its generation"));
                 }
             }
             if (well) {
@@ -126,7 +127,8 @@ public final class Injector {
             case TWO_LOST -> losses.loseTwo(roles.replicasWith(server).subList(0, 2), roles);
             case LOST_THEN_RESTART -> losses.loseOneAndRestartSoon(roles.replicasWith(server), roles);
             case LOST_THEN_LATE_RESTART -> losses.loseOneAndRestartLater(roles.replicasWith(server), roles);
-            case OLD_GENERATION -> losses.wakeOldGeneration(roles.replicasWith(server).subList(0, 2), roles);
+            case OLD_GENERATION ->
+                losses.wakeOldGeneration(roles.replicasWith(server).subList(0, 2), roles);
             case CUT_REPLICAS -> split(roles.replicasWith(server).subList(0, 2), roles);
             case EVEN_SPLIT -> split(roles.serversFrom(server).subList(0, half), roles);
             case CUT_VOTERS -> split(roles.voters().subList(0, roles.voters().size() / 2 + 1), roles);

@@ -1,13 +1,11 @@
 package io.tailwatch.faults.inject;
 
-import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Goal;
 import io.tailwatch.faults.load.Load;
 import io.tailwatch.faults.load.Wire;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Faults whose servers stay away until the others are exact again without them. They then return with their disks, so every

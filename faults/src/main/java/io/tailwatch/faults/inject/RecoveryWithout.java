@@ -1,13 +1,11 @@
 package io.tailwatch.faults.inject;
 
-import io.tailwatch.consensus.Groups;
-import java.util.function.Predicate;
-import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tailwatch.faults.history.Event;
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.faults.inject.Operator.StuckException;
-import io.tailwatch.model.Schedule;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -28,7 +26,8 @@ record RecoveryWithout(int absent, List<Integer> others, JsonNode before, Operat
                     "for the groups to resume, or to name server " + absent,
                     now -> groups().allMatch(group -> isRenewed(group, now)
                             ? mustWait(group)
-                            : isLed(group, now) != mustWait(group) && namesAbsent(group, now) == waitsOn(server, group)));
+                            : isLed(group, now) != mustWait(group)
+                                    && namesAbsent(group, now) == waitsOn(server, group)));
             if (groups().noneMatch(group -> waitsOn(server, group))) {
                 operator.awaitReady(server);
             }
@@ -97,7 +96,9 @@ record RecoveryWithout(int absent, List<Integer> others, JsonNode before, Operat
     }
 
     private boolean namesAbsent(int group, JsonNode status) {
-        int number = group == CONTROL ? Groups.CONTROL : Groups.of(group, Roles.generations(before).get(group));
+        int number = group == CONTROL
+                ? Groups.CONTROL
+                : Groups.of(group, Roles.generations(before).get(group));
         String line = "nothing vouches for the replica of " + Groups.name(number) + ":";
         return status.path("problems")
                 .valueStream()

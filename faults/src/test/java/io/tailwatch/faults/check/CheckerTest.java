@@ -1,13 +1,13 @@
 package io.tailwatch.faults.check;
 
-import io.tailwatch.faults.history.Event.Goal.Limits;
-import io.tailwatch.faults.history.Health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
+import io.tailwatch.faults.history.Event.Goal.Limits;
 import io.tailwatch.faults.history.Event.Purpose;
 import io.tailwatch.faults.history.Event.Topic;
+import io.tailwatch.faults.history.Health;
 import io.tailwatch.faults.history.History;
 import io.tailwatch.log.ShardHash;
 import io.tailwatch.model.FeedEvent;
