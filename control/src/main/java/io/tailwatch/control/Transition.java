@@ -216,8 +216,9 @@ final class Transition {
         fixThrough(order.firstTick() - 1);
     }
 
-    private void requireOwnership() {
-        if (clusterState.tenure().role() != Tenure.Role.OWNING) {
+    /** A change that is dated after the handover would take effect in the past. */
+    private void requireOwnership(long nowTick) {
+        if (tenure().reaching(nowTick).role() != Tenure.Role.OWNING) {
             throw new ChangeException(Kind.NOT_OWNER, "another cluster owns the queries");
         }
     }
@@ -225,7 +226,7 @@ final class Transition {
     /** The queries that the command would start. Changes nothing. */
     private Collection<Query> admit(Command.AddQueries command, List<Query> wanted) {
         Long since = command.unchangedSince();
-        requireOwnership();
+        requireOwnership(command.nowTick());
         requireReached(since);
         Collection<Query> fresh = notStanding(command, wanted);
         for (Query query : fresh) {
@@ -363,7 +364,7 @@ final class Transition {
     private CommandReply end(Command.EndQuery command) {
         long id = command.id();
         Long since = command.unchangedSince();
-        requireOwnership();
+        requireOwnership(command.nowTick());
         requireReached(since);
         fix(command.nowTick());
         StoredQuery query = queries.newest(id);
@@ -400,7 +401,7 @@ final class Transition {
     private CommandReply end(Command.EndFeed command) {
         long since = command.unchangedSince();
         boolean byAddedVersion = command.afterTick() != null;
-        requireOwnership();
+        requireOwnership(command.nowTick());
         requireReached(since);
         if (!byAddedVersion && changes.forgotten() > since) {
             throw overtaken("the feed", since);

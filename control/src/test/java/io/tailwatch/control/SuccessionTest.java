@@ -67,6 +67,14 @@ class SuccessionTest {
     }
 
     @Test
+    void aChangeThatComesBeforeAnOverdueHandoverIsTheSuccessors() {
+        old.apply(new Command.Limit(T, "new", URLS));
+        old.apply(new Command.Confirm(T, "new"));
+
+        assertThat(old.add(T + 1, Query.of(1, 2, 3)).refusal()).isEqualTo(Kind.NOT_OWNER);
+    }
+
+    @Test
     void aLimitThatNobodyHasConfirmedIsDropped() {
         old.apply(new Command.Limit(T, "new", URLS));
         old.apply(new Command.Confirm(T, "another"));

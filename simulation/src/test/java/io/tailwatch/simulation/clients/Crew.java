@@ -118,7 +118,10 @@ public final class Crew {
                     .thenCompose(request::apply)
                     .whenCompleteAsync(
                             (value, failure) -> {
-                                if (failure != null && order.size() > 1 && SimulatedGateway.isNotOwner(failure)) {
+                                if (failure != null
+                                        && order.size() > 1
+                                        && call.then != null
+                                        && SimulatedGateway.isNotOwner(failure)) {
                                     send(call, order.subList(1, order.size()), timeoutMillis, request);
                                 } else {
                                     call.answer(value, failure);

@@ -231,7 +231,7 @@ final class TwoClusters {
                 noteLease(cluster, view);
                 Tenure tenure = view.tenure();
                 lacksRecentTicks |= tenure.role() == Role.OWNING
-                        && tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * window + 2);
+                        && tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * window);
                 Step step = cluster == target() ? stepOfSuccessor(view.tenure()) : stepOfOwner(view.tenure());
                 if (step != null && reached.add(step)) {
                     world.trace("STEP " + step + " " + view.tenure());
