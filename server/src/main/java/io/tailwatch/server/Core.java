@@ -174,6 +174,7 @@ public final class Core implements Admin {
                 clock,
                 view::clusterState,
                 log::isShortOfDisk,
+                view::isLeftBehind,
                 streams::moveClients));
     }
 

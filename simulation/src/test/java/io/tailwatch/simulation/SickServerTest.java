@@ -69,6 +69,21 @@ class SickServerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLeaderWhoseViewStandsStillGivesUpItsWorkBeforeItsLeaseEnds(int group) {
+        assertThat(ticksLost(2, 5, (crew, injector) -> {
+                    crew.world.run(12_000);
+                    SimulatedServer target = crew.cluster.server(crew.cluster.consensus.leaderOf(group));
+                    harmed.add(target.host.id);
+                    injector.inject(Fault.STALE_VIEW, target, 50_000);
+                    crew.world.run(49_000);
+                    assertThat(problemsOfAHealthyServer(crew)).anyMatch(line -> line.contains("gets no news"));
+                    crew.world.run(15_000);
+                }))
+                .allMatch(tick -> tick < FIRST_TICK + 20);
+    }
+
     @Test
     void aDiskThatIsSlowOnAndOffGivesUpItsLeadsOnce() {
         Set<Drain.Cause> causes = new HashSet<>();

@@ -32,7 +32,8 @@ public record Drain(Cause cause, Set<Work> givenUp) {
         SLOW_DISK("has a far slower disk than the others"),
         SLOW_LINK("has a far slower network than the others"),
         SLOW_CORES("gets far less of its cores than the others"),
-        FAILING_DISK("cannot write or read its disk");
+        FAILING_DISK("cannot write or read its disk"),
+        LEFT_BEHIND("gets no news from the control group");
 
         private final String symptom;
 
@@ -42,7 +43,7 @@ public record Drain(Cause cause, Set<Work> givenUp) {
 
         /** Whether it slows all that the server does. */
         public boolean isUrgent() {
-            return this == SLOW_LINK || this == SLOW_CORES;
+            return this == SLOW_LINK || this == SLOW_CORES || this == LEFT_BEHIND;
         }
 
         /** Whether it is a fault, which no operator asked for. */

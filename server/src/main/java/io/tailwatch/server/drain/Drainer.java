@@ -39,6 +39,7 @@ public final class Drainer {
             TickClock clock,
             Supplier<ClusterState> clusterState,
             BooleanSupplier isShortOfDisk,
+            BooleanSupplier isLeftBehind,
             Supplier<CompletableFuture<Void>> moveClients) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(Drainer.class);
@@ -46,6 +47,9 @@ public final class Drainer {
 
     /** Over a slow link the others keep seeming to be down, so a server takes its region back only if that lasts. */
     private static final long NEEDED_FOR_MILLIS = 3_000;
+
+    /** Any server is behind for a moment after a cut. Its shards' leases last well beyond this. */
+    private static final long BEHIND_FOR_MILLIS = 5_000;
 
     private final Parts parts;
     private final Loop loop;
@@ -56,6 +60,7 @@ public final class Drainer {
     private final Slowness slowness;
     private final Sickness sickness;
     private long sparedAt;
+    private long followedAt;
     private Drain announced = Drain.NONE;
     private @Nullable Departure departure;
 
@@ -65,6 +70,7 @@ public final class Drainer {
         logging = parts.platform.newDiskLoop("drain-log");
         slowness = new Slowness(parts.self, parts.platform, parts.liveness, parts.groups::diskWaitMillis);
         sickness = new Sickness(millis());
+        followedAt = millis();
     }
 
     public void start() {
@@ -119,6 +125,7 @@ public final class Drainer {
 
     private Drain decide() {
         Cause seen = slowness.review(this::leads).map(symptom -> symptom.cause).orElseGet(this::diskFault);
+        seen = staysBehind() && seen == Cause.NONE ? Cause.LEFT_BEHIND : seen;
         if (announced.cause().isSickness() && ownGroups().anyMatch(this::hasNoWillingLeader)) {
             sickness.cutShort(millis());
         }
@@ -147,6 +154,15 @@ public final class Drainer {
                 && ids().noneMatch(server -> server != parts.self
                         && Drain.accepts(parts.liveness, server, Work.CLIENTS)
                         && Drain.of(parts.liveness, server).cause() != Cause.RETIRING);
+    }
+
+    /** A leader whose view stands still loses its lease, and would refuse its shard's positions for as long as it led. */
+    private boolean staysBehind() {
+        boolean hasBegun = parts.clusterState.get().fixedThrough() >= 0;
+        if (!hasBegun || !parts.liveness.hasMajority() || !parts.isLeftBehind.getAsBoolean()) {
+            followedAt = millis();
+        }
+        return millis() - followedAt >= BEHIND_FOR_MILLIS;
     }
 
     private Cause diskFault() {
@@ -190,13 +206,14 @@ public final class Drainer {
 
     /** The replicas of each group that has one here. */
     private Stream<List<Integer>> ownGroups() {
-        return IntStream.rangeClosed(0, parts.shards)
+        return parts.groups
+                .current(parts.shards)
                 .mapToObj(parts.groups::replicas)
                 .filter(replicas -> replicas.contains(parts.self));
     }
 
     private boolean leads() {
-        return IntStream.rangeClosed(0, parts.shards).anyMatch(parts.groups::leads);
+        return parts.groups.current(parts.shards).anyMatch(parts.groups::leads);
     }
 
     private boolean isSick(int server) {

@@ -60,6 +60,7 @@ class DrainerTest {
                             new TickClock(Schedule.WALL, view),
                             () -> STATE,
                             () -> false,
+                            () -> false,
                             () -> {
                                 clientMoves++;
                                 return CompletableFuture.completedFuture(null);
