@@ -55,7 +55,8 @@ final class QueryFileRoute {
         Context eventLoop = request.vertx().getOrCreateContext();
         Refusal.requireMajority(parts.liveness());
         Future.fromCompletionStage(Refusal.unavailableIfFails(parts.book().sync(), "read the queries"), eventLoop)
-                .onComplete(_ -> send(request, parts.book().snapshot(), since), request::fail);
+                .map(_ -> parts.book().snapshot())
+                .onComplete(snapshot -> send(request, snapshot, since), request::fail);
     }
 
     private void send(RoutingContext request, QuerySnapshot snapshot, OptionalLong since) {

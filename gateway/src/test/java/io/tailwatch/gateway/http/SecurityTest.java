@@ -56,7 +56,8 @@ class SecurityTest {
                         if (operation.has("responses")) {
                             // With nonsense for parameters and body, a request that is let in changes nothing.
                             String target = path.replaceAll("\\{\\w+}", "x")
-                                    + (method.equals("get") && path.matches(".*/(positions|results)") ? "?from=x" : "");
+                                    + (method.equals("get") && path.matches(".*/(positions|results)") ? "?from=x" : "")
+                                    + (path.equals("/v1/log/queries") ? "?since=x" : "");
                             checkRights(
                                     api, tokens, method.toUpperCase(Locale.ROOT), target, operation.path("security"));
                         }
