@@ -28,9 +28,6 @@ final class Group {
     /** A log that is read for so long without an entry applied will not bring its group back. */
     private static final int STUCK_REPLAY_MILLIS = 30_000;
 
-    /** Time for the election that follows a replay. */
-    private static final int AFTER_REPLAY_MILLIS = 3_000;
-
     private final ScheduledExecutorService timer;
 
     private Future<?> hurry = CompletableFuture.completedFuture(null);
@@ -50,7 +47,6 @@ final class Group {
     private @Nullable Replica tended;
     private LogPlace applied = LogPlace.NONE;
     private long appliedAt = LocalServer.millis();
-    private long replaysUntil = LocalServer.millis();
 
     Group(
             LocalServer local,
@@ -121,13 +117,16 @@ final class Group {
             appliedAt = now;
         }
         Replica replica = keeper.replica();
-        boolean reads = replica == null
-                ? hadFiles && !keeper.isEmpty() && keeper.trouble().isEmpty()
-                : keeper.gate().hasFence() && replica.isReplaying();
-        if (reads && now - appliedAt < STUCK_REPLAY_MILLIS) {
-            replaysUntil = now + AFTER_REPLAY_MILLIS;
-        }
-        return now < replaysUntil;
+        boolean reads = replica == null ? opensWithHope() : keeper.gate().hasFence() && replica.isReplaying();
+        return reads && now - appliedAt < STUCK_REPLAY_MILLIS;
+    }
+
+    /** A shard's replica will need the word of every other voter. */
+    private boolean opensWithHope() {
+        return hadFiles
+                && !keeper.isEmpty()
+                && keeper.trouble().isEmpty()
+                && directory.voters(number).stream().allMatch(local.liveness()::isUp);
     }
 
     /** See {@link ReplicaKeeper#begin}. It must be the group's first task. */

@@ -143,6 +143,24 @@ class GenerationsTest {
     }
 
     @Test
+    void aLogThatNoneCouldVouchForHoldsUpNoRenewal() {
+        var opened = new CompletableFuture<Void>();
+        try (var cluster = new TestCluster(folder, 3, 1, WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 3, 10);
+            cluster.stop(1, 2);
+            cluster.beforeOpening(opened::join);
+            try {
+                cluster.start(1);
+                await("its word is heard", () -> cluster.get(0).runOf(1).isPresent());
+                assertThat(cluster.get(0).isReplaying(SHARD)).isFalse();
+            } finally {
+                opened.complete(null);
+            }
+        }
+    }
+
+    @Test
     void othersHearThatLogsAreBeingReadUntilTheGroupHasALeader() {
         var opened = new CompletableFuture<Void>();
         try (var cluster = new TestCluster(folder, 3, 1, WHOLE_LOG)) {

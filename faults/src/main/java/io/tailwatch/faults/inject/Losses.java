@@ -75,7 +75,8 @@ record Losses(Testbed bed, Wire wire, Load load, Operator operator) {
     /** Two power cuts. The late server misses the start of the first recovery, and the whole of the second. */
     void restartWithout(int late, Roles roles) throws IOException, InterruptedException {
         for (boolean outlastsTheLease : new boolean[] {false, true}) {
-            operator.awaitWhole();
+            // Where servers start slowly, the first outlasts the lease too.
+            operator.awaitWhole(Duration.ofSeconds(AFTER_POWER_CUT.exactSeconds()));
             List<Integer> others = roles.allBut(List.of(late));
             var recovery = new RecoveryWithout(late, others, Load.status(wire), operator);
             bed.kill(roles.servers());

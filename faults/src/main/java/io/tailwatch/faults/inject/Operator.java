@@ -39,7 +39,11 @@ public final class Operator {
 
     /** Waits until every server is ready, has no problem, and sees every region and replica in place. */
     public void awaitWhole() throws StuckException, InterruptedException {
-        await("to be whole", () -> {
+        awaitWhole(LIMIT);
+    }
+
+    void awaitWhole(Duration limit) throws StuckException, InterruptedException {
+        await("to be whole", limit, () -> {
             for (int server : wire.servers()) {
                 Optional<String> flaw = flawOf(server);
                 if (flaw.isPresent()) {
@@ -134,10 +138,14 @@ public final class Operator {
     }
 
     private static void await(String goal, Obstacle obstacle) throws StuckException, InterruptedException {
-        long giveUpMs = System.currentTimeMillis() + LIMIT.toMillis();
+        await(goal, LIMIT, obstacle);
+    }
+
+    private static void await(String goal, Duration limit, Obstacle obstacle) throws StuckException, InterruptedException {
+        long giveUpMs = System.currentTimeMillis() + limit.toMillis();
         for (Optional<String> found = obstacle.find(); found.isPresent(); found = obstacle.find()) {
             if (System.currentTimeMillis() > giveUpMs) {
-                throw new StuckException("waited %d s %s: %s".formatted(LIMIT.toSeconds(), goal, found.get()));
+                throw new StuckException("waited %d s %s: %s".formatted(limit.toSeconds(), goal, found.get()));
             }
             Thread.sleep(250);
         }
