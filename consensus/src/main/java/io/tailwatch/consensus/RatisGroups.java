@@ -392,15 +392,17 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     private void deleteForgotten() throws IOException {
         KeptGroups kept = directory.kept();
-        for (Map.Entry<Integer, Group> group : groups.entrySet()) {
-            if (kept.isForgotten(group.getKey())) {
-                group.getValue().close().exceptionally(_ -> null).join();
-                ReplicaFolder files = folderOf(group.getKey());
-                files.delete();
-                files.deleteReplaced();
-                groups.remove(group.getKey());
-                failingChores.remove(checkpointOf(group.getKey()));
-            }
+        for (int group : groups.keySet().stream().filter(kept::isForgotten).toList()) {
+            // A replica that fails to close has nothing left to save.
+            Objects.requireNonNull(groups.get(group))
+                    .close()
+                    .exceptionally(_ -> null)
+                    .join();
+            ReplicaFolder files = folderOf(group);
+            files.delete();
+            files.deleteReplaced();
+            groups.remove(group);
+            failingChores.remove(checkpointOf(group));
         }
         local.diskRecord().forgetGroups(kept::isForgotten);
     }

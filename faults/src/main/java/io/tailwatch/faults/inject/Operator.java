@@ -141,7 +141,8 @@ public final class Operator {
         await(goal, LIMIT, obstacle);
     }
 
-    private static void await(String goal, Duration limit, Obstacle obstacle) throws StuckException, InterruptedException {
+    private static void await(String goal, Duration limit, Obstacle obstacle)
+            throws StuckException, InterruptedException {
         long giveUpMs = System.currentTimeMillis() + limit.toMillis();
         for (Optional<String> found = obstacle.find(); found.isPresent(); found = obstacle.find()) {
             if (System.currentTimeMillis() > giveUpMs) {
