@@ -8,7 +8,6 @@ import io.tailwatch.model.ShardTick.Mark;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -18,14 +17,11 @@ final class ShardFollower {
     private final int shard;
     private final Contact contact;
     private final Report report;
-    private final InstantSource clock;
+    private final SeenStops stops;
     private final LongConsumer onTick;
     private final Awaited awaited;
     private final PositionWriter present;
     private final PositionWriter holes;
-
-    /** The ticks that the archive was waiting for as the shard stopped, so nobody can have been served them. Guarded by this. */
-    private final TickRanges seenStopped = new TickRanges();
 
     /** The first tick that is not written, awaited or missed. */
     private long next;
@@ -41,7 +37,7 @@ final class ShardFollower {
         this.shard = shard;
         contact = shared.contact();
         report = shared.report();
-        clock = shared.clock();
+        stops = new SeenStops(shard, shared.clock());
         onTick = shared.onTick();
         Series series = files.get(Series.ofShard(shard));
         awaited = new Awaited(folder, shard, series);
@@ -77,7 +73,7 @@ final class ShardFollower {
         try (ShardStream stream = found.reader().open(found.log(), shard, next, Query.FOREVER)) {
             while (true) {
                 long first = stream.nextTick();
-                boolean isTimely = isTimely(found.log(), first);
+                stops.asking(found.log(), first);
                 Optional<ShardTick> tick = stream.next();
                 Mark mark = tick.map(ShardTick::mark).orElse(Mark.WHOLE);
                 if (mark != Mark.GONE && goneThrough >= next) {
@@ -93,33 +89,18 @@ final class ShardFollower {
                 if (tick.isEmpty()) {
                     return true;
                 }
-                noteStop(isTimely, first, tick.get());
+                stops.told(first, tick.get());
                 switch (mark) {
                     case GONE -> goneThrough = tick.get().tick();
                     case AWAY -> awayThrough = tick.get().tick();
                     case WHOLE, LEAPT -> {
-                        write(found.log(), present, tick.get());
+                        write(found, present, tick.get());
                         hasBegun = true;
                         next = tick.get().tick() + 1;
                     }
                 }
             }
         }
-    }
-
-    private boolean isTimely(LogDescription log, long tick) {
-        long close = (tick + 1) * log.tickMs() + log.closeDelayMs();
-        return clock.millis() < close + Holdings.QUICKEST_ROLLBACK.toMillis();
-    }
-
-    private synchronized void noteStop(boolean isTimely, long first, ShardTick tick) {
-        if ((tick.mark() == Mark.LEAPT || tick.mark() == Mark.AWAY) && (isTimely || seenStopped.contains(first - 1))) {
-            seenStopped.add(first, tick.tick());
-        }
-    }
-
-    private synchronized boolean wasSeenStopped(long tick) {
-        return seenStopped.contains(tick);
     }
 
     private void await(LogDescription log, long awayThrough) throws IOException {
@@ -136,11 +117,11 @@ final class ShardFollower {
         }
     }
 
-    private void write(LogDescription log, PositionWriter writer, ShardTick tick) throws IOException {
+    private void write(Contact.Found found, PositionWriter writer, ShardTick tick) throws IOException, InterruptedException {
         PositionBatch all = PositionBatch.join(tick.tick(), tick.batches());
-        boolean isSuspect = tick.mark() == Mark.LEAPT && !wasSeenStopped(tick.tick());
+        boolean isSuspect = tick.mark() == Mark.LEAPT && !stops.explain(found, tick.tick());
         long bytes = writer.append(isSuspect ? Frame.LEAPT : Frame.POSITIONS, all);
-        report.wrote(log.window(), tick.tick(), all.size(), bytes);
+        report.wrote(found.log().window(), tick.tick(), all.size(), bytes);
         onTick.accept(tick.tick());
     }
 
@@ -165,7 +146,7 @@ final class ShardFollower {
                 if (tick.isEmpty()) {
                     break;
                 } else if (tick.get().mark().isWhole()) {
-                    write(found.log(), holes, tick.get());
+                    write(found, holes, tick.get());
                     got.add(first, first);
                 } else if (tick.get().mark() == Mark.GONE) {
                     gone.add(first, tick.get().tick());

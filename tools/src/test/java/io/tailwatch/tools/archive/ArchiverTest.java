@@ -274,12 +274,32 @@ class ArchiverTest {
         nowMillis = 42_000;
         start();
         closeAndAwait(first, 1, 40);
-        closeAndAwait(first, 1, 79);
-        nowMillis = Long.MAX_VALUE;
+        sufferOutage();
         closeAndAwait(first, 1, 100);
 
         assertThat(results(30, 80)).isEqualTo(town.results(WINDOW, ArchiverTest::stoppedFrom41To60, 5, 30, 80));
         assertThat(results(81, 100)).hasSize(20);
+    }
+
+    private void sufferOutage() throws Exception {
+        atAddress = null;
+        awaitSaying("Waiting for tick 41");
+        nowMillis = Long.MAX_VALUE;
+        Thread.sleep(Holdings.QUICKEST_ROLLBACK);
+        atAddress = first;
+    }
+
+    @Test
+    void anArchiveThatWasOnlyCutOffHasNotSeenTheShardsStop() throws Exception {
+        nowMillis = 42_000;
+        start();
+        closeAndAwait(first, 1, 40);
+        first.marks = (_, tick) -> tick > 30 && tick <= 60 ? Mark.LEAPT : Mark.WHOLE;
+        sufferOutage();
+        closeAndAwait(first, 1, 100);
+
+        assertRight(10, 40);
+        assertRefused(10, 100, "no shard was running in ticks 41 to 60");
     }
 
     @Test
