@@ -2,6 +2,7 @@ package io.tailwatch.gateway.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.control.QueryBook;
+import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
@@ -79,7 +80,7 @@ final class QueryListing {
     CompletableFuture<?> standing(RoutingContext request) {
         long after = after(request);
         int limit = limit(request);
-        return synced(request)
+        return named(request, queries.sync())
                 .thenApplyAsync(
                         _ -> {
                             QueryBook.Page page = book.standing(after, limit);
@@ -91,12 +92,17 @@ final class QueryListing {
                         encoder);
     }
 
-    /** For an archive, which must also learn of a query that began and ended between two of its requests. */
+    /**
+     * For an archive, which must also learn of a query that began and ended between two of its requests. A cluster's last tick
+     * is fixed as it hands over, so it answers after that too.
+     */
     CompletableFuture<?> history(RoutingContext request) {
         long from = Numbers.tick("from", request.request().getParam("from", "0"));
         long after = after(request);
         int limit = limit(request);
-        return synced(request)
+        Refusal.requireMajority(parts.liveness());
+        CompletableFuture<Void> synced = book.tenure().role() == Tenure.Role.HANDED_OVER ? CompletableFuture.completedFuture(null) : queries.sync();
+        return named(request, synced)
                 .thenApplyAsync(
                         source -> {
                             QueryBook.Page page = book.begunOrEndedSince(from, after, limit);
@@ -114,8 +120,8 @@ final class QueryListing {
                         encoder);
     }
 
-    private CompletableFuture<Source> synced(RoutingContext request) {
-        return queries.sync().thenApply(_ -> {
+    private CompletableFuture<Source> named(RoutingContext request, CompletableFuture<Void> synced) {
+        return synced.thenApply(_ -> {
             Source source = Source.of(parts);
             source.nameIn(request.response());
             return source;
