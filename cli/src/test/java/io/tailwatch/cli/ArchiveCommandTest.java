@@ -3,24 +3,30 @@ package io.tailwatch.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.PositionExport;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.ResultJson;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.Traffic;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Ports;
 import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.Archiver;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,9 +41,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** On the manual clock, with servers in this JVM. */
-@Timeout(120)
+/** With servers in this JVM. */
+@Timeout(240)
 class ArchiveCommandTest {
+    private static final String INCIDENT = "incident --archive @/archive --graph @/g --out @/case ";
+
     @TempDir
     Path folder;
 
@@ -57,15 +65,18 @@ class ArchiveCommandTest {
         }
     }
 
-    private ClientOptions startCluster(String name, int shards) throws IOException {
+    private Server start(String name, String graphName, String options) {
         Run.succeeding(
-                folder,
-                "init --hosts 127.0.0.1:%d --clock manual --window 4 --shards %d --out @/%s"
-                        .formatted(Ports.freeRun(2, 0, 0), shards, name));
-        ClusterFolder cluster = new ClusterFolder(folder.resolve(name));
-        started.add(Server.start(new ServerOptions(
-                cluster.configFile(), 0, folder.resolve("g"), folder.resolve(name + "-data"), 1, null)));
-        return Credentials.clientOptions(cluster);
+                folder, "init --hosts 127.0.0.1:%d --out @/%s %s".formatted(Ports.freeRun(2, 0, 0), name, options));
+        Path config = new ClusterFolder(folder.resolve(name)).configFile();
+        Server server = Server.start(
+                new ServerOptions(config, 0, folder.resolve(graphName), folder.resolve(name + "-data"), 1, null));
+        started.add(server);
+        return server;
+    }
+
+    private ClientOptions optionsOf(String name) throws IOException {
+        return Credentials.clientOptions(new ClusterFolder(folder.resolve(name)));
     }
 
     private TailwatchClient connect(ClientOptions options) {
@@ -88,7 +99,8 @@ class ArchiveCommandTest {
 
     @Test
     void anArchiveReportsWhatItMissedAndGivesABriefQuerysResultsAgain() throws Exception {
-        ClientOptions options = startCluster("a", 2);
+        start("a", "g", "--clock manual --window 4 --shards 2");
+        ClientOptions options = optionsOf("a");
         TailwatchClient client = connect(options);
         List<String> got = new ArrayList<>();
         client.addQuery(new Query(8, 4, 3, "long", List.of(), 0, Query.FOREVER));
@@ -129,23 +141,84 @@ class ArchiveCommandTest {
         }
     }
 
-    /** Runs an archive until it has that tick, and returns what it said. */
-    private List<String> archiveThrough(ClientOptions options, long tick) throws IOException, InterruptedException {
+    @Test
+    void anIncidentSpansASwitchToAnotherMapAndTheArchiveGoesOnAfterARestore() throws Exception {
+        GraphFolder.write(SwitchLoad.rebuilt(graph), folder.resolve("g2"));
+        start("old", "g", "--tick-ms 200 --window 4 --shards 2");
+        Server standby = start("new", "g2", "--standby-of @/old --window 6 --shards 3");
+        ClientOptions old = optionsOf("old");
+        List<URI> both =
+                List.of(old.servers().getFirst(), optionsOf("new").servers().getFirst());
+        var load = new SwitchLoad(connect(old.withServers(both)), new Traffic(graph, Scenario.STEADY, 200, 1, 1), 200);
+        long first = load.await(SwitchLoad::isComputed).tick();
         List<String> said = new CopyOnWriteArrayList<>();
-        Archive archive = new Archive(Files.createDirectories(folder.resolve("archive")));
+        List<ClientOptions> given = new CopyOnWriteArrayList<>(List.of(old));
+        FutureTask<Void> archive = startArchive(given, said);
+
+        long switched =
+                Long.parseLong(Run.succeeding(folder, "switch --to @/new").replaceAll("\\D", ""));
+        long last = load.await(event -> event.tick() > switched && SwitchLoad.isComputed(event))
+                .tick();
+        awaitIncident(archive, "--graph @/g2 --query 0 --from %d --until %d".formatted(first, last));
+
+        List<String> lines = Files.readAllLines(folder.resolve("case/results.jsonl"));
+        assertThat(lines).hasSize((int) (last - first + 1));
+        for (FeedEvent event : load.events) {
+            if (event.tick() >= first && event.tick() <= last && SwitchLoad.isComputed(event)) {
+                assertThat(matchesIn(lines.get((int) (event.tick() - first)).getBytes(UTF_8)))
+                        .isEqualTo(
+                                matchesIn(ResultJson.writeResult(event.results().getFirst())));
+            }
+        }
+
+        load.stop();
+        Run.succeeding(folder, "backup --cluster @/new --out @/backup");
+        standby.close();
+        start("restored", "g2", "--restore @/backup");
+        given.add(optionsOf("restored"));
+        while (said.stream().noneMatch(line -> line.contains("history-3"))) {
+            Thread.sleep(20);
+        }
+        long whole = System.currentTimeMillis() / 200 + 2 * 6;
+        awaitIncident(archive, "--graph @/g2 --query 0 --from %d --until %d".formatted(whole, whole));
+        Run across = Run.of(folder, INCIDENT + "--graph @/g2 --query 0 --from %d --until %d".formatted(last, whole));
+        assertThat(across.err()).contains("is missing ticks");
+    }
+
+    private static JsonNode matchesIn(byte[] result) {
+        return Json.read(result, JsonNode.class).get("matches");
+    }
+
+    private FutureTask<Void> startArchive(List<ClientOptions> clusters, List<String> said) {
         FutureTask<Void> run = new FutureTask<>(() -> {
-            new Archiver(() -> List.of(options), archive, Duration.ofHours(1), said::add).run();
+            new Archiver(
+                            () -> List.copyOf(clusters),
+                            new Archive(folder.resolve("archive")),
+                            Duration.ofHours(1),
+                            said::add)
+                    .run();
             return null;
         });
         Thread thread = Thread.startVirtualThread(run);
-        String incident = "incident --archive @/archive --graph @/g --query %d --from %d --until %d --out @/case";
-        while (said.isEmpty()
-                || Run.of(folder, incident.formatted(8, tick, tick)).exitCode() != 0) {
-            assertThat(run).isNotDone();
-            Thread.sleep(20);
+        started.add(() -> {
+            thread.interrupt();
+            thread.join();
+        });
+        return run;
+    }
+
+    private void awaitIncident(FutureTask<Void> archive, String options) throws InterruptedException {
+        while (Run.of(folder, INCIDENT + options).exitCode() != 0) {
+            assertThat(archive).isNotDone();
+            Thread.sleep(100);
         }
-        thread.interrupt();
-        thread.join();
+    }
+
+    /** Runs an archive until it has that tick, and returns what it said. */
+    private List<String> archiveThrough(ClientOptions options, long tick) throws Exception {
+        List<String> said = new CopyOnWriteArrayList<>();
+        awaitIncident(startArchive(List.of(options), said), "--query 8 --from %d --until %d".formatted(tick, tick));
+        started.removeLast().close();
         return said;
     }
 }

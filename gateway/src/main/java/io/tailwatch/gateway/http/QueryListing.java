@@ -101,7 +101,9 @@ final class QueryListing {
         long after = after(request);
         int limit = limit(request);
         Refusal.requireMajority(parts.liveness());
-        CompletableFuture<Void> synced = book.tenure().role() == Tenure.Role.HANDED_OVER ? CompletableFuture.completedFuture(null) : queries.sync();
+        CompletableFuture<Void> synced = book.tenure().role() == Tenure.Role.HANDED_OVER
+                ? CompletableFuture.completedFuture(null)
+                : queries.sync();
         return named(request, synced)
                 .thenApplyAsync(
                         source -> {

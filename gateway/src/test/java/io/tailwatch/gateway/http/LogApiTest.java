@@ -109,7 +109,8 @@ class LogApiTest {
             assertThat(stream.next()).isEmpty();
         }
         api.get("/v1/positions?from=6").assertRefused(503, "taken over");
-        assertThat(api.get("/v1/queries/history").json().path("fixed_through").asLong()).isEqualTo(5);
+        assertThat(api.get("/v1/queries/history").json().path("fixed_through").asLong())
+                .isEqualTo(5);
 
         api.cluster.book.tenure = new Tenure(Tenure.Role.OWNING, 100, 0, null);
         try (ShardStream stream = reader.open(log, 0, 5, Query.FOREVER)) {

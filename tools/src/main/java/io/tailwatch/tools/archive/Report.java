@@ -1,11 +1,14 @@
 package io.tailwatch.tools.archive;
 
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** What a running archive tells its operator. Thread-safe. */
 final class Report {
     private static final int TICKS_BETWEEN_REPORTS = 60;
+    private static final int MOST_CAUSES = 10;
 
     /** The log keeps two windows of at least this many ticks, and over {@link #SPARE_TICKS} more. */
     private static final int LEAST_WINDOW = 60;
@@ -14,7 +17,7 @@ final class Report {
 
     private final Consumer<String> out;
     private boolean hasBegun;
-    private boolean isWaiting;
+    private final Set<String> causesOfWaiting = new HashSet<>();
     private long reportedTick;
     private long newestTick = -1;
     private long positions;
@@ -29,21 +32,20 @@ final class Report {
     }
 
     synchronized void waiting(String cause) {
-        if (!isWaiting) {
+        if (causesOfWaiting.size() < MOST_CAUSES && causesOfWaiting.add(cause)) {
             say("Waiting for %s: %s".formatted(hasBegun ? "tick " + (newestTick + 1) : "the cluster", cause));
         }
-        isWaiting = true;
     }
 
     synchronized void wrote(int window, long tick, int morePositions, long moreBytes) {
         positions += morePositions;
         bytes += moreBytes;
         newestTick = Math.max(newestTick, tick);
-        if (!hasBegun || isWaiting) {
+        if (!hasBegun || !causesOfWaiting.isEmpty()) {
             say("Archiving from tick %d. If stopped, it loses nothing for %d ticks"
                     .formatted(tick, 2 * Math.max(window, LEAST_WINDOW) + SPARE_TICKS));
             hasBegun = true;
-            isWaiting = false;
+            causesOfWaiting.clear();
             reportedTick = tick;
         } else if (tick >= reportedTick + TICKS_BETWEEN_REPORTS) {
             reportedTick = tick;

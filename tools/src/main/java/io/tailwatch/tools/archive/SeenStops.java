@@ -42,7 +42,9 @@ final class SeenStops {
     boolean explain(Contact.Found found, long tick) throws InterruptedException {
         if (contains(tick) && !contains(tick - 1)) {
             try (ShardStream before = found.reader().open(found.log(), shard, tick - 1, tick - 1)) {
-                if (before.next().filter(earlier -> earlier.mark() == Mark.WHOLE).isEmpty()) {
+                if (before.next()
+                        .filter(earlier -> earlier.mark() == Mark.WHOLE)
+                        .isEmpty()) {
                     forgetFrom(tick);
                 }
             }

@@ -117,7 +117,8 @@ final class ShardFollower {
         }
     }
 
-    private void write(Contact.Found found, PositionWriter writer, ShardTick tick) throws IOException, InterruptedException {
+    private void write(Contact.Found found, PositionWriter writer, ShardTick tick)
+            throws IOException, InterruptedException {
         PositionBatch all = PositionBatch.join(tick.tick(), tick.batches());
         boolean isSuspect = tick.mark() == Mark.LEAPT && !stops.explain(found, tick.tick());
         long bytes = writer.append(isSuspect ? Frame.LEAPT : Frame.POSITIONS, all);
