@@ -90,7 +90,7 @@ final class AddServerCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** The member at this address, if an earlier run has added it, or else the last one there that a restore has left out. */
+    /** The member at this address, if an earlier run has added it, or else the last one there that the cluster does not know. */
     private Optional<Member> recorded(ClusterFolder folder, JsonNode status) throws IOException {
         List<Member> founders = folder.config().members();
         return Stream.concat(folder.members().stream(), folder.everyMember().reversed().stream())

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
-/** Which of a folder's servers are members. The cluster has the last word, since a restore undoes what the folder recorded. */
+/** Which of a folder's servers are members. The cluster has the last word, since the folder may be an older copy. */
 final class Roster {
     private final ClusterFolder folder;
     private final String clusterId;

@@ -101,7 +101,7 @@ public record ClusterFolder(Path path) {
         DurableFiles.replace(retiredMark(id), new byte[0]);
     }
 
-    /** A restore can undo a retirement, and a server that it has left out can be added again. */
+    /** For a server that the folder has wrongly marked as retired. */
     public void reinstate(int id) throws IOException {
         if (Files.deleteIfExists(retiredMark(id))) {
             DurableFiles.sync(path);
