@@ -32,6 +32,11 @@
           <groupId>org.openstreetmap.osmosis</groupId>
           <artifactId>osmosis-osm-binary</artifactId>
         </exclusion>
+        <exclusion>
+          <!-- Its release is too old for the product's own file readers. -->
+          <groupId>commons-io</groupId>
+          <artifactId>commons-io</artifactId>
+        </exclusion>
       </exclusions>
     </dependency>
     <dependency>

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * read beyond doubt is a {@link BadInputException} that names the file, the line and the cause.
  */
 public final class CsvTable implements AutoCloseable {
-    private static final char[] SEPARATORS = {',', ';', '\t'};
+    private static final char[] SEPARATORS = {',', ';', '\t', '|'};
     private static final Pattern ROW_START = Pattern.compile("\n\\d[-+\\d:.TZ]*,");
 
     private final Path file;
@@ -70,7 +70,7 @@ public final class CsvTable implements AutoCloseable {
             throw new BadInputException(file + ": cannot be read: " + PackedFiles.cause(e), e);
         }
         try {
-            if (!nextRecord()) {
+            if (!nextRecord() || (namesItsSeparator() && !nextRecord())) {
                 throw new BadInputException(file + ": the file is empty, but needs a line that names its columns");
             }
         } catch (BadInputException e) {
@@ -82,6 +82,11 @@ public final class CsvTable implements AutoCloseable {
                 .toList();
         headerLine = line;
         marks = Stream.generate(Marks::new).limit(names.size()).toList();
+    }
+
+    /** A line for Excel, such as {@code sep=;}. The header shows the separator too. */
+    private boolean namesItsSeparator() {
+        return String.join("", Objects.requireNonNull(row).getFields()).matches("(?i)sep=\\W*");
     }
 
     /** Opens the file before its first row, with the separator that splits its header into the most names. */

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Decides from its tags whether a way is a road that cars or taxis may use, and whether a node stops them. */
 final class CarRoads {
@@ -29,10 +31,26 @@ final class CarRoads {
     /** These are closed unless a tag lets cars or taxis in. One for all traffic may be meant for walkers. */
     private static final Set<String> CLOSED_KINDS = Set.of("busway", "pedestrian", "track");
 
+    /** These are closed unless a tag names motors or a kind of car. One for all vehicles may be meant for bicycles. */
+    private static final Set<String> PATH_KINDS = Set.of("path", "footway", "cycleway", "bridleway");
+
     // Access keys, narrowest first.
     private static final List<String> CAR_KEYS = List.of("motorcar", "motor_vehicle", "vehicle", "access");
     private static final List<String> VEHICLE_KEYS = CAR_KEYS.subList(0, CAR_KEYS.indexOf("access"));
-    private static final List<String> TAXI_KEYS = List.of("taxi", "psv");
+    private static final List<String> MOTOR_KEYS = CAR_KEYS.subList(0, CAR_KEYS.indexOf("vehicle"));
+
+    /** The keys of each kind of car that may be let in where others are not. */
+    private static final List<List<String>> SOME_CARS = List.of(
+            List.of("taxi", "psv"),
+            List.of("share_taxi"),
+            List.of("rideshare"),
+            List.of("hov"),
+            List.of("carpool"),
+            List.of("car_sharing"),
+            List.of("electric_vehicle"));
+
+    /** What narrows an access key to some lanes, one direction or some hours. */
+    private static final Pattern IN_PART = Pattern.compile("(:(lanes|forward|backward|both_ways|conditional))+");
 
     /** Private roads are not among these: residents and taxis drive there, and their positions need a road. */
     private static final Set<String> CLOSED = Set.of("no", "agricultural", "forestry", "emergency");
@@ -62,7 +80,7 @@ final class CarRoads {
 
     static boolean stopsCars(Map<String, String> nodeTags) {
         String barrier = nodeTags.get("barrier");
-        if (barrier == null || isOpen(nodeTags, TAXI_KEYS).orElse(false)) {
+        if (barrier == null || isOpenToSomeCars(nodeTags)) {
             return false;
         }
         boolean fixed = FIXED_BARRIERS.contains(barrier) && !"rising".equals(nodeTags.get("bollard"));
@@ -73,12 +91,22 @@ final class CarRoads {
 
     static boolean includes(Map<String, String> tags) {
         String kind = tags.getOrDefault("highway", "");
-        boolean forTaxis = isOpen(tags, TAXI_KEYS).orElse(false);
-        boolean open = KINDS.contains(kind)
-                ? forTaxis || isOpen(tags, CAR_KEYS).orElse(true)
-                : CLOSED_KINDS.contains(kind)
-                        && (forTaxis || isOpen(tags, VEHICLE_KEYS).orElse(false));
-        return open && !"yes".equals(tags.get("area"));
+        if (KINDS.contains(kind)) {
+            return isLineFor(tags, isOpen(tags, CAR_KEYS).orElse(true));
+        }
+        if (CLOSED_KINDS.contains(kind)) {
+            return isLineFor(tags, isOpen(tags, VEHICLE_KEYS).orElse(false));
+        }
+        return PATH_KINDS.contains(kind)
+                && isLineFor(tags, isOpen(tags, MOTOR_KEYS).orElse(false));
+    }
+
+    private static boolean isLineFor(Map<String, String> tags, boolean allCars) {
+        return (allCars || isOpenToSomeCars(tags)) && !"yes".equals(tags.get("area"));
+    }
+
+    private static boolean isOpenToSomeCars(Map<String, String> tags) {
+        return SOME_CARS.stream().anyMatch(keys -> isOpen(tags, keys).orElse(false));
     }
 
     /** A number that is lower for greater roads. */
@@ -87,9 +115,9 @@ final class CarRoads {
         return rank < 0 ? KINDS.size() : rank;
     }
 
-    /** As {@link RoadGraph#oneWay}, in the order of the way's nodes. A lane for taxis against the flow makes it two-way. */
+    /** As {@link RoadGraph#oneWay}, in the order of the way's nodes. A lane for some cars against the flow makes it two-way. */
     static int oneWay(Map<String, String> tags) {
-        if (TAXI_KEYS.stream().anyMatch(key -> "no".equals(tags.get("oneway:" + key)))) {
+        if (SOME_CARS.stream().flatMap(List::stream).anyMatch(key -> "no".equals(tags.get("oneway:" + key)))) {
             return RoadGraph.TWO_WAY;
         }
         boolean implied = "motorway".equals(tags.get("highway"))
@@ -97,19 +125,30 @@ final class CarRoads {
         return OneWay.parse(tags.getOrDefault("oneway", implied ? "yes" : "no"));
     }
 
-    /** What the narrowest key that the way has says. Open at some hours, or in one direction, is open. */
+    /** What the narrowest key that the way has says. Open at some hours, in one direction or in one lane is open. */
     private static Optional<Boolean> isOpen(Map<String, String> tags, List<String> keys) {
         for (String key : keys) {
-            for (String suffix : List.of(":conditional", ":forward", ":backward")) {
-                if (!CLOSED.contains(
-                        tags.getOrDefault(key + suffix, "no").split("@", 2)[0].strip())) {
+            for (Map.Entry<String, String> tag : tags.entrySet()) {
+                String name = tag.getKey();
+                if (name.startsWith(key)
+                        && IN_PART.matcher(name.substring(key.length())).matches()
+                        && opens(tag.getValue(), name.endsWith(":conditional"))) {
                     return Optional.of(true);
                 }
             }
             if (tags.containsKey(key)) {
-                return Optional.of(!CLOSED.containsAll(List.of(tags.get(key).split(" *; *", -1))));
+                return Optional.of(opens(tags.get(key), false));
             }
         }
         return Optional.empty();
+    }
+
+    /** A value may list several, each with a condition after "@", and each by lane. */
+    private static boolean opens(String value, boolean conditional) {
+        return Stream.of(value.replaceAll("\\([^)]*\\)", "").split(";", -1))
+                .filter(part -> !conditional || part.contains("@"))
+                .flatMap(part -> Stream.of(part.split("@", 2)[0].split("\\|", -1)))
+                .map(String::strip)
+                .anyMatch(word -> !word.isEmpty() && !CLOSED.contains(word));
     }
 }

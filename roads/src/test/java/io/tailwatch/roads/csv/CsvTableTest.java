@@ -35,6 +35,10 @@ class CsvTableTest {
                 "id;lat;length_m\n1;48,5;12,25\n;;\n2;-3;7\n",
                 ";;\nid;lat;length_m;a, b, c, d, e\n1;48.5;12.3;\n2;-3;7;\n",
                 "\"id\";\"lat\";\"length_m\"\n\"1\";\"48,5\";\"12,3\"\n2;-3;7\n",
+                "sep=,\r\nid,lat,length_m\r\n1,48.5,12.3\r\n2,-3,7",
+                "\uFEFF\"SEP=;\"\nid;lat;length_m\n1;48,5;12,3\n2;-3;7",
+                "sep=|\nid|lat|length_m\n1|48.5|12.3\n2|-3|7",
+                "sep=\t\t\t\nid\tlat\tlength_m\n1\t48.5\t12.3\n2\t-3\t7",
                 "id\tlat\tlength_m\r1\t48.5\t12.3\r2\t-3\t7\r"
             })
     void readsEveryDialectAlike(String text) throws IOException {

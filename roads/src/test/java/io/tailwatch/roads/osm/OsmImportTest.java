@@ -81,9 +81,22 @@ class OsmImportTest {
         "highway=track motorcar=yes, true",
         "highway=track motor_vehicle=agricultural;forestry, false",
         "highway=track access=yes, false",
+        "highway=motorway access=no hov=designated, true",
+        "highway=motorway access=no hov=no, false",
+        "highway=motorway motor_vehicle=no hov:conditional=designated@(Mo-Fr), true",
+        "highway=primary access=no taxi:lanes:forward=|designated, true",
+        "highway=primary access=no psv:lanes=no|, false",
+        "highway=primary access=no access:lanes=no|yes, true",
+        "highway=primary access=no access:backward:conditional=no@(Sa;Su);yes@(Mo), true",
+        "highway=primary access=no motorcar:conditional=no@(Sa;Su), false",
+        "highway=service access=no car_sharing=yes, true",
+        "highway=service access=no hov:minimum=no, false",
+        "highway=cycleway motorcar=destination, true",
+        "highway=cycleway vehicle=yes, false",
+        "highway=footway, false",
         "highway=busway, false"
     })
-    void keepsStreetsThatTaxisMayUse(String tags, boolean kept) throws IOException {
+    void keepsStreetsThatSomeCarsMayUse(String tags, boolean kept) throws IOException {
         way("highway=residential", 1, 2);
         way(tags, 2, 3);
         save("DenseNodes");
