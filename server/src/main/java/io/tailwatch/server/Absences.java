@@ -74,7 +74,7 @@ final class Absences {
             }
         }
         if (groups.leader(Groups.CONTROL).isEmpty()) {
-            found.put(Groups.name(Groups.CONTROL), "has no leader, so streams pause");
+            found.put(Groups.name(Groups.CONTROL), "has no leader, so streams get no ticks");
         }
         for (int group : groups.current(shards).toArray()) {
             List<Integer> absent = groups.absentFrom(group);
