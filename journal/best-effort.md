@@ -19,7 +19,7 @@ One generation seals a tick, so the answer is the same for every region that has
 The others took the restarted server's former claim to lead for a current one, and waited. A region therefore goes on without such a shard until it has sealed the last tick.
 
 Five servers, 5,000 vehicles and 100 queries, with two replicas of two shards killed, on four shared cores: the first tick that closed after the kill had lists for 61 riders, 0.7 s after its close.
-The other 39 were in the lost shards. The first tick whose positions were all saved again was exact.
+The other 39 were in the lost shards. With the wrong guess mended, a second run had one empty tick, which closed 0.2 s after the kill, and was exact from the first tick that both shards took positions for.
 
 ## The rider whose own shard is absent
 
@@ -27,7 +27,7 @@ It gets an empty `incomplete` result with `rider_silent_ticks` null. Three ways 
 
 | Option | Why not |
 | --- | --- |
-| Keep its last path, as if it had fallen silent | The rider then stands while its follower drives on. At 10 m/s the follower's mean distance grows by 75 m in half a minute, and parked cars take its place. A list that drops the follower reads as relief. The client still has the last true one. |
+| Keep its last path, as if it had fallen silent | The rider then stands while its follower drives on. At 10 m/s the follower's mean distance grows by 75 m in half a minute, and parked cars take its place. That is also the exact answer for a silent rider, so it would be no lie, but it soon says less than the last list that the client has. And it needs a second way to read: the dead servers' regions had part of those paths, and a replica serves and keys only sealed ticks. |
 | Use the positions that gateways refuse | A refused attempt must never affect a result. |
 | Read replicas that cannot prove their disks | They seal nothing and take nothing, so they have only that same last path. |
 

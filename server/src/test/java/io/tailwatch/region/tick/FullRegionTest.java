@@ -1,4 +1,5 @@
 package io.tailwatch.region.tick;
+import io.tailwatch.consensus.Groups;
 
 import static io.tailwatch.region.tick.SteppedCores.QUERIES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,6 +58,19 @@ class FullRegionTest {
         TickResults results = cores.follow(0);
         cores.time.advance(Duration.ofMillis(100));
         assertThat(cores.countCertain(results)).isEqualTo(QUERIES);
+        assertThatNoRegionHeldMoreThanHalf(cores);
+    }
+
+    @Test
+    void theKnownVehiclesAreSharedOutWhileAShardIsAbsent() {
+        SteppedCores cores = cluster(Schedule.WALL);
+        cores.voter.leaderless.add(Groups.of(0, 0));
+        cores.crowded = true;
+        assertThat(play(cores, 6)).isZero();
+        TickResults last = cores.follow(Schedule.WALL.lastClosedAt(cores.nowMillis()));
+        cores.time.advance(Duration.ofMillis(100));
+        assertThat(SteppedCores.resultsOf(last))
+                .allMatch(result -> result.sameAnswer(cores.answerWithoutShardZero(result.query(), result.tick())));
         assertThatNoRegionHeldMoreThanHalf(cores);
     }
 
