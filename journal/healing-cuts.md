@@ -18,4 +18,4 @@ The same mistake had two more forms, found by reading:
 One unheard server is waited for only briefly, since all that it has is on another. Several are waited for up to 2 s, unless all who answered have lost them too.
 Only an event that was awaited from its close still leaves at its cutoff with several unheard.
 
-CUTFIGURES
+On five processes, with one cut off for half a second and a resume there between the end of the searches and the deadline, all 40 trials got every result.

@@ -1,9 +1,9 @@
 package io.tailwatch.region.tick;
-import io.tailwatch.consensus.Groups;
 
 import static io.tailwatch.region.tick.SteppedCores.QUERIES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.region.results.TickResults;
