@@ -279,3 +279,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, cause: slow_disk}
             exp_annotations: {summary: 'a gives its work to the others: slow_disk'}
+  - name: a cluster has handed over
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_positions_total{instance="a", outcome="accepted"}', values: 0+100x3 300x6}
+      - {series: 'tailwatch_problems{instance="a"}', values: 0x10}
+      - {series: 'tailwatch_owner{instance="a"}', values: 1x3 0x6}
+    alert_rule_test:
+      - {alertname: TailwatchPositionsStopped, eval_time: 9m}

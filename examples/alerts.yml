@@ -23,6 +23,7 @@ groups:
         expr: >
           sum(max_over_time(tailwatch_positions_total{outcome="accepted"}[1w])) > 0
           unless sum(irate(tailwatch_positions_total{outcome="accepted"}[5m]) and on (instance) tailwatch_problems) > 0
+          unless max(tailwatch_owner) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: No positions are being saved}

@@ -36,6 +36,10 @@ final class ServerGauges {
                 : Math.max(0, now.nowMs() - (now.fixedThrough() + 1) * now.tickMs());
     }
 
+    private static boolean isOwner(ServerStatus now) {
+        return now.tenure().role().equals("owning");
+    }
+
     static void register(
             MeterRegistry registry, Supplier<ServerStatus> status, Core core, Liveness liveness, int self) {
         new JvmMemoryMetrics().bindTo(registry);
@@ -51,8 +55,9 @@ final class ServerGauges {
                 now -> now.servers().stream().filter(peer -> !peer.up()).count());
         gauges.add(
                 "paused.seconds",
-                "How long streams have waited for the control group to begin a tick; 0 on the manual clock",
-                now -> now.clock().equals("manual") ? 0 : gauges.pausedMillis(now) / 1000.0);
+                "How long streams have waited for the control group to begin a tick; 0 on the manual clock, or if it is not the owner",
+                now -> now.clock().equals("manual") || !isOwner(now) ? 0 : gauges.pausedMillis(now) / 1000.0);
+        gauges.add("owner", "0 in a standby, and in a cluster that has handed over", now -> isOwner(now) ? 1 : 0);
         gauges.add(
                 "problems",
                 "Lines in the problems list of /v1/status",
