@@ -118,13 +118,14 @@ final class StatusCommand implements Callable<Integer> {
         JsonNode limit = status.path("tenure").path("limit");
         if (standby.isObject()) {
             long missing = standby.path("ticks_to_whole").asLong();
-            return Optional.of("A standby of cluster %s: %s, %s"
+            return Optional.of("A standby of cluster %s: %s, %s, %s%% of positions off its map"
                     .formatted(
                             standby.path("of").asText(),
                             standby.hasNonNull("lag_ms") ? standby.path("lag_ms") + " ms behind" : "nothing copied yet",
                             standby.path("whole").asBoolean()
                                     ? "whole"
-                                    : "not whole" + (missing > 0 ? " for " + missing + " more ticks" : "")));
+                                    : "not whole" + (missing > 0 ? " for " + missing + " more ticks" : ""),
+                            standby.path("off_map_percent")));
         }
         boolean done = status.path("tenure").path("role").asText().equals("handed_over");
         return Optional.of(limit)

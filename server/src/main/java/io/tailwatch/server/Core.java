@@ -162,7 +162,7 @@ public final class Core implements Admin {
                         queries,
                         memory::queryLimit,
                         log,
-                        this::ready,
+                        () -> ready() && RegionRoom.problems(liveness).findAny().isEmpty(),
                         abroad),
                 registry);
         drainer = new Drainer(new Drainer.Parts(

@@ -2,10 +2,12 @@ package io.tailwatch.server.standby;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.roads.Point;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +26,7 @@ final class Copiers {
     private final Loop loop;
     private final Supplier<Source> source;
     private final LongAdder offTheMap = new LongAdder();
+    private final LongAdder positions = new LongAdder();
     private final Map<Integer, ShardCopier> byShard = new TreeMap<>();
     private long reportedNanos;
 
@@ -36,6 +39,17 @@ final class Copiers {
     /** How many positions were on roads that this cluster's graph lacks. For any thread. */
     long offTheMap() {
         return offTheMap.sum();
+    }
+
+    /** Rounded up. For any thread. */
+    long offMapPercent() {
+        return Math.ceilDiv(100 * offTheMap.sum(), Math.max(1, positions.sum()));
+    }
+
+    /** On a worker. */
+    private void count(long[] points) {
+        positions.add(points.length);
+        offTheMap.add(Arrays.stream(points).filter(point -> point == Point.NONE).count());
     }
 
     void review(long copiedThrough) {
@@ -54,7 +68,7 @@ final class Copiers {
             if (own && !byShard.containsKey(shard)) {
                 byShard.put(
                         shard,
-                        new ShardCopier(parts, loop, source, shard, copiedThrough + 1, this::report, offTheMap::add));
+                        new ShardCopier(parts, loop, source, shard, copiedThrough + 1, this::report, this::count));
             }
         }
         if (parts.platform().nanos() - reportedNanos > REPEAT.toNanos()) {

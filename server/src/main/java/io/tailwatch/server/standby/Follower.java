@@ -45,7 +45,7 @@ public final class Follower {
     }
 
     /**
-     * @param ready whether this server could serve, if the ticks were its cluster's
+     * @param ready whether this server could serve, and every region has room for its paths
      */
     public record Parts(
             Platform platform,
@@ -69,6 +69,7 @@ public final class Follower {
      * @param of the other cluster's id
      * @param lagMs from a tick's close there until it is here; null until one is
      * @param ticksToWhole how many more it needs before a result would be exact
+     * @param offMapPercent of the positions that this server has copied, those on roads that its graph lacks
      * @param whole whether it could take over now at no cost
      */
     public record Status(
@@ -76,6 +77,7 @@ public final class Follower {
             @Nullable Long copiedThrough,
             @Nullable Long lagMs,
             long ticksToWhole,
+            long offMapPercent,
             boolean whole) {}
 
     /** When a tick was first seen to be copied. */
@@ -142,7 +144,7 @@ public final class Follower {
         Source known = source;
         Arrival last = arrival;
         if (copy.through() < 0) {
-            return Optional.of(new Status(copy.source(), null, null, needed, false));
+            return Optional.of(new Status(copy.source(), null, null, needed, 0, false));
         }
         long missing = Math.clamp(wholeFrom(state.lease()) + needed - 1 - copy.through(), 0, Long.MAX_VALUE);
         var schedule = known == null ? parts.config.schedule() : known.schedule();
@@ -153,8 +155,13 @@ public final class Follower {
                 && known != null
                 && lag < Math.max(schedule.tickMillis() / 2, LEAST_LAG_ALLOWED_MILLIS)
                 && parts.ready.getAsBoolean();
-        return Optional.of(
-                new Status(copy.source(), copy.through(), last.tick < 0 ? null : Math.max(0, lag), missing, whole));
+        return Optional.of(new Status(
+                copy.source(),
+                copy.through(),
+                last.tick < 0 ? null : Math.max(0, lag),
+                missing,
+                copiers.offMapPercent(),
+                whole));
     }
 
     /** Of the ticks that the next result would be made from. */

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ final class ShardCopier {
     private final Loop loop;
     private final Supplier<Source> source;
     private final Runnable onProgress;
-    private final LongConsumer offTheMap;
+    private final Consumer<long[]> onPlaced;
     private Progress progress;
     private OtherCluster.@Nullable Feed feed;
     private @Nullable Long failingSinceNanos;
@@ -49,12 +48,12 @@ final class ShardCopier {
             int shard,
             long from,
             Runnable onProgress,
-            LongConsumer offTheMap) {
+            Consumer<long[]> onPlaced) {
         this.parts = parts;
         this.loop = loop;
         this.source = source;
         this.onProgress = onProgress;
-        this.offTheMap = offTheMap;
+        this.onPlaced = onPlaced;
         progress = new Progress(source.get().id(), shard, from, from - 1, -1);
         later(Duration.ZERO, this::read);
     }
@@ -103,8 +102,7 @@ final class ShardCopier {
     /** On a worker. */
     private Batch place(PositionBatch batch) {
         long[] points = parts.graph().points(batch.edgeIds(), batch.offsetsDm());
-        offTheMap.accept(
-                Arrays.stream(points).filter(point -> point == Point.NONE).count());
+        onPlaced.accept(points);
         return new Batch(batch.vehicles(), points);
     }
 

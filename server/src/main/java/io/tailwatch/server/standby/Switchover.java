@@ -141,15 +141,18 @@ public final class Switchover {
                     Stage.FOLLOWING,
                     status.ticksToWhole() > 0
                             ? "it needs %d more ticks to be whole".formatted(status.ticksToWhole())
-                            : "it is %d ms behind".formatted(status.lagMs())));
+                            : "it is %d ms behind, or status shows a problem".formatted(status.lagMs())));
         }
         List<String> urls = parts.liveness().members().stream()
                 .map(member -> member.url(parts.abroad().tls()))
                 .toList();
+        String offMap = status.offMapPercent() == 0
+                ? ""
+                : ", and its map has no place for %d%% of the positions".formatted(status.offMapPercent());
         var claim = new Switch.Claim(source.id(), parts.config().clusterId(), urls, null);
         return inTime(source.calls().ask(source.description(), claim))
                 .handle((tick, failure) -> failure == null
-                        ? new Switch.Report(Stage.HANDING_OVER, tick, "it is to take over at tick " + tick)
+                        ? new Switch.Report(Stage.HANDING_OVER, tick, "it is to take over at tick " + tick + offMap)
                         : report(Stage.STUCK, "the other cluster sets no limit: " + causeOf(failure)));
     }
 
