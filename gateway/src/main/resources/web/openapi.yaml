@@ -21,7 +21,7 @@ paths:
           description: Batches of positions.bin. Each tick ends with an empty one.
           headers:
             Tailwatch-Cluster: {description: The cluster's id. Lists of all queries have it too., schema: {type: string}}
-            Tailwatch-History: {description: 'Changes when the cluster is founded, is restored or accepts a loss.', schema: {type: string}}
+            Tailwatch-History: {description: 'Names the founding of the cluster, and never changes.', schema: {type: string}}
           content: {application/octet-stream: {}}
         default: {$ref: '#/components/responses/Error'}
     post:
@@ -798,8 +798,8 @@ components:
         retired: {type: array, items: {type: integer}, description: The servers that have left for good.}
         survives_zone_loss: {type: boolean, description: Whether every group would now keep a majority without any one zone.}
         cluster_id: {type: string}
-        history: {type: [string, 'null'], description: Opaque. It is the same for the whole life of a cluster.}
-        restored_ms: {type: integer, format: int64, description: 'When the cluster was restored, or 0.'}
+        history: {type: [string, 'null'], description: 'Names the founding of the cluster, and never changes.'}
+        restored_ms: {type: integer, format: int64, description: 'When an earlier release last restored the cluster in place, or 0.'}
         graph: {type: string, description: The fingerprint of the graph's files.}
         tenure: {$ref: '#/components/schemas/Tenure'}
         standby:

@@ -57,7 +57,8 @@ final class ConflictRation {
     }
 
     /** What the sender may learn of the outcomes that the table gave. */
-    Outcomes disclose(long sender, PackedPositions batch, Outcomes found) {
+    Outcomes disclose(long from, PackedPositions batch, Outcomes found) {
+        long sender = from & ~PositionLog.APART;
         long now = nanos.getAsLong();
         boolean stranger = sender != PositionLog.TRUSTED;
         if (!found.any(ConflictRation::compares) && !(stranger && ledgers.containsKey(sender))) {

@@ -14,6 +14,9 @@ public interface PositionLog {
     /** A standby's own servers. They alone save in the ticks that are not their cluster's. Tokens get odd numbers. */
     long COPIER = 2;
 
+    /** Added to a sender that floods, so that its positions share no batch, and so no newcomers' ration, with others'. */
+    long APART = 4;
+
     /** A saved position. */
     record Saved(long tick, long point) {}
 

@@ -23,7 +23,7 @@ class ConflictRationTest {
     @Test
     void anyNumberOfTokensKeepToTheRoomAndWithholdNothingFromAFleetThatReportsTwiceATick() {
         for (; tick < 250; tick++) {
-            for (long stranger = 11; stranger < 31; stranger += 2) {
+            for (long stranger = 11; stranger < 91; stranger += 8) {
                 told(stranger, CONFLICT, FLEET);
                 assertThat(rations.accounts()).isLessThanOrEqualTo(room);
             }

@@ -179,6 +179,14 @@ class GuessingTest {
         assertThat(answered).isEqualTo(50 * 20);
     }
 
+    @Test
+    void aSenderThatIsKeptApartHasNoSecondRation() {
+        long tick = cluster.tick() + 1;
+        save(0, tick, PLACE);
+        long answered = answered(save(0, tick, offsets(0, 400)));
+        assertThat(answered(send(OWNER | PositionLog.APART, 0, tick, offsets(0, 400)))).isLessThan(answered / 10);
+    }
+
     /** Returns the tick in which the owner has saved the fleet. */
     private long fillWithFleet() {
         cluster.shardVehicles = FLEET / 3 + 500L;
@@ -189,7 +197,7 @@ class GuessingTest {
 
     /** Each is the first of its sender and vehicle, and so takes a ration. */
     private long conflictsAnsweredToFiveStrangers(long tick) {
-        return LongStream.range(STRANGER, STRANGER + 5)
+        return LongStream.iterate(STRANGER, sender -> sender + 8).limit(5)
                 .map(sender -> answered(sendFleet(sender, tick, 0)))
                 .sum();
     }

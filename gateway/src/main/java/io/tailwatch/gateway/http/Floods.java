@@ -40,11 +40,10 @@ final class Floods {
         double bytes;
         long atNanos;
         long bytesInFlight;
-    }
 
-    /** The shares of a body's positions that were saved, and that were refused through their sender's fault. */
-    interface Verdict {
-        void is(double saved, double wasted);
+        boolean owesMuch() {
+            return bytes > MOST_DEBT_BYTES / 8.0;
+        }
     }
 
     private final LongSupplier nanos;
@@ -82,8 +81,8 @@ final class Floods {
                 Objects.requireNonNullElse(standing.get(), Standing.NEW));
         synchronized (this) {
             Debt debt = debtOf(sender);
-            // Once it owes a little, what it has under way is taken to be wasted too.
-            if (debt.bytes > MOST_DEBT_BYTES / 8.0 && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
+            // What such a sender has under way is taken to be wasted too.
+            if (debt.owesMuch() && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
                 return null;
             }
             debt.bytesInFlight += bytes;
@@ -107,24 +106,33 @@ final class Floods {
         private final Debt debt;
         private final Attribute<Standing> standing;
         private final long statedBytes;
+        private final boolean suspect;
+        private volatile int bytes;
 
         private Pass(Debt debt, Attribute<Standing> standing, long statedBytes) {
             this.debt = debt;
             this.standing = standing;
             this.statedBytes = statedBytes;
+            suspect = standing.get() == Standing.WASTING || debt.owesMuch();
         }
 
-        /** For its body, which had this size once it was unpacked. */
-        Verdict of(int bytes) {
-            return (saved, wasted) -> {
-                double owed = bytes * (wasted - CREDIT * saved);
-                if (owed != 0) {
-                    standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
-                }
-                synchronized (Floods.this) {
-                    debt.bytes = Math.clamp(debt.bytes + owed, 0, 1.25 * MOST_DEBT_BYTES);
-                }
-            };
+        boolean isSuspect() {
+            return suspect;
+        }
+
+        void unpackedTo(int size) {
+            bytes = size;
+        }
+
+        /** Takes the shares of its positions that were saved, and that were refused through their sender's fault. */
+        void settle(double saved, double wasted) {
+            double owed = bytes * (wasted - CREDIT * saved);
+            if (owed != 0) {
+                standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
+            }
+            synchronized (Floods.this) {
+                debt.bytes = Math.clamp(debt.bytes + owed, 0, 1.25 * MOST_DEBT_BYTES);
+            }
         }
 
         void end() {
