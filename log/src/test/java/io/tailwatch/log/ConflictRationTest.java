@@ -28,7 +28,7 @@ class ConflictRationTest {
                 assertThat(rations.accounts()).isLessThanOrEqualTo(room);
             }
             assertThat(told(OWNER, ACCEPTED, FLEET) + told(OWNER, CONFLICT, FLEET))
-                    .isEqualTo(2 * FLEET.length);
+                    .isEqualTo(2L * FLEET.length);
             rations.sweep();
         }
     }
