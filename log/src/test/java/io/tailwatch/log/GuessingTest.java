@@ -184,7 +184,8 @@ class GuessingTest {
         long tick = cluster.tick() + 1;
         save(0, tick, PLACE);
         long answered = answered(save(0, tick, offsets(0, 400)));
-        assertThat(answered(send(OWNER | PositionLog.APART, 0, tick, offsets(0, 400)))).isLessThan(answered / 10);
+        assertThat(answered(send(OWNER | PositionLog.APART, 0, tick, offsets(0, 400))))
+                .isLessThan(answered / 10);
     }
 
     /** Returns the tick in which the owner has saved the fleet. */
@@ -197,7 +198,8 @@ class GuessingTest {
 
     /** Each is the first of its sender and vehicle, and so takes a ration. */
     private long conflictsAnsweredToFiveStrangers(long tick) {
-        return LongStream.iterate(STRANGER, sender -> sender + 8).limit(5)
+        return LongStream.iterate(STRANGER, sender -> sender + 8)
+                .limit(5)
                 .map(sender -> answered(sendFleet(sender, tick, 0)))
                 .sum();
     }

@@ -1,0 +1,31 @@
+# One sender's flood
+
+**Problem.** Beside a fleet of 20,000, a second sender posted 3M new ids a second for 25 s. The leaders refused them for memory, but only after each body had been read, decoded, split and sent on, and each
+refusal was listed in a reply of 2.6 MB. That took the cores from everyone. Both senders had no token and one address, as they would behind a proxy or with a shared token.
+
+**Design.** `Floods` keeps a debt for each sender, and a debtor's body is dropped as it comes. [The manual](../docs/memory.md#a-flood) has the rule. A suspect's positions that are still read travel in batches of their own.
+
+| Option | Why not |
+| --- | --- |
+| A rate for each token | Needs a setting, and does nothing for a shared token or none |
+| Count `late` and `unavailable` as waste | After a fault every honest sender has a backlog of those, and its current positions would be turned away |
+| Mark only the connection | A flood has hundreds, and each would get a full body through first |
+| A window of bytes in flight that grows with saved ones | Senders that fail over to another server would start small just when requests hang |
+| Sample a body's vehicles against known ones | The gateway would have to learn them from every good request |
+
+These were reasoned, and not built.
+
+**Measured.** Three servers with heaps of 512 MB and both senders shared four cores of a busy machine. One run a row, watched for 40 s.
+
+| Version | Flood | The good sender's positions not saved | Results exact and on time |
+| --- | --- | ---: | ---: |
+| Release 0.4.0 | 3M a second | 4.8% | 58.8% |
+| A debt, with 512 KiB forgiven a second | The same | 1.8% | 87.2% |
+| 256 KiB, and bytes in flight counted from a debt of 512 KiB | The same | 0 | 97.5% |
+| | The same, with the memory already full | 0 | 100% |
+| | 1M a second in batches of the good sender's size | 0 | 100% |
+
+In the last row a newcomer that came each second was still refused in 8 of 39. It shared a batch with the flood, which took the reserve. Hence the batches apart.
+
+**What is left.** A flood's first vehicles are valid and there is room for them, so the fleet grows eightfold in a second or two. The results that were not exact fell there. A flood of positions for closed ticks is still decoded, and bounded
+only at the leaders. A sender that changes its headers for each request gets past, and meets those same limits.
