@@ -1,5 +1,7 @@
 # An archive, and an incident's results
 
+> **Partly overturned.** Each shard and the queries have files of their own, and the cluster says where its log begins. See [archive-by-shard](archive-by-shard.md).
+
 ## The problem
 
 Positions leave the log after 225 ticks, and a result needs 119 of them, so there were about 100 s in which to save the evidence of an incident. The city's export is 32 MB a second, or 2.8 TB a day.

@@ -1,5 +1,7 @@
 # After a restore of volume snapshots, `incident` gave another rider's results
 
+> **Overturned.** The archive compares no ticks. The cluster marks those that it leapt over, and `incident` refuses them. See [archive-by-shard](archive-by-shard.md).
+
 Found by an independent check, by a model that wrote none of the product. A query's id went to another rider after the snapshots. For ticks well after the restore, `incident` wrote that rider's results and exited with 0.
 
 **Cause.** The archive knew a restore only by `history`, which snapshots of one moment leave as it was. It asked only for the queries that had changed, so it never heard that the old one stood again.

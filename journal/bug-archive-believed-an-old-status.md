@@ -1,5 +1,7 @@
 # On the manual clock, an old status made an archive answer for ticks from before a restore
 
+> **Overturned.** A restore is another cluster, which says where its ticks begin. See [archive-by-shard](archive-by-shard.md).
+
 Found by reading, and shown with a scripted cluster only. After a restore, an archive notes the current tick as the first that this history served, and `incident` refuses earlier ones.
 
 **Cause.** On the manual clock that tick came from `/v1/status`, which is old on a server that is cut off or catching up. With a status at tick 1 and the cluster at 20,

@@ -1,5 +1,7 @@
 # After an old backup was restored, the archive stalled in silence
 
+> **Overturned.** A restore is another cluster, which says where its ticks begin. See [archive-by-shard](archive-by-shard.md).
+
 Status: fixed.
 
 Found by an independent check, by a model that wrote none of the product. The backup was a week old. A minute after the start the archive stopped writing, and the live ticks left the cluster unarchived.

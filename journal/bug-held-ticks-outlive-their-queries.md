@@ -1,5 +1,7 @@
 # While a shard is away, a busy cluster keeps ticks for the archive but forgets their queries
 
+> **Gone.** The archive reads the queries without waiting for any shard. See [archive-by-shard](archive-by-shard.md).
+
 Status: open. No fix has been tried.
 
 **Found by** an independent check by a model that wrote none of the product, in two runs of two.

@@ -1,5 +1,7 @@
 # On the manual clock, `incident` gave the lost history for ticks that were served again
 
+> **Overturned.** A restore is another cluster, which says where its ticks begin. See [archive-by-shard](archive-by-shard.md).
+
 Status: fixed.
 
 Found by an independent check, by a model that wrote none of the product. A restored cluster closed 30 ticks a second time, with another rider under a query's id, before the archive came back. `incident` wrote the first rider's results for them, and exited with 0.

@@ -1,5 +1,7 @@
 # An archive that was first started after a restore gave wrong evidence
 
+> **Overturned.** A restore is another cluster, which says where its ticks begin. See [archive-by-shard](archive-by-shard.md).
+
 **Found by** reading, and then shown on real processes.
 
 **How it showed.** A subscriber had exact matches in ticks between a backup and its restore. An archive was started after the restore, and `incident` wrote `no_path` for those ticks and exited with 0.

@@ -26,7 +26,7 @@ final class Following {
     private Origin origin;
 
     Following(Archive archive, Contact.Found found, Report report, InstantSource clock) throws IOException {
-        contact = new Contact(found);
+        contact = new Contact(found, report);
         folder = archive.folderOf(found.log());
         origin = folder.origin();
         renew(found);

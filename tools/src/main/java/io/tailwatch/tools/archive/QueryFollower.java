@@ -63,7 +63,7 @@ final class QueryFollower {
 
     /** Until it has the last tick of a cluster that has handed over. */
     void follow() throws IOException, InterruptedException {
-        contact.persistIn(_ -> {
+        contact.persistIn("the queries", _ -> {
             listedThrough = -1;
             while (through < lastTick(contact.latest().log())) {
                 overtaken.drainPermits();
@@ -111,9 +111,17 @@ final class QueryFollower {
         listedThrough = Math.max(0, fixed);
         long own = Math.min(fixed, lastSurelyOwn(found.log()));
         if (own > through) {
-            writer.append(through + 1, own);
+            writer.append(through >= 0 ? through + 1 : Math.min(own, firstOfInterest(found.log(), pages)), own);
             through = own;
         }
+    }
+
+    /** A founder's tenure begins with tick 0, but it did not serve those that a successor with longer ticks will. */
+    private static long firstOfInterest(LogDescription log, List<Page> pages) {
+        return pages.stream()
+                .flatMap(page -> page.queries().stream())
+                .mapToLong(query -> query.standing().firstTick())
+                .reduce(log.oldestTick(), Math::min);
     }
 
     /** A cluster may have handed over since it was described, and then go on to copy its successor's queries. */

@@ -56,7 +56,7 @@ final class ShardFollower {
 
     /** Until the cluster has handed over. */
     void followThePresent() throws IOException, InterruptedException {
-        contact.persistIn(found -> {
+        contact.persistIn("shard " + shard, found -> {
             // An election is soon over, and a hole costs two more files.
             for (long askedAgainFor = -1; !read(found, askedAgainFor == next); ) {
                 askedAgainFor = next;
@@ -130,7 +130,7 @@ final class ShardFollower {
     void fillHoles() throws IOException, InterruptedException {
         while (!hasEnded || !awaited.runs().isEmpty()) {
             contact.awaitRenewal();
-            contact.persistIn(found -> {
+            contact.persistIn("shard " + shard, found -> {
                 for (Run hole : awaited.runs()) {
                     fill(found, hole);
                 }

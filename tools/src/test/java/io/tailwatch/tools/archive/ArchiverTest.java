@@ -438,6 +438,33 @@ class ArchiverTest {
     }
 
     @Test
+    void aRestoreWithLongerTicksHasLowerOnesThatAreItsOwn() throws Exception {
+        first.oldestTick = 200;
+        first.marks = (_, tick) -> tick < 200 ? Mark.GONE : Mark.WHOLE;
+        first.queries = List.of(query(5, 190, null));
+        start();
+        closeAndAwait(first, 1, 220);
+        MockCluster restored = successor(town, WINDOW, 110, 110);
+        restored.queries = List.of(query(5, 110, null));
+        atAddress = restored;
+        closeAndAwait(restored, 2, 140);
+
+        assertRight(124, 140);
+        assertRight(214, 220);
+    }
+
+    @Test
+    void saysSoIfItGetsPositionsButNoQueries() throws Exception {
+        first.listsQueries = false;
+        first.closed = 40;
+        start();
+
+        awaitSaying("does not give the queries");
+
+        assertRefused(20, 30, "missing ticks 20 to 30");
+    }
+
+    @Test
     void ticksThatTwoClustersServedAreAnsweredOnlyByName() throws Exception {
         first.clock = "manual";
         start();

@@ -31,6 +31,8 @@ final class MockCluster {
     volatile String predecessor;
     volatile LogDescription.Tenure tenure = new LogDescription.Tenure("owning", 0L, 0L, null);
     volatile long closed = -1;
+    volatile long oldestTick;
+    volatile boolean listsQueries = true;
     volatile long forgottenThrough = -1;
     volatile List<ListedQuery> queries = List.of();
     volatile LongFunction<PositionBatch> positions;
@@ -72,7 +74,7 @@ final class MockCluster {
                 500,
                 clock,
                 closed,
-                0,
+                oldestTick,
                 tenure,
                 List.of(),
                 Collections.nCopies(shards, null));
@@ -84,6 +86,9 @@ final class MockCluster {
         if (path.startsWith("/v1/log/shards/")) {
             stream(exchange, Integer.parseInt(path.replaceAll(".*/", "")), isHere);
             return;
+        }
+        if (!listsQueries && path.startsWith("/v1/queries")) {
+            throw new IOException("no control leader");
         }
         long fixed = closed;
         byte[] body = Json.write(
