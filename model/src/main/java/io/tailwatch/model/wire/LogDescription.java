@@ -57,6 +57,8 @@ public record LogDescription(
     }
 
     /**
+     * Where a successor is to take over.
+     *
      * @param tick the first that is the successor's. It is final once the cluster has handed over.
      * @param urls where the successor can be reached, if that is known
      */

@@ -97,7 +97,7 @@ public final class ShardTickCodec {
         if (buffer.capacity() < bytes) {
             buffer = littleEndian(bytes + bytes / 8);
         }
-        in.readFully(buffer.array(), 0, bytes);
+        in.readFully(buffer.array(), buffer.arrayOffset(), bytes);
         return buffer.clear().limit(bytes);
     }
 

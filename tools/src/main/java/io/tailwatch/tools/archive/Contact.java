@@ -52,7 +52,8 @@ final class Contact {
             } catch (ClientException failure) {
                 failures = System.nanoTime() - began > LONGEST_VAIN_ATTEMPT.toNanos() ? 1 : failures;
                 if (failures == FAILURES_TO_REPORT) {
-                    report.say("The cluster answers, but does not give %s: %s".formatted(subject, failure.getMessage()));
+                    report.say(
+                            "The cluster answers, but does not give %s: %s".formatted(subject, failure.getMessage()));
                 }
                 awaitRenewal();
             }
