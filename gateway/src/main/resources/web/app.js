@@ -1,6 +1,5 @@
 // Starts the page, and shows what its address names.
 
-import { persist, status } from './api.js';
 import { ClusterView } from './cluster.js';
 import { byId, showError } from './dom.js';
 import { IncidentView } from './incident.js';
@@ -17,7 +16,6 @@ let starting = new AbortController();
 async function start() {
   starting.abort();
   const { signal } = (starting = new AbortController());
-  await persist(status, signal, showError);
   if (views) {
     roads.redraw();
   } else {

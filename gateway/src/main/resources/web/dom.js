@@ -1,6 +1,6 @@
 // Small pieces of the page. Everything from a server or a user goes in as text, never as markup.
 
-import { Refusal } from './servers.js';
+import { hasToken, Refusal } from './servers.js';
 
 const PALETTE = [
   '#ff6b8b', '#ffc857', '#4ecdc4', '#b78cff', '#7bd84f', '#ff9350', '#5ad1ff', '#f78fe0', '#c9d66b', '#8fa3ff',
@@ -31,11 +31,14 @@ export function meter(share, fill, text) {
   return made;
 }
 
-/** A refused token brings the form back. A failure with no reply has only the browser's words, which say nothing. */
+/**
+ * A refused token brings the form back, and having none yet is no error. A failure with no reply has only the browser's
+ * words, which say nothing.
+ */
 export function showError(error) {
   if (error?.name === 'AbortError') return;
   const unanswered = error && !(error instanceof Refusal);
-  byId('error').hidden = !error;
+  byId('error').hidden = !error || (error.status === 401 && !hasToken());
   setText('error', unanswered ? 'No server answers. Trying again…' : error?.message ?? '');
   if (error?.status === 401 || error?.status === 403) byId('sign-in').hidden = false;
 }

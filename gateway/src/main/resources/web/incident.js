@@ -36,9 +36,9 @@ export class IncidentView {
     byId('incident').hidden = !this.#incident;
     this.#layer.clearLayers();
     if (!this.#incident) return;
-    const { query, from, until, rider } = this.#incident;
+    const { query, from, until, tickMs, rider } = this.#incident;
     setText('incident-rider', `Rider ${rider.vehicle}`);
-    setText('incident-query', `query ${query}, ticks ${from} to ${until}`);
+    setText('incident-query', `query ${query}, ${tickMs ? `${timeOf(from, tickMs)} to ${timeOf(until, tickMs)}` : `ticks ${from} to ${until}`}`);
     Object.assign(byId('incident-tick'), { min: 0, max: until - from }).value = until - from;
     this.#frame();
     this.#draw();
@@ -46,7 +46,7 @@ export class IncidentView {
 
   /** The rider's whole way is faint. The window that ends at the chosen tick is drawn as the live view draws it. */
   #draw() {
-    const { from, window, rider, matches } = this.#incident;
+    const { from, window, tickMs, rider, matches } = this.#incident;
     const tick = from + Number(byId('incident-tick').value);
     const inWindow = ({ ticks, places }) => places.filter((_, i) => ticks[i] > tick - window && ticks[i] <= tick);
     const present = matches
@@ -62,7 +62,7 @@ export class IncidentView {
     this.#drawPath(inWindow(rider), { color: '#fff', weight: 9, opacity: 0.85 }, element('span', silent ? '' : 'rider-dot'), 2000);
     present.toReversed().forEach((match) =>
       this.#drawPath(inWindow(match), { color: colour(match.number - 1), weight: 3 }, mark(match), 1000 - match.rank));
-    setText('incident-time', `Tick ${tick}`);
+    setText('incident-time', `Tick ${tick}${tickMs ? `, ${timeOf(tick, tickMs)}` : ''}`);
     byId('incident-matches').replaceChildren(...present.map((match) => element('tr', '',
       element('td', '', mark(match)),
       element('td', 'id', match.vehicle,
@@ -79,11 +79,14 @@ export class IncidentView {
   }
 }
 
+/** An incident may be read days later, and in another zone. */
+const timeOf = (tick, tickMs) => new Date(tick * tickMs).toLocaleString([], { dateStyle: 'medium', timeStyle: 'long' });
+
 const mark = ({ rank, number }) => badge(rank, colour(number - 1));
 
 /** Throws if the text is no such file. The rider comes first in it, and then the longest listed. */
 function read(text) {
-  const { query_text: query, from_tick: from, until_tick: until, window, features } = JSON.parse(text);
+  const { query_text: query, from_tick: from, until_tick: until, window, tick_ms: tickMs, features } = JSON.parse(text);
   const [rider, ...matches] = features.map(({ properties, geometry }, number) => ({
     number,
     vehicle: String(properties.vehicle_text),
@@ -95,5 +98,5 @@ function read(text) {
     places: (geometry?.type === 'Point' ? [geometry.coordinates] : geometry?.coordinates ?? []).map(([lon, lat]) => L.latLng(lat, lon)),
   }));
   if (!rider || ![from, until, window].every(Number.isInteger)) throw new TypeError('not an incident');
-  return { query, from, until, window, rider, matches };
+  return { query, from, until, window, tickMs, rider, matches };
 }

@@ -1,6 +1,7 @@
 // The table of a rider's matches, and how long each has been in it.
 
 import { badge, byId, colour, element, meter } from './dom.js';
+import { clock } from './servers.js';
 import { ALARMING_SILENCE_TICKS, duration } from './verdict.js';
 
 /** A fault or a reconnect hides a few ticks, in which a sum over the whole window hardly moves. */
@@ -11,24 +12,23 @@ export class Stays {
   #byVehicle = new Map();
   #lastWholeTick = -Infinity;
 
-  update({ tick, reason, matches }) {
+  update({ tick, reason, matches }, window) {
     // An incomplete list is no evidence that a vehicle has left, or that it was not there before.
     const whole = reason !== 'incomplete';
     const continues = tick - this.#lastWholeTick - 1 <= BRIDGED_TICKS;
     if (!continues) this.#byVehicle.forEach((stay) => Object.assign(stay, { since: tick, atLeast: true }));
-    if (whole) {
-      this.#lastWholeTick = tick;
+    if (whole) this.#lastWholeTick = tick;
+    if (whole || !continues) {
       const listed = new Set(matches.map(({ vehicle }) => vehicle));
       this.#byVehicle = new Map([...this.#byVehicle].filter(([vehicle]) => listed.has(vehicle)));
     }
-    const ranked = matches.map((match, index) => {
+    return matches.map((match, index) => {
       if (!this.#byVehicle.has(match.vehicle)) {
         this.#byVehicle.set(match.vehicle, { since: tick, atLeast: !continues, shade: this.#freeShade() });
       }
       const { since, atLeast, shade } = this.#byVehicle.get(match.vehicle);
-      return { ...match, rank: index + 1, colour: colour(shade), ticks: tick - since + 1, atLeast };
+      return { ...match, rank: index + 1, colour: colour(shade), ticks: tick - since + 1, atLeast, window };
     });
-    return ranked;
   }
 
   #freeShade() {
@@ -50,14 +50,14 @@ export class MatchTable {
     this.#highlight = highlight;
   }
 
-  show(matches, status) {
+  show(matches) {
     const body = byId('matches');
     const rows = new Map(matches.map(({ vehicle }) => [vehicle, this.#rows.get(vehicle) ?? this.#newRow(vehicle)]));
     const inUse = [...body.rows].find((row) => row.contains(document.activeElement) || getSelection().containsNode(row, true));
     const lostFocus = body.contains(document.activeElement) && ![...rows.values()].includes(inUse);
     this.#rows.forEach((row, vehicle) => rows.has(vehicle) || row.remove());
     this.#rows = rows;
-    matches.forEach((match) => fill(rows.get(match.vehicle), match, status));
+    matches.forEach((match) => fill(rows.get(match.vehicle), match));
     // Moving a row takes its focus away, so the others move round the one in use.
     const order = [...rows.values()];
     const fixed = order.indexOf(inUse);
@@ -89,13 +89,14 @@ export class MatchTable {
   }
 }
 
-function fill(row, match, status) {
+function fill(row, match) {
   const [rank, id, gap, stay] = row.cells;
+  const { window = clock().window } = match;
   const silent = match.silent_ticks >= ALARMING_SILENCE_TICKS;
   rank.replaceChildren(badge(match.rank, match.colour));
-  id.lastChild.textContent = silent ? `silent for ${duration(match.silent_ticks, status)}` : '';
-  gap.textContent = `${Math.round(match.score_m / status.window).toLocaleString('en')} m`;
+  id.lastChild.textContent = silent ? `silent for ${duration(match.silent_ticks)}` : '';
+  gap.textContent = `${Math.round(match.score_m / window).toLocaleString('en')} m`;
   gap.title = `Score ${match.score_m} m`;
-  const time = (match.atLeast ? '≥ ' : '') + duration(match.ticks, status);
-  stay.replaceChildren(meter(match.ticks / status.window, match.colour, time));
+  const time = (match.atLeast ? '≥ ' : '') + duration(match.ticks);
+  stay.replaceChildren(meter(match.ticks / window, match.colour, time));
 }

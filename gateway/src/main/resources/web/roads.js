@@ -1,9 +1,12 @@
 // The base map: the graph's own roads, so the page needs no outside tiles.
 
-import { call, persist } from './api.js';
+import { call, persist, status } from './api.js';
 import { byId, showError } from './dom.js';
+import { setting } from './memory.js';
+import { pause } from './servers.js';
 
 const MAX_ZOOM = 19;
+const RELOAD_PATIENCE_MS = 1000;
 
 const RoadLayer = L.GridLayer.extend({
   createTile({ z, x, y }, done) {
@@ -32,9 +35,14 @@ function draw(canvas, { side, lines }, zoom) {
   pen.stroke();
 }
 
+/** A reload waits for no server, since it may have an alarm to bring back. */
 export async function createMap(signal) {
-  const { south, west, north, east } = await persist(() => call('v1/map/bounds'), signal, showError);
+  const ask = () => status().then(() => call('v1/map/bounds'));
+  setting.bounds = await (setting.bounds
+    ? Promise.race([ask().catch(() => null), pause(RELOAD_PATIENCE_MS)]).then((asked) => asked ?? setting.bounds)
+    : persist(ask, signal, showError));
   signal.throwIfAborted();
+  const { south, west, north, east } = setting.bounds;
   const bounds = L.latLngBounds([south, west], [north, east]);
   const map = L.map(byId('map'), { maxZoom: MAX_ZOOM, zoomControl: false, attributionControl: false });
   map.fitBounds(bounds);

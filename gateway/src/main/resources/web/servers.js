@@ -1,5 +1,7 @@
 // Which of the cluster's servers the page talks to, and what time it is there.
 
+import { setting } from './memory.js';
+
 const TOKEN = 'tailwatch-token';
 const STATUS_TIMEOUT_MS = 2500;
 const HEAD_START_MS = 300;
@@ -13,9 +15,8 @@ const LEAST_STEP_MS = 250;
 let current = '';
 let leaving = new AbortController();
 let members = [];
-let clockOffsetMs;
+let clockOffsetMs = setting.clock?.offsetMs;
 let asking = null;
-let cluster;
 let skewMs = Date.now() - performance.now();
 let startMs = skewMs;
 
@@ -45,9 +46,15 @@ export const isPassing = (error) => !(error instanceof Refusal) || error.status 
 export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
-/** As of the latest status. Behind a load balancer, another cluster can take its place. */
-export const clusterId = () => cluster;
 export const serverNow = () => now() + (clockOffsetMs ?? 0);
+/** Ticks and the window as of the latest status, which may be from before a reload. A successor can have another window. */
+export const clock = () => setting.clock;
+
+/** By the clock, since a status that was asked for before the page was frozen can come long after. */
+export function closedTick() {
+  const { clock: kind, fixed_through: fixed, close_delay_ms: delayMs, tick_ms: tickMs } = clock();
+  return kind === 'manual' ? fixed : Math.floor((serverNow() - delayMs) / tickMs) - 1;
+}
 
 /** Ids have 63 bits and JavaScript's numbers 53, so ids are read as strings. */
 export const parse = (json) => JSON.parse(json.replace(/"(query|rider|vehicle)":(\d+)/g, '"$1":"$2"'));
@@ -84,7 +91,8 @@ async function askAround() {
   const { server, status } = await reliefFor(prompt) ?? prompt ?? await Promise.any([own, ...others].map(inMajority))
     .catch(() => own.catch((error) => Promise.any(others).catch(() => Promise.reject(error))));
   members = status.servers;
-  cluster = status.cluster_id;
+  const { clock, tick_ms, close_delay_ms, window, fixed_through } = status;
+  setting.clock = { clock, tick_ms, close_delay_ms, window, fixed_through, offsetMs: clockOffsetMs };
   if (server !== current) {
     current = server;
     leaving.abort();

@@ -2,7 +2,8 @@
 
 import { call } from './api.js';
 import { badge, byId, element, showError } from './dom.js';
-import { now, Refusal } from './servers.js';
+import { clock, now, Refusal } from './servers.js';
+import { OVERDUE_TICKS, timeOf } from './verdict.js';
 
 const CLOSEST_ZOOM = 17;
 const WEIGHT = 3;
@@ -13,7 +14,9 @@ const NO_PATHS = new Refusal(403, 'The list is shown without paths: they need a 
 export class Trails {
   #map;
   #bounds;
+  #onDrawn;
   #layer = L.layerGroup();
+  #label = L.tooltip({ permanent: true, direction: 'bottom', offset: [0, 12], className: 'path-end' });
   #drawn = new Map();
   #following = true;
   #loading = false;
@@ -21,30 +24,49 @@ export class Trails {
   #waiting = null;
   /** When the oldest result that the picture does not show came. */
   #behindSince = Infinity;
-  #shown = null;
+  /** The list's tick in the picture, and what the servers were last asked for with success. */
+  #drawnTick = null;
+  #loaded = null;
   #framed = null;
   #forbidden = false;
 
-  constructor(map, bounds) {
+  /** `onDrawn` gets the positions of each loaded picture, by vehicle. */
+  constructor(map, bounds, onDrawn) {
     this.#bounds = bounds;
     this.#map = map;
-    map.on('dragstart', () => this.#follow(false));
-    byId('recentre').onclick = () => this.#follow(true);
+    this.#onDrawn = onDrawn;
+    const letGo = () => map.hasLayer(this.#layer) && this.#follow(false);
+    map.on('dragstart', letGo);
+    map.on('keydown', ({ originalEvent }) => originalEvent.key.startsWith('Arrow') && letGo());
+    map.on('zoomend', () => this.#rider() && !map.getBounds().contains(this.#rider().path.at(-1)) && letGo());
+    byId('recentre').onclick = () => {
+      this.#follow(true);
+      if (this.#rider()) map.panTo(this.#rider().path.at(-1));
+    };
   }
 
   setVisible(visible) {
     if (visible === this.#map.hasLayer(this.#layer)) return;
     this.#layer[visible ? 'addTo' : 'removeFrom'](this.#map);
     this.#follow(true);
-    const [riderPath] = [...this.#drawn.values()].filter(({ isRider }) => isRider).map(({ path }) => path);
-    if (visible && riderPath) this.#frame(riderPath, true);
+    if (visible && this.#rider()) this.#frame(this.#rider().path, true);
+  }
+
+  #rider() {
+    return [...this.#drawn.values()].find(({ isRider }) => isRider);
+  }
+
+  /** The last tick of the rider's drawn path, if there is one. */
+  riderEnd() {
+    return this.#rider()?.positions.at(-1).tick;
   }
 
   clear() {
     this.#generation++;
     this.#waiting = null;
     this.#behindSince = Infinity;
-    this.#shown = null;
+    this.#drawnTick = null;
+    this.#loaded = null;
     this.#framed = null;
     this.#layer.clearLayers();
     this.#drawn.clear();
@@ -67,34 +89,25 @@ export class Trails {
     return !this.#forbidden && now() - this.#behindSince > LONGEST_LAG_MS;
   }
 
-  /** The positions that are drawn, by vehicle. */
-  paths() {
-    return Object.fromEntries([...this.#drawn].map(([vehicle, { positions }]) => [vehicle, positions]));
-  }
-
-  /**
-   * Shows an old result once. The servers forget its paths, so `kept` has those of an earlier visit. The rider gets a dot
-   * only if the path reaches `rider.lastTick`.
-   */
-  hold(rider, matches, tick, kept = {}) {
-    if (this.#forbidden) return;
-    if (tick !== this.#shown?.tick || rider.lastTick > (this.#shown.lastTick ?? tick)) {
-      const paths = { ...kept, ...this.paths() };
-      const wanted = wantedFor(rider, matches, tick);
-      // The servers may be out of reach.
-      if (!this.#shown) this.#render(wanted, wanted.map(({ vehicle }) => (paths[vehicle] ?? []).filter((at) => at.tick <= tick)));
-      this.show(rider, matches, tick, paths);
-    }
+  /** Shows an old list's paths: at once those that are `kept`, and then whatever the servers add to them. */
+  hold(rider, list, kept) {
+    if (this.#forbidden || this.#loaded === keyOf(rider, list)) return;
+    const wanted = wantedFor(rider, list);
+    this.#render(list.tick, wanted, wanted.map((trail) => joined(kept[trail.vehicle], [], trail.through)));
+    this.show(rider, list, kept);
   }
 
   /**
    * While one result loads only the newest waits, so that a slow link never builds a queue. Paths are loaded behind the
-   * cluster view too, so that a rider who falls silent meanwhile has a last position.
+   * cluster view too, so that a rider who falls silent meanwhile has a last position. The rider's path is drawn up to the
+   * tick `rider.through`, and gets a dot only if it reaches `rider.lastTick`.
    */
-  async show(rider, matches, tick, kept = {}) {
+  async show(rider, list, kept) {
     if (this.#forbidden) return;
-    this.#waiting = { rider, matches, tick, kept, since: this.#waiting?.since ?? now() };
-    this.#behindSince = Math.min(this.#behindSince, now());
+    this.#waiting = { rider, list, kept, since: this.#waiting?.since ?? now() };
+    // A picture from an earlier visit, or from before a gap, gets no grace.
+    const isOld = this.#drawn.size > 0 && list.tick - this.#drawnTick > LONGEST_LAG_MS / clock().tick_ms + OVERDUE_TICKS;
+    this.#behindSince = isOld ? -Infinity : Math.min(this.#behindSince, now());
     if (this.#loading) return;
     this.#loading = true;
     try {
@@ -116,18 +129,21 @@ export class Trails {
     }
   }
 
-  async #load({ rider, matches, tick, kept }) {
+  async #load({ rider, list, kept }) {
     const generation = this.#generation;
-    const wanted = wantedFor(rider, matches, tick);
-    const paths = await Promise.all(wanted.map(({ vehicle }) => pathOf(vehicle, tick, kept[vehicle])));
+    const wanted = wantedFor(rider, list);
+    const paths = await Promise.all(wanted.map(async ({ vehicle, through }) =>
+      joined(kept[vehicle], (await call(`v1/vehicles/${vehicle}/path?coordinates=true`)).positions, through)));
     if (generation !== this.#generation) return;
     this.#behindSince = this.#waiting?.since ?? Infinity;
-    this.#shown = { tick, lastTick: rider.lastTick };
-    this.#render(wanted, paths);
+    this.#loaded = keyOf(rider, list);
+    this.#render(list.tick, wanted, paths);
+    this.#onDrawn(Object.fromEntries([...this.#drawn].map(([vehicle, { positions }]) => [vehicle, positions])));
   }
 
   /** The rider comes first. */
-  #render(wanted, paths) {
+  #render(tick, wanted, paths) {
+    this.#drawnTick = tick;
     const [rider, ...matches] = wanted;
     this.#drawn.forEach(({ line, marker }, vehicle) => {
       if (!wanted.some((trail, i) => trail.vehicle === vehicle && paths[i].length > 0)) {
@@ -138,6 +154,7 @@ export class Trails {
     wanted.forEach((trail, i) => paths[i].length > 0 && this.#draw(trail, paths[i], i === 0));
     // Where paths share a road, the best match lies on top, and the rider's wide line under all of them.
     [...matches, rider].forEach(({ vehicle }) => this.#drawn.get(vehicle)?.line.bringToBack());
+    if (!this.#rider()) this.#layer.removeLayer(this.#label);
     if (!this.#map.hasLayer(this.#layer)) return;
     if (paths[0].length > 0) {
       this.#frame(this.#drawn.get(rider.vehicle).path, this.#framed !== 'path');
@@ -163,7 +180,14 @@ export class Trails {
     marker.setLatLng(path.at(-1)).setZIndexOffset(isRider ? 2000 : 1000 - 10 * rank);
     marker.setIcon(L.divIcon({ html, className: '', iconSize: [24, 24] }));
     // A marker says where the vehicle was last, which the end of an older path does not.
-    marker.setOpacity(positions.at(-1).tick < lastTick ? (isRider ? 0 : UNSURE_OPACITY) : 1);
+    const end = positions.at(-1).tick;
+    const isShort = end < lastTick;
+    marker.setOpacity(isShort ? (isRider ? 0 : UNSURE_OPACITY) : 1);
+    line.setStyle({ dashArray: isShort ? `1 ${2 * line.options.weight}` : null });
+    if (isRider) {
+      const text = `${isShort ? 'Path ends at' : 'Here at'} ${timeOf(end)}`;
+      this.#layer.addLayer(this.#label.setLatLng(path.at(-1)).setContent(element('span', '', text)));
+    }
   }
 
   #frame(path, first) {
@@ -180,16 +204,18 @@ export class Trails {
   }
 }
 
-const wantedFor = (rider, matches, tick) => [rider, ...matches.map((match) => ({ ...match, lastTick: tick - match.silent_ticks }))];
+const keyOf = ({ through, lastTick }, { tick }) => `${through} ${lastTick} ${tick}`;
+
+const wantedFor = (rider, { tick, matches }) =>
+  [rider, ...matches.map((match) => ({ ...match, through: tick, lastTick: tick - match.silent_ticks }))];
 
 /**
- * Positions newer than the result are left out, so that the picture and the list agree. Kept ones supply what the servers
- * have forgotten, unless a line from them would cross a stretch that the page never saw.
+ * A window of positions. Those newer than `through` are left out, so that the picture and the list agree. Kept ones supply
+ * what the servers have forgotten, unless a line from them would cross a stretch that the page never saw.
  */
-async function pathOf(vehicle, tick, kept = []) {
-  const { positions } = await call(`v1/vehicles/${vehicle}/path?coordinates=true`);
-  const loaded = positions.filter((position) => position.tick <= tick);
-  const first = loaded[0]?.tick ?? Infinity;
-  const joins = loaded.length === 0 || kept.at(-1)?.tick >= first - 1;
-  return [...(joins ? kept.filter((position) => position.tick < first && position.tick <= tick) : []), ...loaded];
+function joined(kept = [], loaded, through) {
+  const [old, fresh] = [kept, loaded].map((positions) => positions.filter(({ tick }) => tick <= through));
+  const first = fresh[0]?.tick ?? Infinity;
+  const joins = fresh.length === 0 || old.at(-1)?.tick >= first - 1;
+  return [...(joins ? old.filter(({ tick }) => tick < first) : []), ...fresh].slice(-clock().window);
 }

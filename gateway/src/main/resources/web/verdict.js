@@ -1,70 +1,82 @@
 // Says in words how far a result can be trusted.
 
-import { serverNow } from './servers.js';
+import { clock, closedTick, serverNow } from './servers.js';
 
 /** Many vehicles skip a tick or two, so a shorter silence is mentioned without an alarm. */
 export const ALARMING_SILENCE_TICKS = 3;
 
-export function duration(ticks, status) {
-  if (status.clock === 'manual') return ticks === 1 ? '1 tick' : `${ticks} ticks`;
-  const seconds = Math.round((ticks * status.tick_ms) / 1000);
+/** The next result is due a tick after the last, and late a tick after that. */
+export const OVERDUE_TICKS = 2;
+
+export function duration(ticks) {
+  if (clock().clock === 'manual') return ticks === 1 ? '1 tick' : `${ticks} ticks`;
+  const seconds = Math.round((ticks * clock().tick_ms) / 1000);
   return seconds < 120 ? `${seconds} s` : `${Math.floor(seconds / 60)} min`;
 }
 
-export const timeOf = (tick, status) =>
-  (status.clock === 'manual' ? `tick ${tick}` : new Date(tick * status.tick_ms).toLocaleTimeString());
+export const timeOf = (tick) => (clock().clock === 'manual' ? `tick ${tick}` : new Date(tick * clock().tick_ms).toLocaleTimeString());
 
 const stale = (headline, explanation) => ({ state: 'stale', headline: `STALE: ${headline}`, explanation });
 
 export const WAITING = { state: 'waiting', headline: 'Waiting', explanation: 'for the next result' };
 export const STARTS_LATER = { ...WAITING, explanation: 'for the query to start' };
+export const OLD_LIST = stale('waiting for a result', 'The list is from an earlier visit.');
 export const OVERDUE = stale('no new results', 'The servers are late or out of reach. The list is old.');
 export const OLD_PATHS = stale('old paths', 'The list is current, but the paths on the map could not be loaded.');
 export const ENDED = stale('the query has ended', 'No more results will come.');
 export const REFUSED = stale('no new results', 'The server refuses to send more. The list is old.');
 
-/** Only a position ends the alarm over a silent rider. Any other news is added to it. */
-export function unless(earlier, news) {
-  if (earlier?.state !== 'silent') return news;
-  const alarm = earlier.alarm ?? earlier;
-  return { ...alarm, alarm, news, explanation: `${alarm.explanation} ${news.headline}.` };
-}
-
-/** Whether the latest position that the page knows of is certain to be the rider's last. */
-export const isLast = (seen, quiet) => seen && quiet.since <= seen.tick + 1;
-
-/**
- * `seen` has the rider's latest tick with a position, if the page knows of one. `quiet` has the ticks up to the result's
- * that are known to have none. `awaited` says that someone else has a query for the rider, so that the id is no typo.
- */
-export function verdictOn(result, { seen, quiet, awaited }, status) {
+/** What a result says for itself, once the rider's record has taken it in. */
+export function verdictOn(result, record) {
   const silence = result.rider_silent_ticks;
   const late = result.reason === 'late' || (result.deadline_ms !== null && serverNow() > result.deadline_ms);
-  const alsoLate = late ? ' The result is also late.' : '';
   if (result.reason === 'incomplete') {
-    return stale('incomplete', 'Data was missing, so vehicles may be missing from the list.');
+    const unheard = record.isSeen && result.tick - record.tick >= ALARMING_SILENCE_TICKS;
+    const rider = unheard ? ` No position of the rider's is known after ${timeOf(record.tick)}.` : '';
+    return stale('incomplete', `Data was missing, so vehicles may be missing from the list.${rider} This is not an all-clear.`);
   }
-  if (silence === null && !seen && !awaited) {
-    const explanation = `None in the last ${duration(status.window, status)}, and none earlier that this page knows of. `
-      + 'Check the id. This is not an all-clear.';
-    return { state: 'unseen', headline: 'No positions from this id', explanation: explanation + alsoLate };
-  }
-  if (silence === null && !isLast(seen, quiet)) {
-    const known = seen
-      ? `This page last saw the rider at ${timeOf(seen.tick, status)}, and the map and list are from then. Later positions may have followed.`
-      : 'This page knows of no earlier position.';
-    const explanation = `No position since before ${timeOf(quiet.since, status)}. ${known} This is not an all-clear.`;
-    const headline = `RIDER SILENT for over ${duration(result.tick - quiet.since + 1, status)}`;
-    return { state: 'silent', headline, explanation: explanation + alsoLate };
-  }
-  if (silence === null || silence >= ALARMING_SILENCE_TICKS) {
-    const explanation = `Last seen at ${timeOf(seen.tick, status)}. The map and list are old. This is not an all-clear.`;
-    const headline = `RIDER SILENT for ${duration(result.tick - seen.tick, status)}`;
-    return { state: 'silent', headline, explanation: explanation + alsoLate };
+  if (silence === null && !record.alarm) {
+    const explanation = `None in the last ${duration(clock().window)}, and none earlier that this page knows of. `
+      + `Check the id. This is not an all-clear.${late ? ' The result is also late.' : ''}`;
+    return { state: 'unseen', headline: 'No positions from this id', explanation };
   }
   if (late) {
     return stale('late', `This is the list for tick ${result.tick}, which came after its deadline.`);
   }
-  const ago = silence > 0 ? `, rider last seen ${duration(silence, status)} ago` : '';
+  const ago = silence > 0 ? `, rider last seen ${duration(silence)} ago` : '';
   return { state: 'exact', headline: '● Exact and on time', explanation: `tick ${result.tick}${ago}` };
+}
+
+/** Only a position ends the alarm. It counts by the clock, since results may have stopped, and any doubt is added to it. */
+export function alarmOver(record, news) {
+  const { tick, quiet, isSeen, isLastKnown } = record;
+  const present = Math.max(quiet.through, closedTick() - 1);
+  const earlier = isSeen
+    ? `This page last saw the rider at ${timeOf(tick)}. Later positions may have followed.`
+    : 'This page knows of no earlier position.';
+  const sentences = [
+    isLastKnown ? `Last seen at ${timeOf(tick)}.` : `No position since before ${timeOf(quiet.since)}. ${earlier}`,
+    'This is not an all-clear.',
+    news.state === 'stale' && `${news.headline}.`,
+    present - quiet.through > OVERDUE_TICKS && `The silence is confirmed only until ${timeOf(quiet.through)}.`,
+  ];
+  const headline = `RIDER SILENT for ${isLastKnown ? duration(present - tick) : `over ${duration(present - quiet.since + 1)}`}`;
+  return { state: 'silent', headline, explanation: sentences.filter(Boolean).join(' ') };
+}
+
+/** Empty unless the map falls short of the rider's latest known position. `end` is the last tick that it draws. */
+export function pathWarning({ tick, isSeen }, end) {
+  if (!isSeen || end >= tick) return '';
+  return end === undefined
+    ? 'The map has no place for the rider.'
+    : `OLD PATH: it ends at ${timeOf(end)}, ${duration(tick - end)} before the rider was last seen. The last place is not on the map.`;
+}
+
+/** Empty if the list is the present one, and whole. */
+export function listWarning(list, isOld, source) {
+  if (!list) return '';
+  // The record is the rider's, but another query may list fewer vehicles, or leave some out.
+  const origin = list.source && list.source !== source ? `, from ${list.source}` : '';
+  const warnings = [isOld && `OLD: the list at ${timeOf(list.tick)}${origin}`, list.incomplete && 'INCOMPLETE: vehicles may be missing'];
+  return warnings.filter(Boolean).join('. ');
 }

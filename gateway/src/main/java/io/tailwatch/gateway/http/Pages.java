@@ -25,6 +25,8 @@ final class Pages {
             "dom.js",
             "roads.js",
             "rider.js",
+            "record.js",
+            "memory.js",
             "trails.js",
             "verdict.js",
             "cluster.js");

@@ -153,10 +153,6 @@ class MapAgentBrowserTest extends MapInBrowser {
         });
     }
 
-    private static WebElement ridersDot() {
-        return browser.findElement(By.cssSelector("#map [title='Vehicle 5']"));
-    }
-
     @Test
     void inAnOutageNothingThatTheAgentClicksHidesThatTheListIsStale() {
         watchOnTheWallClock();
@@ -211,6 +207,30 @@ class MapAgentBrowserTest extends MapInBrowser {
             java.util.concurrent.locks.LockSupport.parkNanos(500_000_000);
             return browser.getTitle().startsWith("STALE: late");
         });
+    }
+
+    @Test
+    void theArrowKeysPanAwayFromTheRiderUntilTheAgentFollowsAgain() {
+        watchOnTheWallClock();
+        publish(Status.EXACT, 0, 8);
+        awaitPaths(2);
+        WebElement map = browser.findElement(By.id("map"));
+        await("the rider is out of sight", () -> {
+            map.sendKeys(Keys.chord(Keys.SHIFT, Keys.RIGHT));
+            return !isRiderInSight();
+        });
+
+        publish(Status.EXACT, 0, 8, 9);
+
+        awaitPaths(3);
+        assertThat(text("recentre")).isEqualTo("Follow the rider");
+        assertThat(isRiderInSight()).isFalse();
+        browser.findElement(By.id("recentre")).click();
+        await("the rider is back, with no new result", MapAgentBrowserTest::isRiderInSight);
+    }
+
+    private static boolean isRiderInSight() {
+        return ridersDot().getRect().x > browser.findElement(By.id("map")).getRect().x;
     }
 
     @Test

@@ -181,7 +181,7 @@ class MapBrowserTest extends MapInBrowser {
         Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
         api = new TestGateway(Schedule.WALL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
         open("/?view=cluster");
-        awaitText("#error", "needs a token");
+        awaitSignIn();
         browser.findElement(By.id("token")).sendKeys(secretFor(tokens, Tokens.Right.QUERY), Keys.ENTER);
         awaitText("#servers", "0 12 ms 0.08 – 9 DOWN");
         awaitText("#servers-up", "1 of 2");

@@ -36,7 +36,7 @@ class MapFailoverBrowserTest extends MapInBrowser {
         try (TestGateway first = startPair(keys, tokens)) {
             browser.get(first.uri("/?query=7").toString().replace("127.0.0.1", secured ? "127.0.0.1" : "localhost"));
             if (secured) {
-                awaitText("#error", "needs a token");
+                awaitSignIn();
                 type("token", secretFor(tokens, Tokens.Right.QUERY, Tokens.Right.VEHICLES));
             }
             awaitSubscribed(first);
@@ -151,7 +151,7 @@ class MapFailoverBrowserTest extends MapInBrowser {
         api = new TestGateway(Schedule.WALL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
         prepare(api);
         open("/?query=7");
-        awaitText("#error", "needs a token");
+        awaitSignIn();
         type("token", "pässword");
         awaitText("#token-problem", "not a token");
         type("token", "revoked");

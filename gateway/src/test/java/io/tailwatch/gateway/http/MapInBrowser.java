@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http;
 
 import static io.tailwatch.gateway.http.TestGateway.await;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -175,6 +177,21 @@ abstract class MapInBrowser {
             Object shown = browser.executeScript("return document.querySelector(arguments[0])?.innerText", selector);
             return String.valueOf(shown).replaceAll("\\s+", " ").contains(text);
         });
+    }
+
+    /** Having no token yet is no error. */
+    static void awaitSignIn() {
+        await("it asks for a token", () -> browser.findElement(By.id("token")).isDisplayed());
+        assertThat(text("error")).isEmpty();
+    }
+
+    /** What a person sees of it, which is nothing if it is hidden. */
+    static String text(String id) {
+        return browser.findElement(By.id(id)).getText();
+    }
+
+    static WebElement ridersDot() {
+        return browser.findElement(By.cssSelector("#map [title='Vehicle 5']"));
     }
 
     static File onPath(String program) {

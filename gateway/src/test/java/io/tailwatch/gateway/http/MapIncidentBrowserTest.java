@@ -3,9 +3,11 @@ package io.tailwatch.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +49,40 @@ class MapIncidentBrowserTest extends MapInBrowser {
         choose(Files.writeString(folder.resolve("other.json"), "{\"features\":[]}"));
         awaitText("#incident-problem", "is not a paths.geojson");
         awaitPaths(0);
+    }
+
+    @Test
+    void ticksHaveTheirClockTimeIfTheFileGivesTheirLength(@TempDir Path folder) throws IOException {
+        api = new TestGateway(Schedule.MANUAL);
+        open("/?view=incident");
+        browser.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", "UTC"));
+
+        choose(Files.writeString(
+                folder.resolve("paths.geojson"), PATHS.replace("\"window\"", "\"tick_ms\":2000,\"window\"")));
+
+        awaitText("#incident-time", "Tick 12, ");
+        assertThat(text("incident-time")).contains("1970", ":00:24", "UTC");
+        assertThat(text("incident-query")).contains(":00:20", ":00:24");
+    }
+
+    @Test
+    void aLiveAlarmNamesItsRiderAndLeavesTheIncidentsMapAlone(@TempDir Path folder) throws IOException {
+        watchOnTheWallClock();
+        publish(Status.EXACT, 0, 8);
+        publish(Status.EXACT, 4, 8);
+        awaitText("#banner", "Rider 5 RIDER SILENT");
+
+        browser.findElement(By.id("show-incident")).click();
+        choose(Files.writeString(folder.resolve("paths.geojson"), PATHS.replace("\"5\"", "\"6\"")));
+
+        awaitText("#incident-rider", "Rider 6");
+        assertThat(text("alarm")).contains("Rider 5", "RIDER SILENT");
+        assertThat(text("banner")).isEmpty();
+        assertThat(browser.findElement(By.className("leaflet-overlay-pane")).getCssValue("filter"))
+                .isEqualTo("none");
+        browser.findElement(By.id("alarm")).click();
+        awaitText("[data-state=silent] #banner", "Rider 5 RIDER SILENT");
+        assertThat(text("alarm")).isEmpty();
     }
 
     private static void choose(Path file) {

@@ -96,7 +96,7 @@ class MapTruthBrowserTest extends MapInBrowser {
         api = new TestGateway(Schedule.WALL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
         prepare(api);
         open("/?query=7");
-        awaitText("#error", "needs a token");
+        awaitSignIn();
         type("token", secret);
         awaitSubscribed(api);
         publish(Status.EXACT, 0, 8);
@@ -130,30 +130,33 @@ class MapTruthBrowserTest extends MapInBrowser {
     }
 
     @ParameterizedTest
-    @CsvSource({"5,Exact and on time", "9,the query has ended"})
-    void behindALoadBalancerItFollowsOnlyItsOwnRidersCopyInANewCluster(long rider, String headline) {
+    @CsvSource({"false,Exact and on time", "true,the query has ended"})
+    void inASuccessorClusterOnlyTheSameAddedVersionIsTheSameQuery(boolean addedAnew, String headline) {
         watchOnTheWallClock();
         publish(Status.EXACT, 0, 8);
         awaitText("#matches", "8");
-        api.send("DELETE", "/v1/queries/7", "");
-        api.cluster.book.addNow(List.of(Query.of(7, rider, 10)));
-        // The same server stands for the new cluster, which has another id and knows nothing of the old query.
+        // The same server stands for the successor, behind a load balancer.
         browser.executeScript("""
                 const real = fetch;
-                window.fetch = async (url, options) => {
-                  if (url.includes(`added_version=${arguments[0]}&`)) return Response.json({}, {status: 404});
-                  if (!url.endsWith('status')) return real(url, options);
-                  return Response.json({...await (await real(url, options)).json(), cluster_id: 'new'});
-                }""", api.cluster.book.lives(7).getFirst().addedVersion());
-
-        long movedAt = tick;
+                window.fetch = async (url, options) => url.endsWith('status')
+                    ? Response.json({...await (await real(url, options)).json(), cluster_id: 'new'})
+                    : real(url, options)""");
+        api.cluster.majority = false;
+        await("the stream ends", () -> api.parts.streams().openCount() == 0);
+        if (addedAnew) {
+            api.cluster.book.endNow(7);
+            api.cluster.book.addNow(List.of(Query.of(7, 5, 10)));
+        }
+        api.cluster.majority = true;
+        long switchedAt = tick;
 
         await("the verdict", () -> {
             publish(Status.EXACT, 0, 9);
-            LockSupport.parkNanos(200_000_000);
-            return text("headline").contains(headline) && tick > movedAt + 15;
+            LockSupport.parkNanos(100_000_000);
+            return text("headline").contains(headline) && tick > switchedAt + 15;
         });
         assertThat(text("rider-name")).isEqualTo("Rider 5");
+        assertThat(api.parts.streams().openCount()).isEqualTo(addedAnew ? 0 : 1);
     }
 
     @Test
@@ -303,9 +306,5 @@ class MapTruthBrowserTest extends MapInBrowser {
     private void publishAgain() {
         api.cluster.publish(++tick);
         LockSupport.parkNanos(50_000_000);
-    }
-
-    private static String text(String id) {
-        return browser.findElement(By.id(id)).getText();
     }
 }

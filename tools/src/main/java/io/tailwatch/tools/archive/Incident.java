@@ -136,6 +136,6 @@ public final class Incident {
                     .forEach(ticks -> ticks.forEach(tick -> paths.add(part.graph(), tick)));
             first = part.ticks().last() + 1;
         }
-        return paths.toGeoJson();
+        return paths.toGeoJson(parts.getLast().origin());
     }
 }

@@ -84,10 +84,14 @@ final class IncidentPaths {
         }
     }
 
-    byte[] toGeoJson() {
+    /** Ticks get their length only if the origin says that they are times. */
+    byte[] toGeoJson(Origin origin) {
         ObjectNode collection = Json.MAPPER.createObjectNode().put("type", "FeatureCollection");
         collection.put("query", query.id()).put("query_text", Long.toString(query.id()));
         collection.put("from_tick", rider.firstListed).put("until_tick", rider.lastListed);
+        if (origin.wallClock()) {
+            collection.put("tick_ms", origin.tickMs());
+        }
         ArrayNode features = collection.put("window", window).putArray("features");
         tracks.values().stream()
                 .sorted(Comparator.comparing((Track track) -> !track.equals(rider))

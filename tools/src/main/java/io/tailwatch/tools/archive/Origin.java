@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param history tells two foundings with one id apart; null in format 1
  * @param servedFrom its ticks before this one lead up to it, but subscribers may have had them from another history
  * @param clockWentBack whether it may have served those ticks a second time, as an earlier release's restore could
+ * @param wallClock whether its ticks are times
  * @param firstTick where its tenure began
  * @param knownFrom its earlier ticks may lack positions
  * @param handover where its tenure ended, if the archive has seen that
@@ -29,6 +30,7 @@ record Origin(
         @Nullable String predecessor,
         int shards,
         long tickMs,
+        boolean wallClock,
         long firstTick,
         long knownFrom,
         @Nullable Limit handover) {
@@ -49,6 +51,7 @@ record Origin(
                 log.predecessor(),
                 log.shards(),
                 log.tickMs(),
+                !log.onManualClock(),
                 Objects.requireNonNull(tenure.firstTick()),
                 Objects.requireNonNull(tenure.knownFrom()),
                 tenure.hasHandedOver() ? tenure.limit() : null);

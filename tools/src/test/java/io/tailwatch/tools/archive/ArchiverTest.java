@@ -320,6 +320,19 @@ class ArchiverTest {
         assertRefused(35, 45, "2 queries had the id 7");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"wall", "manual"})
+    void anIncidentGivesTheLengthOfItsTicksOnlyIfTheyAreTimes(String clock) throws Exception {
+        first.clock = clock;
+        start();
+        closeAndAwait(first, 1, 90);
+
+        Incident incident = incident(OptionalInt.empty(), 80, 90);
+
+        JsonNode paths = Json.read(incident.paths(incident.results()), JsonNode.class);
+        assertThat(paths.path("tick_ms").asLong()).isEqualTo(clock.equals("wall") ? 1000 : 0);
+    }
+
     @Test
     void aManualClockThatGoesBackStopsIt() throws Exception {
         first.clock = "manual";

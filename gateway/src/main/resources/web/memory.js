@@ -1,0 +1,33 @@
+// What the tab keeps across a change of rider and a reload, so that neither needs a server.
+
+const RIDERS = 'tailwatch-last-seen-2';
+const SETTING = 'tailwatch-setting-1';
+const REMEMBERED = 20;
+
+const riders = () => JSON.parse(sessionStorage.getItem(RIDERS)) ?? [];
+
+/** The cluster's `clock` and `bounds`, and the `queries` that were watched last. */
+export const setting = { queries: [], ...JSON.parse(sessionStorage.getItem(SETTING)) };
+
+export const recallRider = (id) => riders().find(({ rider }) => rider === id);
+export const recallQuery = (id) => setting.queries.find(({ query }) => query === id);
+
+export function rememberQuery({ query, rider }) {
+  setting.queries = [{ query, rider }, ...setting.queries.filter((other) => other.query !== query)].slice(0, REMEMBERED);
+}
+
+/** Paths are what fills the storage, so they give way until the rest fits: the oldest first, and a silent rider's last. */
+export function remember(record) {
+  const all = [{ ...record }, ...riders().filter(({ rider }) => rider !== record.rider)].slice(0, REMEMBERED);
+  const spare = all.toReversed().sort((one, other) => Boolean(one.alarm) - Boolean(other.alarm));
+  for (const rider of [{}, ...spare]) {
+    delete rider.paths;
+    try {
+      sessionStorage.setItem(RIDERS, JSON.stringify(all));
+      sessionStorage.setItem(SETTING, JSON.stringify(setting));
+      return;
+    } catch (error) {
+      if (error.name !== 'QuotaExceededError') throw error;
+    }
+  }
+}
