@@ -25,7 +25,7 @@ These were reasoned, and not built.
 | | The same, with the memory already full | 0 | 100% |
 | | 1M a second in batches of the good sender's size | 0 | 100% |
 
-In the last row a newcomer that came each second was still refused in 8 of 39. It shared a batch with the flood, which took the reserve. Hence the batches apart.
+In the last row a newcomer that came each second was still refused in 8 of 39. It shared a batch with the flood, which took the reserve. Batches apart alone left 5 of 39, since the flood still kept the reserve next to empty. So a suspect also leaves half of what can be saved up.
 
 **What is left.** A flood's first vehicles are valid and there is room for them, so the fleet grows eightfold in a second or two. The results that were not exact fell there. A flood of positions for closed ticks is still decoded, and bounded
 only at the leaders. A sender that changes its headers for each request gets past, and meets those same limits.

@@ -34,6 +34,9 @@ final class ShardAdmission {
     /** What has flowed from the reserve, and has not been taken. */
     private double flowed;
 
+    /** A sender that is known to flood gets only what flows beyond this. */
+    private double keptFromFloods;
+
     private long flowedAtNanos;
 
     private long second;
@@ -54,6 +57,7 @@ final class ShardAdmission {
      * @param sealed whether the tick is closed. Such positions bring no vehicle, and all count as repeats.
      */
     CompletableFuture<Outcomes> admit(
+            long sender,
             PackedPositions batch,
             boolean sealed,
             PositionTable table,
@@ -73,7 +77,7 @@ final class ShardAdmission {
         long free = Math.max(0, limit - vehicles - maybeNew);
         long newcomers =
                 Arrays.stream(novelties).filter(Novelty.NEW_VEHICLE::equals).count();
-        long freshAllowed = free + takeFromReserve(newcomers - free);
+        long freshAllowed = free + takeFromReserve(newcomers - free, (sender & PositionLog.APART) != 0);
         long repeatsAllowed = Math.max(FEW_REPEATS, ration - repeats);
         byte[] codes = new byte[count];
         int[] kept = new int[count];
@@ -113,8 +117,9 @@ final class ShardAdmission {
     }
 
     /** A batch that wants more than there is gets half of it, so a flood always leaves some for those who want little. */
-    private long takeFromReserve(long wanted) {
-        long taken = wanted <= flowed ? Math.max(0, wanted) : (long) (flowed / 2);
+    private long takeFromReserve(long wanted, boolean floods) {
+        double offered = Math.max(0, flowed - (floods ? keptFromFloods : 0));
+        long taken = wanted <= offered ? Math.max(0, wanted) : (long) (offered / 2);
         flowed -= (double) taken;
         return taken;
     }
@@ -124,6 +129,7 @@ final class ShardAdmission {
         long now = nanos.getAsLong();
         double reserve = VehicleRoom.RESERVE * (double) limit;
         double perSecond = Math.max(1, reserve / (double) secondsKept);
+        keptFromFloods = perSecond * SECONDS_SAVED_UP / 2;
         double most = Math.min(perSecond * SECONDS_SAVED_UP, reserve + (double) (limit - vehicles - maybeNew));
         flowed += vehicles < limit ? 0 : perSecond * (double) (now - flowedAtNanos) / 1e9;
         flowed = Math.max(0, Math.min(flowed, most));

@@ -154,7 +154,7 @@ final class ShardLeader {
             } else if (noDisk) {
                 offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
             } else {
-                spend(entries, offer, () -> disclosed(offer, admit(offer.batch, table)));
+                spend(entries, offer, () -> disclosed(offer, admit(offer.sender, offer.batch, table)));
             }
         }
         if (sealing || !pending.isEmpty()) {
@@ -164,7 +164,8 @@ final class ShardLeader {
             spend(
                     lookups,
                     offer,
-                    () -> disclosed(offer, admission.admit(offer.batch, true, table, few -> lookUp(few, table))));
+                    () -> disclosed(
+                            offer, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))));
         }
     }
 
@@ -194,9 +195,9 @@ final class ShardLeader {
         return found.thenApply(outcomes -> conflicts.disclose(offer.sender, offer.batch, outcomes));
     }
 
-    private CompletableFuture<Outcomes> admit(PackedPositions batch, PositionTable table) {
+    private CompletableFuture<Outcomes> admit(long sender, PackedPositions batch, PositionTable table) {
         return openTicks.admit(
-                batch, table, () -> admission.admit(batch, false, table, admitted -> add(admitted, table)));
+                batch, table, () -> admission.admit(sender, batch, false, table, admitted -> add(admitted, table)));
     }
 
     private CompletableFuture<Outcomes> add(PackedPositions batch, PositionTable table) {

@@ -80,6 +80,19 @@ class ShardAdmissionTest {
     }
 
     @Test
+    void aKnownFloodLeavesRoomForManyNewcomersAtOnce() {
+        cluster.shardVehicles = FLEET;
+        assertThat(save(0, FLEET)).containsOnly(ACCEPTED);
+        for (int round = 1; round <= 40; round++) {
+            long[] vehicles =
+                    LongStream.range(round * 100_000L, round * 100_000L + 5000).toArray();
+            var _ = cluster.log(0).save(PositionLog.APART, cluster.tick(), vehicles, new long[vehicles.length]);
+            cluster.advance(100);
+        }
+        assertThat(save(FLEET, 50)).containsOnly(ACCEPTED);
+    }
+
+    @Test
     void aFloodThatNeverEndsStaysWithinTheReserveAndNeverEmptiesIt() {
         cluster.shardVehicles = 4000;
         for (int second = 0; second < 400; second++) {
