@@ -1,5 +1,6 @@
 package io.tailwatch.simulation.standby;
 
+import java.util.function.UnaryOperator;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.log.PositionLog;
@@ -32,6 +33,7 @@ final class SimulatedOther implements OtherCluster {
     static final class Link {
         double oneWayMillis;
         long cutUntilMillis;
+        UnaryOperator<ShardTick> plantedBug = UnaryOperator.identity();
     }
 
     private final SimulatedCluster cluster;
@@ -98,6 +100,7 @@ final class SimulatedOther implements OtherCluster {
             public CompletableFuture<ShardTick> next() {
                 long wanted = tick;
                 return call(4000, server -> read(server, described, shard, wanted))
+                        .thenApply(link.plantedBug)
                         .whenComplete((read, _) -> tick = read == null ? tick : read.tick() + 1);
             }
 

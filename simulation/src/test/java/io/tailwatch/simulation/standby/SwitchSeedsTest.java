@@ -2,8 +2,10 @@ package io.tailwatch.simulation.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.faults.check.Rule;
+import io.tailwatch.model.ShardTick;
+import java.util.function.UnaryOperator;
 import io.tailwatch.faults.history.Event;
-import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.standby.TwoClusters.Outcome;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +26,7 @@ class SwitchSeedsTest {
     @Test
     void withoutAFaultASwitchCostsNoResult() {
         LongStream.range(0, 6).parallel().forEach(seed -> {
-            Outcome outcome = TwoClusters.run(seed, 0, Seams.PLAIN);
+            Outcome outcome = TwoClusters.run(seed, 0, UnaryOperator.identity());
             assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
             assertThat(outcome.gap()).isFalse();
             assertThat(outcome.dropped()).isZero();
@@ -37,6 +39,14 @@ class SwitchSeedsTest {
         });
     }
 
+    @Test
+    void copiesThatAreLostUnnoticedAreCaught() {
+        Outcome outcome = TwoClusters.run(
+                0, 0, read -> read.tick() % 2 == 0 ? new ShardTick(read.tick(), read.mark(), List.of()) : read);
+
+        assertThat(outcome.broken()).containsAnyOf(Rule.WRONG_RESULT, Rule.LOST_POSITION);
+    }
+
     public static void main(String[] arguments) {
         System.out.println("Failed: " + sweep(System.getProperty("switches")));
     }
@@ -47,7 +57,7 @@ class SwitchSeedsTest {
         List<Tally> all = LongStream.rangeClosed(ends[0], ends[ends.length - 1])
                 .parallel()
                 .mapToObj(seed -> {
-                    Outcome run = TwoClusters.run(seed, FAULT_CHANCE, Seams.PLAIN);
+                    Outcome run = TwoClusters.run(seed, FAULT_CHANCE, UnaryOperator.identity());
                     if (!run.broken().isEmpty()) {
                         System.out.println(run);
                     }

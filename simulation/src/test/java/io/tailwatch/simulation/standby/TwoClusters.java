@@ -1,5 +1,7 @@
 package io.tailwatch.simulation.standby;
 
+import io.tailwatch.model.ShardTick;
+import java.util.function.UnaryOperator;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.check.Checker;
@@ -102,14 +104,15 @@ final class TwoClusters {
     private int faults;
     private boolean lacksRecentTicks;
 
-    private TwoClusters(long seed, double faultChance, Seams seams, Consumer<String> trace) {
+    private TwoClusters(long seed, double faultChance, UnaryOperator<ShardTick> plantedBug, Consumer<String> trace) {
         this.faultChance = faultChance;
         world = new World(seed, trace);
         window = world.any(List.of(1, 2, 3, 6, 12));
+        link.plantedBug = plantedBug;
         link.oneWayMillis = world.chance(0.5) ? 15 : 0;
         clusters = List.of(
-                new SimulatedCluster(world, config("old", null), seams),
-                new SimulatedCluster(world, config("new", new Origin("old", "old", List.of("http://old"))), seams));
+                new SimulatedCluster(world, config("old", null), Seams.PLAIN),
+                new SimulatedCluster(world, config("new", new Origin("old", "old", List.of("http://old"))), Seams.PLAIN));
         clusters.forEach(cluster -> cluster.abroad = _ ->
                 new Follower.Abroad(SimulatedOther.GRAPH, false, (_, _) -> new SimulatedOther(other(cluster), link)));
         crew = new Crew(clusters, this::record);
@@ -137,9 +140,9 @@ final class TwoClusters {
     }
 
     /** @param faultChance at each step */
-    static Outcome run(long seed, double faultChance, Seams seams) {
+    static Outcome run(long seed, double faultChance, UnaryOperator<ShardTick> plantedBug) {
         var run = new TwoClusters(
-                seed, faultChance, seams, System.getProperty("trace") == null ? null : System.out::println);
+                seed, faultChance, plantedBug, System.getProperty("trace") == null ? null : System.out::println);
         try {
             run.play();
             Findings findings = Checker.check(run.evidence, SimulatedCluster.ROADS.graph());
