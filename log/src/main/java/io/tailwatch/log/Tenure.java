@@ -37,6 +37,8 @@ public record Tenure(
     }
 
     /**
+     * The end of a cluster's own ticks.
+     *
      * @param tick the first that is not this cluster's
      * @param successor the id of the cluster that gets it
      * @param urls of the successor's servers
@@ -45,6 +47,8 @@ public record Tenure(
     public record Limit(long tick, String successor, List<String> urls, boolean confirmed) {}
 
     /**
+     * How far a standby has got.
+     *
      * @param source the other cluster's id
      * @param through the newest tick that is copied or given up, or -1
      * @param alike whether both have one graph and one window, so that their results are the same

@@ -13,6 +13,8 @@ public final class Switch {
     public static final String CLAIM_PATH = "/v1/log/successor";
 
     /**
+     * An operator's wish that a cluster should own the ticks.
+     *
      * @param force whether to take over even if the other cluster does not answer
      * @param onlyFollow whether to stop at being a standby
      */
@@ -35,10 +37,16 @@ public final class Switch {
         DONE
     }
 
-    /** @param tick the first that is to be this cluster's, once there is one */
+    /**
+     * How far a switch has got.
+     *
+     * @param tick the first that is to be this cluster's, once there is one
+     */
     public record Report(Stage stage, @Nullable Long tick, String detail) {}
 
     /**
+     * A standby's request for its predecessor's ticks.
+     *
      * @param urls of the successor's servers
      * @param confirms the limit's tick, when that is near and the successor is whole; null asks for a limit
      */
@@ -48,7 +56,11 @@ public final class Switch {
             List<String> urls,
             @Nullable Long confirms) {}
 
-    /** @param tick the first that is the successor's */
+    /**
+     * The answer to a claim.
+     *
+     * @param tick the first that is the successor's
+     */
     public record Limit(long tick) {}
 
     private Switch() {}

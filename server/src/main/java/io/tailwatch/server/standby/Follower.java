@@ -45,6 +45,8 @@ public final class Follower {
     }
 
     /**
+     * What a follower needs of its server.
+     *
      * @param ready whether this server could serve, and every region has room for its paths
      */
     public record Parts(
@@ -66,6 +68,8 @@ public final class Follower {
     }
 
     /**
+     * A standby as one of its servers sees it.
+     *
      * @param of the other cluster's id
      * @param lagMs from a tick's close there until it is here; null until one is
      * @param ticksToWhole how many more it needs before a result would be exact

@@ -1,6 +1,5 @@
 package io.tailwatch.simulation.standby;
 
-import java.util.function.UnaryOperator;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.log.PositionLog;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** What a cluster's routes under {@code /v1/log} do for another, over the link between their sites. */
 final class SimulatedOther implements OtherCluster {

@@ -3,12 +3,12 @@ package io.tailwatch.simulation.standby;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.faults.check.Rule;
-import io.tailwatch.model.ShardTick;
-import java.util.function.UnaryOperator;
 import io.tailwatch.faults.history.Event;
+import io.tailwatch.model.ShardTick;
 import io.tailwatch.simulation.standby.TwoClusters.Outcome;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

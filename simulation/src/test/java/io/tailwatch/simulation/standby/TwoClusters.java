@@ -1,7 +1,5 @@
 package io.tailwatch.simulation.standby;
 
-import io.tailwatch.model.ShardTick;
-import java.util.function.UnaryOperator;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.check.Checker;
@@ -13,6 +11,7 @@ import io.tailwatch.faults.history.History;
 import io.tailwatch.log.Tenure;
 import io.tailwatch.log.Tenure.Role;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.server.standby.Follower;
 import io.tailwatch.simulation.clients.Clients;
@@ -37,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -112,7 +112,8 @@ final class TwoClusters {
         link.oneWayMillis = world.chance(0.5) ? 15 : 0;
         clusters = List.of(
                 new SimulatedCluster(world, config("old", null), Seams.PLAIN),
-                new SimulatedCluster(world, config("new", new Origin("old", "old", List.of("http://old"))), Seams.PLAIN));
+                new SimulatedCluster(
+                        world, config("new", new Origin("old", "old", List.of("http://old"))), Seams.PLAIN));
         clusters.forEach(cluster -> cluster.abroad = _ ->
                 new Follower.Abroad(SimulatedOther.GRAPH, false, (_, _) -> new SimulatedOther(other(cluster), link)));
         crew = new Crew(clusters, this::record);
@@ -210,7 +211,7 @@ final class TwoClusters {
                         switches.add(report.tick());
                         reached.clear();
                     } else {
-                        world.after(Math.max(250, operatorBackMillis - world.millis()), () -> order(to));
+                        world.after((double) Math.max(250, operatorBackMillis - world.millis()), () -> order(to));
                     }
                 });
     }
