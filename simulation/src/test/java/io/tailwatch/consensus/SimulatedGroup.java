@@ -105,9 +105,10 @@ final class SimulatedGroup {
     }
 
     boolean survivesLossOf(int server) {
-        return forgotten
-                || !voters.containsKey(server)
-                || voters.size() > 2
+        if (forgotten || !voters.containsKey(server)) {
+ return true;
+ }
+ return voters.size() > 2
                         && voters.values().stream().allMatch(replica -> replica.held != SimulatedReplica.EMPTY)
                         && voters.keySet().stream().anyMatch(other -> other != server && isWhole(other));
     }

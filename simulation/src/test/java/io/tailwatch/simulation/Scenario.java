@@ -85,7 +85,7 @@ record Scenario(
     /** Faults that outlast a lease. Such a run takes several times as long. */
     static Scenario ofDisaster(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
-        Disaster disaster = Disaster.values()[(int) (seed % Disaster.values().length)];
+        Disaster disaster = List.of(Disaster.values()).get(Math.floorMod(seed, Disaster.values().length));
         int servers = disaster.servers(random);
         return new Scenario(
                 seed,
