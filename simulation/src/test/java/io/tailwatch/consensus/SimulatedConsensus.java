@@ -57,6 +57,20 @@ public final class SimulatedConsensus {
                 .orElseThrow();
     }
 
+    /** Whether so many of its founders have ended without beginning it that the group can never elect. */
+    public boolean cannotBegin(int group, List<Run> founders) {
+        SimulatedGroup named = groups.get(group);
+        long able = founders.stream()
+                .filter(run -> (named != null && named.hasFilesAt(run.server())) || isRunning(run))
+                .count();
+        return (named == null || !named.hasElected()) && able <= founders.size() / 2;
+    }
+
+    private boolean isRunning(Run run) {
+        SimulatedGroups server = running(run.server());
+        return server != null && server.run().equals(run);
+    }
+
     /** For how long the group has been able to commit, without a gap. */
     public long workingMillis(int group) {
         return groups.get(group).workingMillis();

@@ -92,6 +92,10 @@ final class SimulatedGroup {
         wipe(server.id());
     }
 
+    boolean hasElected() {
+        return reign != null;
+    }
+
     boolean hasFilesAt(int server) {
         return voters.containsKey(server) && !isEmptyAt(server);
     }

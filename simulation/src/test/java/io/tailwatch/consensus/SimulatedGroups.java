@@ -189,6 +189,10 @@ final class SimulatedGroups implements HostedGroups {
         return hosted.contains(group);
     }
 
+    Run run() {
+        return runs.own();
+    }
+
     TargetPlacement placement() {
         return placement;
     }

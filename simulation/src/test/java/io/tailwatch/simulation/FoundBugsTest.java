@@ -2,6 +2,10 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.simulation.clients.Crew;
+import java.util.stream.IntStream;
+import io.tailwatch.simulation.world.World;
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
 import io.tailwatch.server.Core;
@@ -119,6 +123,20 @@ class FoundBugsTest {
     }
 
     @Test
+    void aGenerationWhoseFoundersRestartBeforeTheyHearOfItIsSucceeded() {
+        pass(2, false, (crew, injector) -> {
+            crew.world.run(6000);
+            injector.inject(Fault.SILENT_SHARD, 35_000);
+            while (newestGeneration(crew) == 0 && crew.world.millis() < World.START_MILLIS + 45_000) {
+                crew.world.run(0.05);
+            }
+            crew.cluster.servers().forEach(server -> injector.inject(Fault.CRASH, server, 100));
+            assertThat(crew.world.runUntil(() -> newestGeneration(crew) == 2, 45_000))
+                    .isTrue();
+        });
+    }
+
+    @Test
     void aBugInWhatFollowsAFutureStopsTheServer() {
         Seams garbled = (_, kind, part) -> kind != Peers.class
                 ? part
@@ -132,6 +150,13 @@ class FoundBugsTest {
         Scenario calm = new Scenario(1, 3, 2, 3, false, 20, (crew, _) -> crew.world.run(5000));
 
         assertThat(Simulation.run(calm, garbled, null).report()).contains("a task threw", "PathAnswer.read");
+    }
+
+    private static int newestGeneration(Crew crew) {
+        return IntStream.range(0, crew.cluster.config.shards())
+                .map(shard -> Groups.generationOf(crew.cluster.consensus.newestOf(shard)))
+                .max()
+                .orElseThrow();
     }
 
     private static void pass(int seeds, boolean manual, Script script) {

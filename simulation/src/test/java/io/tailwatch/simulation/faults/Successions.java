@@ -29,6 +29,9 @@ public final class Successions {
     /** The first tick of the successor of each group that is kept. */
     private final Map<Integer, Long> succeeded = new TreeMap<>();
 
+    /** By group. Its founders ended before they began it, which is a fault until it is succeeded in turn. */
+    private final Map<Integer, Disturbance> neverBegun = new TreeMap<>();
+
     private long wholeFromMillis;
 
     Successions(Crew crew, Witness witness) {
@@ -44,7 +47,7 @@ public final class Successions {
     }
 
     public boolean areWhole() {
-        return crew.world.millis() >= wholeFromMillis;
+        return crew.world.millis() >= wholeFromMillis && neverBegun.isEmpty();
     }
 
     public boolean keepALostGeneration() {
@@ -71,6 +74,12 @@ public final class Successions {
                 newest[shard] = generation.number();
             }
         }
+        int group = Groups.of(shard, newest[shard]);
+        if (line.newest().number() == newest[shard]
+                && newest[shard] > 0
+                && cluster.consensus.cannotBegin(group, line.newest().founders())) {
+            neverBegun.computeIfAbsent(group, _ -> witness.disturbance("lost founders", Disturbance.EVERY_SERVER));
+        }
         int forgotten = Groups.of(shard, line.generations().getFirst().number() - 1);
         Long successorsFirst = succeeded.remove(forgotten);
         if (successorsFirst != null && isLost(forgotten)) {
@@ -86,6 +95,9 @@ public final class Successions {
         long now = crew.world.millis();
         if (witness.disturbances.stream().noneMatch(period -> !period.isOfResultsOnly && period.toMs + 3000 > now)) {
             crew.record(new Event.Trouble(now, Groups.name(old) + " was renewed away from any fault"));
+        }
+        if (neverBegun.containsKey(old)) {
+            neverBegun.remove(old).toMs = Math.max(now, startOf(successor.firstTick()));
         }
         var warming = new Disturbance("a renewal", Disturbance.EVERY_SERVER, startOf(successor.firstTick()));
         warming.isOfResultsOnly = true;
