@@ -110,11 +110,11 @@ final class SimulatedGroup {
 
     boolean survivesLossOf(int server) {
         if (forgotten || !voters.containsKey(server)) {
- return true;
- }
- return voters.size() > 2
-                        && voters.values().stream().allMatch(replica -> replica.held != SimulatedReplica.EMPTY)
-                        && voters.keySet().stream().anyMatch(other -> other != server && isWhole(other));
+            return true;
+        }
+        return voters.size() > 2
+                && voters.values().stream().allMatch(replica -> replica.held != SimulatedReplica.EMPTY)
+                && voters.keySet().stream().anyMatch(other -> other != server && isWhole(other));
     }
 
     boolean isEmptyAt(int server) {
@@ -330,7 +330,9 @@ final class SimulatedGroup {
                 .toList();
         if (!leader.liveness.hasMajority()) {
             if (now - reign.majorityMillis > STEP_DOWN_MILLIS && !others.isEmpty()) {
-                handOver(world.any(others));
+                List<Integer> serving =
+                        others.stream().filter(leader.liveness::serves).toList();
+                handOver(world.any(serving.isEmpty() ? others : serving));
             }
             return;
         }

@@ -2,9 +2,6 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.simulation.clients.Crew;
-import java.util.stream.IntStream;
-import io.tailwatch.simulation.world.World;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.Control;
@@ -12,13 +9,16 @@ import io.tailwatch.server.Core;
 import io.tailwatch.simulation.Scenario.RandomFaults;
 import io.tailwatch.simulation.Scenario.Script;
 import io.tailwatch.simulation.clients.Clients;
+import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.faults.Fault;
+import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
