@@ -810,6 +810,7 @@ components:
             copied_through: {type: [integer, 'null'], format: int64}
             lag_ms: {type: [integer, 'null'], format: int64, description: From a tick's close there until it is here.}
             ticks_to_whole: {type: integer, format: int64}
+            off_map_percent: {type: integer, description: Of the positions that this server has copied.}
             whole: {type: boolean, description: Whether it could take over now at no cost.}
         tokens_digest: {type: [string, 'null'], description: Equal on servers that have loaded the same tokens.}
         certificates:
