@@ -170,7 +170,8 @@ final class Routes {
     /** Answers a request that is not even HTTP, or whose first lines are too long. */
     void refuseMalformed(HttpServerRequest request) {
         String cause = String.valueOf(request.decoderResult().cause().getMessage());
-        Replies.refuse(request.response(), new Refusal(400, "malformed HTTP: " + cause));
+        Replies.refuse(
+                request.response().putHeader("Connection", "close"), new Refusal(400, "malformed HTTP: " + cause));
         request.connection().close();
     }
 
