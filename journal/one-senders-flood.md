@@ -24,8 +24,10 @@ These were reasoned, and not built.
 | 256 KiB, and bytes in flight counted from a debt of 512 KiB | The same | 0 | 97.5% |
 | | The same, with the memory already full | 0 | 100% |
 | | 1M a second in batches of the good sender's size | 0 | 100% |
+| Batches apart, and half the reserve kept | 3M a second | 0 | 92.9% |
+| | 1M a second, as above | 0 | 100% |
 
-In the last row a newcomer that came each second was still refused in 8 of 39. It shared a batch with the flood, which took the reserve. Batches apart alone left 5 of 39, since the flood still kept the reserve next to empty. So a suspect also leaves half of what can be saved up.
+In the first run at 1M, a newcomer that came each second was still refused in 8 of 39. It shared a batch with the flood, which took the reserve. Batches apart alone left 5 of 39, since the flood still kept the reserve next to empty. So a suspect also leaves half of what can be saved up, and then none was refused.
 
-**What is left.** A flood's first vehicles are valid and there is room for them, so the fleet grows eightfold in a second or two. The results that were not exact fell there. A flood of positions for closed ticks is still decoded, and bounded
+**What is left.** A flood's first vehicles are valid and there is room for them, so the fleet grows eightfold in a second or two. The results that were not exact fell there, in one to four ticks, and not when the memory was already full. A flood of positions for closed ticks is still decoded, and bounded
 only at the leaders. A sender that changes its headers for each request gets past, and meets those same limits.

@@ -235,8 +235,8 @@ class QueryTokenTest {
     void worksInASuccessorClusterForItsOwnQueryAlone() throws IOException {
         Tokens.Token issuer = tokens.tokens().getLast();
         StandingQuery there = api.cluster.book.find(7).orElseThrow();
-        StandingQuery earlierRide =
-                new StandingQuery(there.query(), there.firstTick(), there.lastTick(), there.addedVersion() - 1);
+        StandingQuery anotherRide =
+                new StandingQuery(there.query(), there.firstTick(), there.lastTick(), there.addedVersion() + 1);
         QueryTokens old = new QueryTokens(tokens, "old");
         String path = "/v1/queries/7/results?from=4&access_token=";
         String moved = old.issue(issuer, QueryTokens.Grant.of(there, 1000, null, false));
@@ -248,7 +248,7 @@ class QueryTokenTest {
             assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
                     .isEqualTo("HTTP/1.1 200");
         }
-        api.get(path + old.issue(issuer, QueryTokens.Grant.of(earlierRide, 1000, null, false)))
+        api.get(path + old.issue(issuer, QueryTokens.Grant.of(anotherRide, 1000, null, false)))
                 .assertRefused(404, "has ended");
         assertThat(old.verify(token("")).orElseThrow().grant().isFor(there)).isTrue();
     }

@@ -71,7 +71,8 @@ class UnreadRepliesTest {
     void theOldestUnreadRepliesGiveWay() throws IOException {
         byte[] invalid = batchOn(fullOf(UNKNOWN_EDGE));
         while (deaf.size() < 40) {
-            deaf.add(api.sendRaw("POST /v1/positions", invalid, 1, BINARY));
+            // Each is a sender of its own, or they would be refused as one flood.
+            deaf.add(api.sendRaw("POST /v1/positions", invalid, 1, BINARY, "User-Agent: " + deaf.size()));
             assertThat(deaf.getLast().getInputStream().read()).isEqualTo('H');
         }
 
