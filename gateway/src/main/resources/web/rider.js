@@ -5,7 +5,7 @@ import { byId, element, keepChecking, setText, showError } from './dom.js';
 import { MatchTable, Stays } from './list.js';
 import { recallQuery, recallRider, remember, rememberQuery } from './memory.js';
 import { RiderRecord } from './record.js';
-import { clock, closedTick, now, pause, Refusal } from './servers.js';
+import { clock, closedTick, isCutOff, now, pause, Refusal } from './servers.js';
 import { Trails } from './trails.js';
 import {
   alarmOver, ENDED, listWarning, OLD_LIST, OLD_PATHS, OVERDUE, OVERDUE_TICKS, pathWarning, REFUSED, STARTS_LATER, verdictOn, WAITING,
@@ -225,7 +225,7 @@ export class RiderView {
   /** What can be said of the results now, whether or not the rider is silent. */
   #news() {
     const { verdict, overdueAt, silentAt } = this.#claim;
-    if (now() > Math.min(overdueAt, silentAt)) return OVERDUE;
+    if (now() > Math.min(overdueAt, silentAt) || (verdict === WAITING && isCutOff())) return OVERDUE;
     if (this.#record?.alarm) return verdict;
     if (verdict.state === 'waiting' && this.#record?.list) return OLD_LIST;
     return verdict.state === 'exact' && this.#trails.isBehind() ? OLD_PATHS : verdict;

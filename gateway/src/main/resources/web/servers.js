@@ -17,6 +17,7 @@ let leaving = new AbortController();
 let members = [];
 let clockOffsetMs = setting.clock?.offsetMs;
 let asking = null;
+let cutOff = false;
 let skewMs = Date.now() - performance.now();
 let startMs = skewMs;
 
@@ -46,6 +47,8 @@ export const isPassing = (error) => !(error instanceof Refusal) || error.status 
 export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
+/** Whether the latest server to answer had no majority. It is known before the search for a better one has ended. */
+export const isCutOff = () => cutOff;
 export const serverNow = () => now() + (clockOffsetMs ?? 0);
 /** Ticks and the window as of the latest status, which may be from before a reload. A successor can have another window. */
 export const clock = () => setting.clock;
@@ -125,6 +128,7 @@ async function statusOf(server) {
   const sentAt = now();
   const response = await sendTo(server, 'v1/status', { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
   const status = parse(await response.text());
+  cutOff = status.majority === false;
   // The server read its clock between the request and the reply, so a slow reply only widens what is possible.
   const [least, most] = [status.now_ms - now(), status.now_ms - sentAt];
   clockOffsetMs = Math.min(Math.max(clockOffsetMs ?? least, least), most);

@@ -39,9 +39,13 @@ export class Trails {
     map.on('dragstart', letGo);
     map.on('keydown', ({ originalEvent }) => originalEvent.key.startsWith('Arrow') && letGo());
     map.on('zoomend', () => this.#rider() && !map.getBounds().contains(this.#rider().path.at(-1)) && letGo());
+    // A silent rider's picture is not drawn again, so these cannot wait for the next.
+    const keepInSight = () => map.hasLayer(this.#layer) && this.#rider() && this.#frame(this.#rider().path, false);
+    map.on('resize', keepInSight);
+    new ResizeObserver(keepInSight).observe(byId('banner'));
     byId('recentre').onclick = () => {
       this.#follow(true);
-      if (this.#rider()) map.panTo(this.#rider().path.at(-1));
+      keepInSight();
     };
   }
 
@@ -190,11 +194,15 @@ export class Trails {
     }
   }
 
+  /** Only what the banner leaves free counts as in sight. On a phone an alarm takes over a third of the map. */
   #frame(path, first) {
+    const corner = [0, byId('banner').offsetTop + byId('banner').offsetHeight];
     if (first) {
-      this.#map.fitBounds(L.latLngBounds(path).pad(0.3), { maxZoom: CLOSEST_ZOOM, animate: false });
-    } else if (this.#following && !this.#map.getBounds().pad(-0.2).contains(path.at(-1))) {
-      this.#map.panTo(path.at(-1));
+      this.#map.fitBounds(L.latLngBounds(path).pad(0.3), { paddingTopLeft: corner, maxZoom: CLOSEST_ZOOM, animate: false });
+    } else if (this.#following) {
+      const middle = L.bounds(corner, this.#map.getSize()).pad(-0.2);
+      const end = this.#map.latLngToContainerPoint(path.at(-1));
+      if (!middle.contains(end)) this.#map.panBy(end.subtract(middle.getCenter()));
     }
   }
 

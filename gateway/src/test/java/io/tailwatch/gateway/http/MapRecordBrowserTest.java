@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -168,10 +169,12 @@ class MapRecordBrowserTest extends MapInBrowser {
         watchOnTheWallClock();
         api.cluster.majority = false;
         open("/");
+        awaitRoads();
+        // As when the other servers are frozen, and each call waits for them.
+        browser.executeScript("window.fetch = () => new Promise(() => {})");
 
         type("rider", "9");
 
-        awaitText("#error", "majority");
         assertThat(text("headline")).isEqualTo("STALE: no new results");
     }
 
@@ -185,6 +188,30 @@ class MapRecordBrowserTest extends MapInBrowser {
 
         await("it counts", () -> text("headline").matches("RIDER SILENT for (9|10) min"));
         awaitText("#explanation", "confirmed only until " + timeOf(tick));
+    }
+
+    @Test
+    void onAPhoneTheAlarmCoversNeitherTheLastPlaceNorAnotherView() {
+        watchARide();
+        fallSilent();
+        api.cluster.majority = false;
+        awaitText("#explanation", "STALE");
+        browser.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 360, "height", 560, "deviceScaleFactor", 1, "mobile", true));
+        try {
+            await("the dot is under the banner", () -> isBetween("#banner", "#map [title='Vehicle 5']", "aside"));
+            browser.findElement(By.id("show-incident")).click();
+            await("the alarm is in its place", () -> isBetween("header", "#alarm", "#incident-view"));
+        } finally {
+            browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+
+    private static boolean isBetween(String above, String middle, String below) {
+        return (Boolean) browser.executeScript("""
+                const [above, middle, below] = [...arguments].map((one) => document.querySelector(one).getBoundingClientRect());
+                return above.bottom <= middle.top && middle.bottom <= below.top""", above, middle, below);
     }
 
     @Test
