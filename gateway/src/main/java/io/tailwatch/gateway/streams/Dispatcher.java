@@ -94,6 +94,13 @@ final class Dispatcher {
     void dispatch() {
         Schedule schedule = parts.schedule();
         long now = parts.liveness().nowMillis();
+        // An event without queries waits for no other server, so only this clock keeps it from leaving before its
+        // close.
+        if (!schedule.manual() && parts.liveness().mayBeAhead()) {
+            nextClose.cancel();
+            nextClose = loop.after(Duration.ofMillis(SHORTEST_PACE_MILLIS), this::dispatch);
+            return;
+        }
         long fixed = parts.book().fixedThrough();
         for (Subscriber stream : fixed < 0 ? List.<Subscriber>of() : take(Subscriber.BEFORE_ANY_TICK)) {
             stream.nextTick = Math.max(parts.book().firstTick().orElse(0), stream.subject.firstTick());

@@ -47,6 +47,11 @@ class SwitchSeedsTest {
         assertThat(outcome.broken()).containsAnyOf(Rule.WRONG_RESULT, Rule.LOST_POSITION);
     }
 
+    @Test
+    void aClockThatLeapsSendsNoEmptyEventEarlyInSeed499() {
+        assertThat(sweep("499")).isEmpty();
+    }
+
     public static void main(String[] arguments) {
         System.out.println("Failed: " + sweep(System.getProperty("switches")));
     }
