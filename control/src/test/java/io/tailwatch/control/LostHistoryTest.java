@@ -80,13 +80,13 @@ class LostHistoryTest {
         assertThat(leap(ControlState.restore(backup, false), 1070).version()).isGreaterThan(state.version());
     }
 
-    /** Format 6 is the same, but for the lead after its number. */
+    /** Format 6 is the same, but for the three bytes on copying and the lead, after its number. */
     @Test
     void aCheckpointWithoutALeadOpensWhole() {
         AppliedLog log = new AppliedLog(Schedule.WALL);
         log.add(100, FIRST);
         byte[] newest = log.state.snapshot();
-        byte[] older = Arrays.copyOfRange(newest, 1, newest.length);
+        byte[] older = Arrays.copyOfRange(newest, 4, newest.length);
         older[0] = 6;
         assertThat(ControlState.restore(older, false).snapshot()).isEqualTo(newest);
     }
