@@ -55,4 +55,4 @@ Real clusters with 5,000 vehicles, two at a time on four cores. Seconds until ev
 | Of three, one is killed and another restarts 60 s later | 243, never | 2, 2 |
 | A power cut of five, and one never returns | 249, 250 | 40, 158 |
 
-`DeadVoterTest` runs each rule on real replicas. The simulation's model of Raft does not take seats away.
+`DeadVoterTest` runs each rule on real replicas.

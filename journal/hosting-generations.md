@@ -24,4 +24,7 @@ Neither end of a shard's kept generations ever falls within a process, so a view
 - **A restarted leader led again for 2 s**, in the others' eyes. A restart clears a server's announcements, and no announcement was read as no change. It now reads as no claims.
 - **A founder would have been unready** for the half second before its new group had a leader, as a voter that has not caught up. It counts as caught up from the start.
 
+`old-generation` failed in two of three runs, each time for one stream: opened on a server just after it woke from 35 s, it gave past ticks 1.4 to 1.6 s late. Both runs shared their four cores with a build or a second cluster.
+The run that had them to itself passed. The cause was not traced further.
+
 The [drills' figures](../docs/failover.md#several-faults) are in the manual. `GenerationsTest` runs these rules on real replicas.
