@@ -34,18 +34,31 @@ In the simulation, with five servers and a window of 60. One run each.
 - A vehicle's path is 503 while its window reaches into a generation that is away.
 - A tick pays one check for each batch at its leader, of 20 to 28 ns, and no message or entry. A silence of over 2 s costs two control entries.
 
+On real servers, with 5,000 vehicles, all on four shared cores. One run each, counted from the last fault. No operator came.
+
+| Drill | Positions refused, s | No exact result, s | Before |
+| --- | ---: | ---: | --- |
+| Two of seven die | 34 | 153 | For ever |
+| One of five dies, and another restarts at the same moment | 38 | 157 | Not run |
+| The same, 5 s later: the dead voter has lost its seat, so nothing is renewed | 5 | 5 | 234 s |
+| The same after 60 s, of three | 3 | 4 | For ever |
+| Five are killed, and four start again 2 s later | 44 | 162 | 250 s |
+
 ## What failed, and wrong guesses
 
 - **Suspending before the first tick is fixed after an outage.** The lease had then run out already, so a power cut's renewal came sooner, and after a long one results were exact at once. But earlier releases saved without a lease.
   On the first start after an upgrade, the new generation could have begun at ticks that the old one had acknowledged. A lease is now suspended only once the fixed tick is current.
 - **The lease alone is no measure of patience.** With ticks of 100 ms it lasts 3 s, less than a restart. So a renewal also waits 25 s, counted from the last sign of a replay.
 - A new generation's machine was to be told its first tick. It need not be: nobody who knows the generation asks it for an earlier one.
+- **A leader whose view stands still has no lease, but is not renewed**, since its shard has a leader. Such a server now drains after 10 s.
 - The bytes in flight were counted by shard, so an old generation's stuck entries would have starved its successor. They are counted by group.
 - Holding every shard's ticks back for an absent one is gone, since an archive reads each shard by itself.
 
 ## What the simulation found
 
-Its model of groups now waits for proof after a restart, drops dead voters and hosts generations.
+Its model of groups now waits for proof after a restart, drops dead voters and hosts generations. Over 5,000 ordinary seeds and about 600 disasters ran as the work went on. None lost a position or gave a wrong result.
 
 - When two servers fell silent together, a stream waited 2 s for a result that both might hold. The others had answered before they found the two lost, and were never asked again. Now they are.
+- A generation whose founders restart before they hear of it never begins. It is succeeded in turn, which costs another 33 s. That is left so, since its own lease must run out first.
+- With a window of 1, a renewal still costs one result, while regions drop the old generation's paths.
 - Seeds 103516 and 103971 of the last release were faults of the simulator. The end of one of two overlapping faults of a clock let another clock go wrong, and a run ended within a drained server's wait of 160 s. Both pass on that release with those two mends alone.
