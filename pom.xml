@@ -217,7 +217,7 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <!-- For @ExpectedToFail, which marks the tests of the README's known issues. -->
+      <!-- For @ExpectedToFail, which marks the test of an open bug. -->
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>

@@ -49,6 +49,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [planned-moves](planned-moves.md) | How do paths change owner with no result late? | Keys end four ticks early, and regions fetch and warm in the pauses | Yes |
 | [sharing-a-spot](sharing-a-spot.md) | Should a spot that is too much for one server be cut, or held by several? | Cut. Sharing saves only cheap probes, and pays upkeep many times. | Yes |
 | [drafts](drafts.md) | Is it worth matching a tick before it closes? | It saved 50 ms, and cost a tenth more CPU and twice the stale results | No. Drafts were deleted, as the last section says. |
+| [old-maps](old-maps.md) | How do old region maps leave the disks? | Every cut moves each 30 s | Yes |
 
 ## Saving positions
 
@@ -63,6 +64,9 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [the-cost-of-the-log](the-cost-of-the-log.md) | What does the log cost, running and restarting? | It follows entries, so there are fewer shards. Replaying early was dropped. | In part. Replicas do replay early, in another way: see [power-cut](power-cut.md). |
 | [the-cost-of-a-position](the-cost-of-a-position.md) | How near is saving to its roofline? | Cache misses and the network's bytes set it; the goal is missed | Yes |
 | [near-the-roofline](near-the-roofline.md) | What lies between all but matching and its limit? | Mostly waking threads. Pauses, coordinates and small requests got cheaper. | Yes |
+| [one-request-a-position](one-request-a-position.md) | Why did a lone sender save ten positions a second? | It waited for rounds, which a quiet gateway skips | Yes |
+| [one-senders-flood](one-senders-flood.md) | How is a flood kept from other senders? | A debt for each sender, checked before the body is read | Yes |
+| [two-forms](two-forms.md) | What if a request gives one value twice? | An empty form is absent, and forms that disagree are refused | Yes |
 
 ## Queries and results
 
@@ -82,6 +86,8 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [clients-that-stall](clients-that-stall.md) | What may a client that never reads cost? | Only its share of memory, until another needs it | Yes |
 | [client](client.md) | When should the client leave a server? | When it has answered nothing for 200 ms | Yes |
 | [map-failover](map-failover.md) | How does the map outlast its server? | It asks three other members | Yes |
+| [best-effort](best-effort.md) | What should a rider get while a shard is absent? | The known vehicles, marked `incomplete`; nothing if its own shard is the one | Yes |
+| [healing-cuts](healing-cuts.md) | When may a gateway say that a result does not exist? | After waiting from the majority's replies, or when the others have lost the rest too | Yes |
 
 ## Faults, starts and memory
 
@@ -104,15 +110,23 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [quick-start](quick-start.md) | Do a trained cache and compiler directives shorten a start? | Both do, but directives cost more for ever after | Yes |
 | [collector](collector.md) | Why were collections slow? | They were the first to touch their pages | Yes |
 | [jvm-flags](jvm-flags.md) | Can small servers compile less? | Yes, with less inlining | In part. The compiler no longer has a low priority: see [warm-up](warm-up.md). |
+| [dead-voter](dead-voter.md) | How does a restart stop needing a dead server's word? | Its seat is taken away where the majority stays as large, and given back before it has caught up | Yes |
+| [hosting-generations](hosting-generations.md) | How does a server run groups that come and go? | Only a named process begins one, without proof; only the newest of a shard counts | Yes |
+| [lease](lease.md) | How can a lost shard be replaced without an operator or a wrong result? | Leases of 30 ticks from the control log, and a new generation after them | Yes |
+| [no-choice-between-histories](no-choice-between-histories.md) | How does a cluster go on from a doubtful past? | Under a new name, or not at all: a server that meets another history stops | Yes |
 
 ## Running a cluster
 
 | Entry | Question | Answer | Still holds? |
 | --- | --- | --- | --- |
-| [moving](moving.md) | How does a cluster change its map or release with no gap? | Clients send to both for two windows | Yes |
+| [moving](moving.md) | How does a cluster change its map or release with no gap? | Clients send to both for two windows | Overturned by [dual-writing-deleted](dual-writing-deleted.md) |
 | [archive](archive.md) | How are days of positions kept, and an incident's results got back? | Each vehicle's change of speed, deflated; then a running score for every vehicle | Yes |
 | [secrets](secrets.md) | How are tokens and certificates replaced with no restart? | Servers follow their files, and commands check before each step | Yes |
 | [query-tokens](query-tokens.md) | What can a rider's phone be given? | A signed token for one query | In part. The audit log now has a share for each token: see [secrets](secrets.md). |
+| [archive-by-shard](archive-by-shard.md) | How does an archive outlast an absent shard, a restore and a switch? | A stream and a series of files for each shard, and a folder for each cluster | Yes |
+| [backups](backups.md) | How does a cluster come back from a backup without choosing between pasts? | As a new cluster, whose servers copy in a file of queries, and whose versions leap 400 days | Yes |
+| [dual-writing-deleted](dual-writing-deleted.md) | How does a client follow a move? | It writes once, to the cluster that it guesses to own the tick | Yes |
+| [standby](standby.md) | How does a new cluster take over with no tick owned twice? | It copies sealed ticks, and the old control log hands over at a limit beyond its lease | Yes |
 
 ## Maps and files
 
@@ -124,6 +138,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [misread-files](misread-files.md) | How is a well-formed file in the wrong units noticed? | By a sign for each mistake; speed alone is not enough | Yes |
 | [starts](starts.md) | Why does a small replay take seconds? | Each JVM loads and compiles the same classes | In part. A trained cache has replaced the archive of classes: see [quick-start](quick-start.md). |
 | [replay](replay.md) | Why is a large replay slow? | Small Raft entries and collector pauses | Yes |
+| [map-one-record-a-rider](map-one-record-a-rider.md) | How does the map avoid showing one moment's path under another's time? | One record for each rider, with a tick for each piece | Yes |
 
 ## Testing and measuring
 
@@ -158,23 +173,23 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | Entry | What went wrong | Fixed? |
 | --- | --- | --- |
 | [add-server-took-the-majority](bug-add-server-took-the-majority.md) | `add-server` stopped a serving cluster, and a refused one stayed in its folder | Yes |
-| [added-server-cannot-move](bug-added-server-cannot-move.md) | A grown cluster that was restored on new addresses did not start | Yes |
-| [added-server-raised-the-lost-list](bug-added-server-raised-the-lost-list.md) | A server of a restored cluster made the lost history's members win | Yes |
+| [added-server-cannot-move](bug-added-server-cannot-move.md) | A grown cluster that was restored on new addresses did not start | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
+| [added-server-raised-the-lost-list](bug-added-server-raised-the-lost-list.md) | A server of a restored cluster made the lost history's members win | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [added-while-retiring](bug-added-while-retiring.md) | `add-server` said "Added" of a server that was retiring | Yes |
 | [addition-raced-the-end-of-its-feed](bug-addition-raced-the-end-of-its-feed.md) | In a move, an addition that raced the end of its feed was lost or revived | Yes |
 | [alert-silenced-by-one-server](bug-alert-silenced-by-one-server.md) | One restarted server silenced the alert that results had stopped | Yes |
-| [archive-across-a-snapshot-restore](bug-archive-across-a-snapshot-restore.md) | After a restore of volume snapshots, `incident` gave another rider's results | In part |
-| [archive-believed-an-old-status](bug-archive-believed-an-old-status.md) | On the manual clock, an old status made an archive answer for ticks from before a restore | Yes |
+| [archive-across-a-snapshot-restore](bug-archive-across-a-snapshot-restore.md) | After a restore of volume snapshots, `incident` gave another rider's results | Overturned by [archive-by-shard](archive-by-shard.md) |
+| [archive-believed-an-old-status](bug-archive-believed-an-old-status.md) | On the manual clock, an old status made an archive answer for ticks from before a restore | Overturned by [archive-by-shard](archive-by-shard.md) |
 | [archive-kept-expired-ticks-again](bug-archive-kept-expired-ticks-again.md) | A restarted archive kept expired ticks again | Yes |
 | [archive-lost-ended-queries](bug-archive-lost-ended-queries.md) | An archive that was down for 150 ticks lost queries for good | Yes |
-| [archive-lost-ticks-while-a-shard-was-away](bug-archive-lost-ticks-while-a-shard-was-away.md) | While one shard was away for over 225 ticks, a running archive lost the other shards' positions | In part |
+| [archive-lost-ticks-while-a-shard-was-away](bug-archive-lost-ticks-while-a-shard-was-away.md) | While one shard was away for over 225 ticks, a running archive lost the other shards' positions | Overturned by [lease](lease.md) |
 | [archive-mixed-histories](bug-archive-mixed-histories.md) | An archive mixed clusters and histories, and incident then wrote wrong results | Yes |
 | [archive-on-a-full-disk](bug-archive-on-a-full-disk.md) | An archive whose disk had filled never ran again | Yes |
-| [archive-stalled-after-an-old-backup](bug-archive-stalled-after-an-old-backup.md) | After an old backup was restored, the archive stalled in silence | Yes |
+| [archive-stalled-after-an-old-backup](bug-archive-stalled-after-an-old-backup.md) | After an old backup was restored, the archive stalled in silence | Overturned by [archive-by-shard](archive-by-shard.md) |
 | [archive-with-a-small-window](bug-archive-with-a-small-window.md) | With a small window, an archive that was away for under 200 ticks lost some | Yes |
 | [audit-flood-pushed-out-another-token](bug-audit-flood-pushed-out-another-token.md) | A token that flooded the audit log pushed out another token's lines | Yes |
-| [backends-at-different-steps](bug-backends-at-different-steps.md) | In a move, backends that are at different steps can refuse each other | No |
-| [backup-did-not-restore](bug-backup-did-not-restore.md) | Backups made as the manual said did not start, or started under another graph | Yes |
+| [backends-at-different-steps](bug-backends-at-different-steps.md) | In a move, backends that are at different steps can refuse each other | Overturned by [dual-writing-deleted](dual-writing-deleted.md) |
+| [backup-did-not-restore](bug-backup-did-not-restore.md) | Backups made as the manual said did not start, or started under another graph | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [bearings-and-datum](bug-bearings-and-datum.md) | Bearings in radians, and positions in another datum, gave exact and wrong results | Yes |
 | [blocked-dialler-stayed-ready](bug-blocked-dialler-stayed-ready.md) | A firewall stopped one server's connections to another, and nobody stood aside | Yes |
 | [change-on-its-way-called-missed](bug-change-on-its-way-called-missed.md) | `moveSubscriptions` called a change missed that was on its way | Yes |
@@ -183,10 +198,10 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [client-repaired-from-a-stale-cluster](bug-client-repaired-from-a-stale-cluster.md) | In a move the client undid other backends' changes, and could not leave a dead cluster | Yes |
 | [clock-leap-fixed-queries-ahead](bug-clock-leap-fixed-queries-ahead.md) | One server's clock leap fixed the whole cluster's queries an hour ahead | Yes |
 | [cluster-folder-restored-in-part](bug-cluster-folder-restored-in-part.md) | `cluster` began anew beside the data of a folder that was restored in part | Yes |
-| [clusters-ended-a-query-at-different-ticks](bug-clusters-ended-a-query-at-different-ticks.md) | In a move, listeners got a tick after the last one that `endQuery` returned | No |
+| [clusters-ended-a-query-at-different-ticks](bug-clusters-ended-a-query-at-different-ticks.md) | In a move, listeners got a tick after the last one that `endQuery` returned | Overturned by [dual-writing-deleted](dual-writing-deleted.md) |
 | [coordinates-waited-for-the-warm-up](bug-coordinates-waited-for-the-warm-up.md) | A ready server with one thread refused timely coordinates as late | Yes |
-| [copied-cluster-waited-in-silence](bug-copied-cluster-waited-in-silence.md) | `cluster` did not say that a copied folder needs `accept-loss` | Yes |
-| [counter-leap-hides-a-fork](bug-counter-leap-hides-a-fork.md) | A counter's leap hid a lone founder's fork | Yes |
+| [copied-cluster-waited-in-silence](bug-copied-cluster-waited-in-silence.md) | `cluster` did not say that a copied folder needs `accept-loss` | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
+| [counter-leap-hides-a-fork](bug-counter-leap-hides-a-fork.md) | A counter's leap hid a lone founder's fork | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [cuts-that-standing-aside-does-not-mend](bug-cuts-that-standing-aside-does-not-mend.md) | Two kinds of partial cut stopped results, although a working majority could be chosen | Yes |
 | [disputed-time-called-positions-early](bug-disputed-time-called-positions-early.md) | A server whose time was disputed called timely positions early | Yes |
 | [distant-voter-answered-too-late](bug-distant-voter-answered-too-late.md) | A restarted replica never got its proof from a distant voter | Yes |
@@ -200,7 +215,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [export-stayed-on-the-left-cluster](bug-export-stayed-on-the-left-cluster.md) | The client's export gave empty ticks after a move, and gave up on a tick that was still open | Yes |
 | [failed-change-barred-leaving-0-2-0](bug-failed-change-barred-leaving-0-2-0.md) | One failed change could keep a client from ever finishing a move off 0.2.0 | Yes |
 | [failing-disk-kept-its-replicas](bug-failing-disk-kept-its-replicas.md) | A server whose disk failed outright stayed ready, and kept its dead replicas | Yes |
-| [feed-before-the-copy-looked-whole](bug-feed-before-the-copy-looked-whole.md) | After a move, a feed's ticks from before the copy were empty and looked whole | In part |
+| [feed-before-the-copy-looked-whole](bug-feed-before-the-copy-looked-whole.md) | After a move, a feed's ticks from before the copy were empty and looked whole | Overturned by [dual-writing-deleted](dual-writing-deleted.md) |
 | [feed-could-not-move-off-0-2-0](bug-feed-could-not-move-off-0-2-0.md) | A subscription to a feed could not move off release 0.2.0 | Yes |
 | [feed-end-left-a-repeated-query](bug-feed-end-left-a-repeated-query.md) | Ending a feed succeeded, and left a query whose `PUT` had just been repeated | Yes |
 | [feed-left-out-forgotten-queries](bug-feed-left-out-forgotten-queries.md) | A feed's old ticks left out ended queries, with nothing marked | Yes |
@@ -210,22 +225,22 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [forest-test-limit](bug-forest-test-limit.md) | A test's limit had been set to the figure that the code gave | Yes |
 | [forgotten-query-hid-its-failed-end](bug-forgotten-query-hid-its-failed-end.md) | In a move, a failed end passed once the old cluster had forgotten its query | Yes |
 | [founded-twice](bug-founded-twice.md) | Founders with empty disks founded the cluster again | Yes |
-| [founder-rolled-back-just-after-growth](bug-founder-rolled-back-just-after-growth.md) | Servers that lost power just after the growth vouched for a rolled-back founder | Yes |
+| [founder-rolled-back-just-after-growth](bug-founder-rolled-back-just-after-growth.md) | Servers that lost power just after the growth vouched for a rolled-back founder | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [fresh-configuration-founds](bug-fresh-configuration-founds.md) | A replaced machine with a fresh, writable configuration founded the cluster again | Yes |
 | [frozen-machine-calls-early](bug-frozen-machine-calls-early.md) | A machine that had been frozen called timely positions early | Yes |
-| [frozen-machine-writes-late-as-exact](bug-frozen-machine-writes-late-as-exact.md) | A machine that is frozen can write a late event as on time | No |
+| [frozen-machine-writes-late-as-exact](bug-frozen-machine-writes-late-as-exact.md) | A machine that is frozen can write a late event as on time | No: a proven limit |
 | [full-disk-emptied-votes](bug-full-disk-emptied-votes.md) | Full disks emptied the vote files, and the cluster never started again | Yes |
-| [guessing-a-place](bug-guessing-a-place.md) | A token that may only save positions could find any vehicle by guessing | In part |
+| [guessing-a-place](bug-guessing-a-place.md) | A token that may only save positions could find any vehicle by guessing | In part: the rest is a proven limit |
 | [gzip-ahead-of-results](bug-gzip-ahead-of-results.md) | Refused gzip bodies at one server made every result incomplete | Yes |
 | [handover-wedged-a-shard](bug-handover-wedged-a-shard.md) | A handover that failed at once left a shard refusing every position, while all looked well | Yes |
-| [held-ticks-outlive-their-queries](bug-held-ticks-outlive-their-queries.md) | While a shard is away, a busy cluster keeps ticks for the archive but forgets their queries | No |
+| [held-ticks-outlive-their-queries](bug-held-ticks-outlive-their-queries.md) | While a shard is away, a busy cluster keeps ticks for the archive but forgets their queries | Overturned by [archive-by-shard](archive-by-shard.md) |
 | [https-chain-not-reloaded](bug-https-chain-not-reloaded.md) | A mended https.pem with the same leaf was never taken up | Yes |
 | [https-ignored-when-listening-everywhere](bug-https-ignored-when-listening-everywhere.md) | A server that listened on every address ignored https.pem for its own host | Yes |
 | [hung-disk-fills-the-heap](bug-hung-disk-fills-the-heap.md) | While its disk hung, a server's leaders filled its heap | Yes |
 | [hung-disk-trusted-with-results](bug-hung-disk-trusted-with-results.md) | A server whose disk hung was still trusted with copies of results | Yes |
 | [hung-voter-called-a-view-undone](bug-hung-voter-called-a-view-undone.md) | A voter that hung through a restart called a valid view undone | Yes |
 | [idle-archive-deleted-nothing](bug-idle-archive-deleted-nothing.md) | An archive deleted nothing while the manual clock stood still | Yes |
-| [idle-maps-kept-places](bug-idle-maps-kept-places.md) | When traffic stopped, region maps kept a few vehicles' places on disk | In part |
+| [idle-maps-kept-places](bug-idle-maps-kept-places.md) | When traffic stopped, region maps kept a few vehicles' places on disk | Yes, with [old-maps](old-maps.md) |
 | [import-misread-the-map](bug-import-misread-the-map.md) | graph import dropped open roads, cut the wrong ones, and retired ids of unchanged roads | Yes |
 | [import-replaced-another-graph](bug-import-replaced-another-graph.md) | An import with `--keep-ids-from` replaced another graph unasked | Yes |
 | [incident-view-wrong-vehicles](bug-incident-view-wrong-vehicles.md) | The incident view showed the wrong vehicles, and a silent rider as present | Yes |
@@ -238,25 +253,25 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [largest-part-hid-a-wrong-graph](bug-largest-part-hid-a-wrong-graph.md) | largest-part turned a graph that the checks refuse into one that passes | Yes |
 | [leader-outlived-its-followers](bug-leader-outlived-its-followers.md) | A leader that outlived its followers kept their wait from ending | Yes |
 | [leaping-probes-undercharged](bug-leaping-probes-undercharged.md) | The probes of riders that leap were charged a third of their size | Yes |
-| [ledger-kept-the-wrong-restarts](bug-ledger-kept-the-wrong-restarts.md) | A ledger forgot a restore, and remembered restarts of a lost history | Yes |
+| [ledger-kept-the-wrong-restarts](bug-ledger-kept-the-wrong-restarts.md) | A ledger forgot a restore, and remembered restarts of a lost history | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [left-query-kept-a-later-one-from-ending](bug-left-query-kept-a-later-one-from-ending.md) | A query that was left in the old cluster kept the same rider's next one from being ended | Yes |
 | [listener-got-the-next-rider](bug-listener-got-the-next-rider.md) | A listener was given the results of the next rider who had its query's id | Yes |
 | [listeners-froze-the-client](bug-listeners-froze-the-client.md) | On Java 21, listeners that called the client froze it, and one that threw got the same tick for ever | Yes |
 | [lists-passed-unchecked](bug-lists-passed-unchecked.md) | token list and certificate list said that every server had files which none had | Yes |
 | [log-larger-than-the-heap](bug-log-larger-than-the-heap.md) | A server whose saved log does not fit its heap could not start | Yes |
-| [lone-founder-rolled-back](bug-lone-founder-rolled-back.md) | A lone founder that is rolled back to before the cluster grew serves alone | No |
+| [lone-founder-rolled-back](bug-lone-founder-rolled-back.md) | A lone founder that is rolled back to before the cluster grew serves alone | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [lone-server-stopped-after-add-server](bug-lone-server-stopped-after-add-server.md) | A cluster of one stopped serving from `add-server` until the new server ran | Yes |
 | [long-close-delay-fills-the-heap](bug-long-close-delay-fills-the-heap.md) | With a long close delay, an admitted fleet ran all servers out of heap | Yes |
 | [long-close-delay-forgot-rides](bug-long-close-delay-forgot-rides.md) | With a long close delay, a ride was forgotten before its ticks closed | Yes |
 | [loops-waited-for-the-disk](bug-loops-waited-for-the-disk.md) | One hung disk stopped a server's loops | Yes |
-| [lost-history-resumed-later](bug-lost-history-resumed-later.md) | A lost history that resumed after the restore beat it | In part |
-| [lost-history-under-a-fast-clock](bug-lost-history-under-a-fast-clock.md) | A lost history that had resumed under a fast clock beat the restore | Yes |
-| [lost-leader-added-again-stays-unready](bug-lost-leader-added-again-stays-unready.md) | A lost history's server that was added again while it worked stayed unready | Yes |
-| [lost-leader-fed-a-restored-server](bug-lost-leader-fed-a-restored-server.md) | A lost history's leader that was added again overwrote a restored server's replica | Yes |
-| [lost-members-win-after-an-addition](bug-lost-members-win-after-an-addition.md) | After going back to volumes from before a move, one addition let the lost members win | Yes |
-| [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reported its lost queries only in its log | Yes |
-| [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | No |
-| [manual-clock-served-ticks-twice](bug-manual-clock-served-ticks-twice.md) | On the manual clock, `incident` gave the lost history for ticks that were served again | Yes |
+| [lost-history-resumed-later](bug-lost-history-resumed-later.md) | A lost history that resumed after the restore beat it | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
+| [lost-history-under-a-fast-clock](bug-lost-history-under-a-fast-clock.md) | A lost history that had resumed under a fast clock beat the restore | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
+| [lost-leader-added-again-stays-unready](bug-lost-leader-added-again-stays-unready.md) | A lost history's server that was added again while it worked stayed unready | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
+| [lost-leader-fed-a-restored-server](bug-lost-leader-fed-a-restored-server.md) | A lost history's leader that was added again overwrote a restored server's replica | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
+| [lost-members-win-after-an-addition](bug-lost-members-win-after-an-addition.md) | After going back to volumes from before a move, one addition let the lost members win | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
+| [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reported its lost queries only in its log | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
+| [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | Yes |
+| [manual-clock-served-ticks-twice](bug-manual-clock-served-ticks-twice.md) | On the manual clock, `incident` gave the lost history for ticks that were served again | Overturned by [archive-by-shard](archive-by-shard.md) |
 | [manual-close-forgotten-after-restart](bug-manual-close-forgotten-after-restart.md) | On the manual clock, a position was saved for a tick that had been closed | Yes |
 | [map-counted-unknown-ticks](bug-map-counted-unknown-ticks.md) | The live map counted time in the list across unknown ticks | Yes |
 | [map-dropped-the-alarm](bug-map-dropped-the-alarm.md) | In an outage the live map dropped a silent rider's alarm | Yes |
@@ -267,7 +282,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [map-showed-another-riders-list](bug-map-showed-another-riders-list.md) | The live map showed one rider's list under another's name | Yes |
 | [map-stuck-with-a-full-storage](bug-map-stuck-with-a-full-storage.md) | The map could not change riders once its storage was full | Yes |
 | [map-through-changes](bug-map-through-changes.md) | The live map misled after a clock step, a move, a lost right or growth | Yes |
-| [members-after-restore](bug-members-after-restore.md) | A restored cluster counted by the members of the history that it had given up | Yes |
+| [members-after-restore](bug-members-after-restore.md) | A restored cluster counted by the members of the history that it had given up | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [move-copied-nothing-while-queries-changed](bug-move-copied-nothing-while-queries-changed.md) | `move` copied little while queries were changing, and then blamed a client | Yes |
 | [move-could-not-leave-paused-streams](bug-move-could-not-leave-paused-streams.md) | `finishMove` could not leave an old cluster whose streams were paused | Yes |
 | [move-counted-a-busy-cluster](bug-move-counted-a-busy-cluster.md) | `move` from a busy 0.2.0 cluster said Ready with a query missing | Yes |
@@ -279,14 +294,14 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [move-revived-an-ended-query](bug-move-revived-an-ended-query.md) | Repeating move started an ended query again | Yes |
 | [move-said-unsaved-of-a-saved-position](bug-move-said-unsaved-of-a-saved-position.md) | In a move, `send` said that a position was not saved which the other cluster had saved | Yes |
 | [move-saw-an-old-only-change](bug-move-saw-an-old-only-change.md) | move saw a backend change only the old cluster, and said Ready | Yes |
-| [moved-address-outlives-a-restore](bug-moved-address-outlives-a-restore.md) | A server that was not restored seeks a moved server at its later address | No |
+| [moved-address-outlives-a-restore](bug-moved-address-outlives-a-restore.md) | A server that was not restored seeks a moved server at its later address | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [network-assumptions](bug-network-assumptions.md) | Three things were wrongly assumed of Vert.x and Netty | Yes |
-| [new-archive-after-a-restore](bug-new-archive-after-a-restore.md) | An archive that was first started after a restore gave wrong evidence | Yes |
+| [new-archive-after-a-restore](bug-new-archive-after-a-restore.md) | An archive that was first started after a restore gave wrong evidence | Overturned by [archive-by-shard](archive-by-shard.md) |
 | [new-csv-checks-locked-data-out](bug-new-csv-checks-locked-data-out.md) | New checks of CSV rows locked an earlier release's data out | Yes |
 | [nginx-said-200-with-no-server](bug-nginx-said-200-with-no-server.md) | With no server up, the documented nginx answered 200 to any `fetch` of a stream | Yes |
 | [nginx-said-not-saved](bug-nginx-said-not-saved.md) | Behind the documented nginx, positions that were answered "not saved" were saved | Yes |
 | [numbers-misread](bug-numbers-misread.md) | Thousands were read as fractions, and ticks with three decimals were dropped | Yes |
-| [old-copy-of-a-lone-founder](bug-old-copy-of-a-lone-founder.md) | An old file copy of a lone founder made two whole disks give way | Yes |
+| [old-copy-of-a-lone-founder](bug-old-copy-of-a-lone-founder.md) | An old file copy of a lone founder made two whole disks give way | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [old-feed-reads-hold-up-resumes](bug-old-feed-reads-hold-up-resumes.md) | Streams that read a large feed from long ago kept a rider's resume stale | Yes |
 | [one-bad-host-puts-others-aside](bug-one-bad-host-puts-others-aside.md) | One host's failing links put three good servers aside | Yes |
 | [one-end-ended-two-queries](bug-one-end-ended-two-queries.md) | Behind a proxy that repeats, one `endQuery` also ended another backend's later query | Yes |
@@ -306,28 +321,28 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [partly-cut-server-keeps-its-lease](bug-partly-cut-server-keeps-its-lease.md) | A server that kept only its neighbours accepted work for over 3 s | Yes |
 | [passing-disk-error-erased-logs](bug-passing-disk-error-erased-logs.md) | A passing disk error let any leader erase a follower's log | Yes |
 | [pause-and-restart-with-a-wrong-clock](bug-pause-and-restart-with-a-wrong-clock.md) | With one wrong clock, a pause of one server while the other restarted stopped both | Yes |
-| [phone-token-reads-the-next-ride-after-a-move](bug-phone-token-reads-the-next-ride-after-a-move.md) | In the other cluster of a move, an ended ride's token reads the same rider's next query | No |
+| [phone-token-reads-the-next-ride-after-a-move](bug-phone-token-reads-the-next-ride-after-a-move.md) | In the other cluster of a move, an ended ride's token reads the same rider's next query | Overturned by [dual-writing-deleted](dual-writing-deleted.md) |
 | [phone-token-revived](bug-phone-token-revived.md) | A deleted query's token worked again when the same ride was booked again | Yes |
-| [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version can undo a later change | No |
+| [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version can undo a later change | No: a proven limit |
 | [positions-stayed-on-disk](bug-positions-stayed-on-disk.md) | Positions stayed on a running server's disk for over eight minutes | Yes |
 | [proposal-answered-from-a-lost-view](bug-proposal-answered-from-a-lost-view.md) | A starting server could answer a change from a lost control state | Yes |
 | [queries-larger-than-the-heap](bug-queries-larger-than-the-heap.md) | A server whose queries did not fit its heap ran out as it started | Yes |
-| [query-of-step-5-lost-in-the-next-move](bug-query-of-step-5-lost-in-the-next-move.md) | A query that was added in step 5 was 404 after the next move | In part |
-| [rations-not-charged](bug-rations-not-charged.md) | Rations of conflicts take heap that nobody has reserved | No |
+| [query-of-step-5-lost-in-the-next-move](bug-query-of-step-5-lost-in-the-next-move.md) | A query that was added in step 5 was 404 after the next move | Overturned by [dual-writing-deleted](dual-writing-deleted.md) |
+| [rations-not-charged](bug-rations-not-charged.md) | Rations of conflicts take heap that nobody has reserved | Yes |
 | [ready-with-an-old-view](bug-ready-with-an-old-view.md) | A server was ready, and answered, with an old copy of the control state | Yes |
-| [refilled-server-raised-the-lost-list](bug-refilled-server-raised-the-lost-list.md) | A lost server that had been refilled made the lost history's members win | Yes |
+| [refilled-server-raised-the-lost-list](bug-refilled-server-raised-the-lost-list.md) | A lost server that had been refilled made the lost history's members win | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [refused-addition-started-later](bug-refused-addition-started-later.md) | A delayed copy of an addition that had been refused started its queries | Yes |
 | [refused-event-source-audited-as-started](bug-refused-event-source-audited-as-started.md) | A refused `EventSource` was audited as a stream that had started | Yes |
 | [region-without-room](bug-region-without-room.md) | An admitted fleet in one district ran the servers out of heap, one after another | Yes |
 | [rejecting-cut-was-not-bridged](bug-rejecting-cut-was-not-bridged.md) | A partial cut that turned connections away left a shard leaderless | Yes |
 | [reopened-export-gave-empty-ticks](bug-reopened-export-gave-empty-ticks.md) | An export that was opened again in a move gave saved ticks as empty | Yes |
-| [repair-hid-a-copy](bug-repair-hid-a-copy.md) | A backup that needed repair passed for the original at its second start | Yes |
+| [repair-hid-a-copy](bug-repair-hid-a-copy.md) | A backup that needed repair passed for the original at its second start | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [repeated-end-hid-a-failed-addition](bug-repeated-end-hid-a-failed-addition.md) | In a move, a repeated end hid the failed addition that followed it | Yes |
 | [repeats-far-ahead-fill-the-heap](bug-repeats-far-ahead-fill-the-heap.md) | On the manual clock, repeating one saved batch filled every heap | Yes |
 | [replaced-secrets-kept-working](bug-replaced-secrets-kept-working.md) | Removed secrets kept working while the tokens file was broken, blank or missing | Yes |
 | [replay-waited-for-itself](bug-replay-waited-for-itself.md) | replay waited for ticks that only its own close would admit | Yes |
 | [reply-over-a-message](bug-reply-over-a-message.md) | A region could need more from one shard than a message holds, and probes were not charged | Yes |
-| [restart-during-a-restore](bug-restart-during-a-restore.md) | A restart during the restore of a rolling backup left the cluster waiting | Yes |
+| [restart-during-a-restore](bug-restart-during-a-restore.md) | A restart during the restore of a rolling backup left the cluster waiting | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [restore-condemned-good-disks](bug-restore-condemned-good-disks.md) | After a restore, the next power cut condemned the restored disks | Yes |
 | [restored-cluster-gave-a-version-again](bug-restored-cluster-gave-a-version-again.md) | A restored cluster gave an `added_version` out again, to another rider's query | Yes |
 | [result-that-waited-for-the-listener-was-exact](bug-result-that-waited-for-the-listener-was-exact.md) | A result that had waited for a blocked listener was handed over as on time | Yes |
@@ -335,27 +350,27 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [resumes-exhaust-heap](bug-resumes-exhaust-heap.md) | Twelve resumes of a large feed ran a server out of heap | Yes |
 | [retire-server-early-or-never](bug-retire-server-early-or-never.md) | `retire-server` returned early or never, and `set-zones` could return early | Yes |
 | [retired-founders-awaited](bug-retired-founders-awaited.md) | A server with an empty disk waited for founders that had retired | Yes |
-| [retired-server-took-over](bug-retired-server-took-over.md) | A retired server that came back from its backup took over the running cluster | No |
+| [retired-server-took-over](bug-retired-server-took-over.md) | A retired server that came back from its backup took over the running cluster | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [retirement-took-the-majority](bug-retirement-took-the-majority.md) | Retiring a live server could take the majority away | Yes |
 | [retirement-waited-for-a-dead-server](bug-retirement-waited-for-a-dead-server.md) | `retire-server` never returned while another dead server was no control voter | Yes |
-| [rolled-back-disk](bug-rolled-back-disk.md) | A rolled-back volume voted, and acknowledged data was lost | Yes |
-| [rolled-back-founder-grew-again](bug-rolled-back-founder-grew-again.md) | A rolled-back founder that was given a new server joined two histories | Yes |
+| [rolled-back-disk](bug-rolled-back-disk.md) | A rolled-back volume voted, and acknowledged data was lost | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
+| [rolled-back-founder-grew-again](bug-rolled-back-founder-grew-again.md) | A rolled-back founder that was given a new server joined two histories | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [rolling-restart-piles-up](bug-rolling-restart-piles-up.md) | A rolling restart by the manual piled the whole city on the last server | Yes |
-| [same-body-passed-for-the-copy](bug-same-body-passed-for-the-copy.md) | The same body, added again during a move, passed for a query's copy | In part |
+| [same-body-passed-for-the-copy](bug-same-body-passed-for-the-copy.md) | The same body, added again during a move, passed for a query's copy | Overturned by [dual-writing-deleted](dual-writing-deleted.md) |
 | [score-over-2-60](bug-score-over-2-60.md) | An exact result left out a vehicle whose score was over 2^60 | Yes |
-| [second-founding-served-on](bug-second-founding-served-on.md) | A second founding served on after it had met the first | Yes |
+| [second-founding-served-on](bug-second-founding-served-on.md) | A second founding served on after it had met the first | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [sender-could-not-finish-a-move](bug-sender-could-not-finish-a-move.md) | A client whose token only sends positions could not finish a move | Yes |
-| [servers-added-after-the-backup](bug-servers-added-after-the-backup.md) | Servers that were added after a backup ran a second cluster, or split the restored one | Yes |
+| [servers-added-after-the-backup](bug-servers-added-after-the-backup.md) | Servers that were added after a backup ran a second cluster, or split the restored one | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [set-zones-returned-early](bug-set-zones-returned-early.md) | `set-zones` returned while replicas were still to move | Yes |
 | [set-zones-waited-for-a-dead-server](bug-set-zones-waited-for-a-dead-server.md) | `set-zones` waited for a dead server without end | Yes |
 | [short-export-replayed](bug-short-export-replayed.md) | An export that was too short replayed as exact | Yes |
 | [slow-link-keeps-its-region](bug-slow-link-keeps-its-region.md) | A server with a very slow link kept its region for a few ticks | Yes |
-| [slow-old-cluster-skipped-the-comparison](bug-slow-old-cluster-skipped-the-comparison.md) | One paused server made `moveSubscriptions` skip its comparison | In part |
-| [snapshots-from-before-a-move](bug-snapshots-from-before-a-move.md) | Volumes from before a move lost their members to the history that they undid | Yes |
+| [slow-old-cluster-skipped-the-comparison](bug-slow-old-cluster-skipped-the-comparison.md) | One paused server made `moveSubscriptions` skip its comparison | Overturned by [dual-writing-deleted](dual-writing-deleted.md) |
+| [snapshots-from-before-a-move](bug-snapshots-from-before-a-move.md) | Volumes from before a move lost their members to the history that they undid | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [snapshots-joined-histories](bug-snapshots-joined-histories.md) | A restore of volume snapshots without one server joined two histories | Yes |
 | [sole-voter-unfenced](bug-sole-voter-unfenced.md) | A replica that took itself for the sole voter led without a fence | Yes |
 | [stale-status-set-the-moves-tick](bug-stale-status-set-the-moves-tick.md) | After a move, saved ticks were exported as empty if one server was cut off | Yes |
-| [stale-view-after-restore](bug-stale-view-after-restore.md) | A server that ran through a restore kept the lost queries | Yes |
+| [stale-view-after-restore](bug-stale-view-after-restore.md) | A server that ran through a restore kept the lost queries | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [standing-query-taken-for-a-later-one](bug-standing-query-taken-for-a-later-one.md) | The client ended or followed a later query in place of a `StandingQuery` | Yes |
 | [start-without-tokens-file](bug-start-without-tokens-file.md) | A secured server that started without `tokens.json` needed no token | Yes |
 | [status-names-vehicles](bug-status-names-vehicles.md) | The status gave any token some vehicles and their exact places | Yes |
@@ -379,3 +394,5 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [warm-up-exhausts-heap](bug-warm-up-exhausts-heap.md) | The warm-up exhausted a heap that the server had just accepted | Yes |
 | [working-voter-dropped-for-a-dead-one](bug-working-voter-dropped-for-a-dead-one.md) | A working voter was dropped while a dead one was kept | Yes |
 | [zeros-hid-ids-from-the-audit-log](bug-zeros-hid-ids-from-the-audit-log.md) | Zeros before an id hid from the audit log what was read | Yes |
+| [carpool-lanes-left-out](bug-carpool-lanes-left-out.md) | Carpool lanes were left out of an import | Yes |
+| [two-processes-one-folder](bug-two-processes-one-folder.md) | What Ratis and the JDK were trusted to do | Yes |
