@@ -37,11 +37,13 @@ Nanjing, three servers in each cluster, 700 MB heaps, and all six with the load 
 | Plain HTTP through the manual's nginx without TLS, five senders that never repeat and five streams | | At most 2 positions a sender, while nginx still counted the standby as failed; no result |
 | `--force` at once after killing the old servers, through that proxy, W = 5 | About 140 ms | It took 2.8 s. Of 20,000 vehicles, 1.9 ticks of positions were refused or left in doubt, and 14 ticks of results were incomplete. |
 
-SWEEP
+In the simulation, seeds 0 to 1999 made 2,599 switches under 8,483 faults, in 10 minutes on five cores. 31 limits were dropped, and in 70 runs a successor lacked recent ticks. One seed failed, for a
+cause given below. Both clusters there have one map, window and close delay, and no switch is forced. A run whose successor lacks recent ticks is not checked for the reasons given to positions.
 
 ## What went wrong
 
 - **A wrong `exact`, found by reading.** `TakeOver` fixes T − 1 before the last copies are in. If they are given up, a shard with the newer view seals them while a region still has the old `knownFrom`. A region now waits until its own view has settled the copy.
 - **A change in the past** (seed 255). After an outage of the old cluster, the change that happened to fix T − 1 took effect there, two ticks before it was made. It is now refused, and goes to the successor.
+- **An event before its close** (seed 499). It needs no standby: after a clock had leapt by under a second, a feed without queries got its event 312 ms early. No event is begun while the clock may be ahead.
 - **The simulated load balancer** passed a request on after its client had hung up (seed 78), which revived a query. That was the model's fault.
 - I expected the successor to keep promise 3 for the last 60 ticks. It has only the results that it computed itself, so that holds only on the same map and window, and for the ticks since it became whole. The two-cluster simulation does not check that rule.
