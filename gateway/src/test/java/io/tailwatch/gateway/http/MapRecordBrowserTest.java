@@ -139,7 +139,9 @@ class MapRecordBrowserTest extends MapInBrowser {
         type("rider", "9");
 
         awaitText("#rider-name", "Rider 9");
-        assertThat(text("list-age") + text("matches") + text("path-age")).isEmpty();
+        assertThat(text("list-age")).isEmpty();
+        assertThat(text("matches")).isEmpty();
+        assertThat(text("banner")).doesNotContain("OLD PATH");
         assertThat(browser.getTitle()).doesNotContain("SILENT");
         awaitPaths(0);
         await(
