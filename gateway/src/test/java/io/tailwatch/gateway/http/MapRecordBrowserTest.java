@@ -39,7 +39,8 @@ class MapRecordBrowserTest extends MapInBrowser {
                 ? new Result(
                         7, at, Status.EXACT, (int) Math.max(0, at - lastSeen), new long[] {9}, new long[1], new int[1])
                 : Result.noPath(7, at);
-        api.cluster.publish(tick = lastSeen + 70);
+        tick = lastSeen + 70;
+        api.cluster.publish(tick);
 
         browser.navigate().back();
 
