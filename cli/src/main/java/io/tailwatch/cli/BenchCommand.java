@@ -97,6 +97,12 @@ final class BenchCommand implements Callable<Integer> {
     private int surge;
 
     @Option(
+            names = "--surge-city",
+            paramLabel = "N",
+            description = "Keep the surge to this city of the report. Without --surge, it doubles that city's queries.")
+    private @Nullable Integer surgeCity;
+
+    @Option(
             names = "--mobile-delay",
             description = "Delay each batch as a mobile network would: 200 ms at the median, 1 s at p99.")
     private boolean mobileDelay;
@@ -180,6 +186,7 @@ final class BenchCommand implements Callable<Integer> {
         traffic.validate();
         ClusterSettings.requireRange("--patience-ms", patienceMillis, 50, 60_000);
         ClusterSettings.requireRange("--connections", connections, 1, 10_000);
+        ClusterSettings.requireRange("--surge-city", surgeCity, 1, Integer.MAX_VALUE);
         boolean describesOwnCluster = servers != null
                 || data != null
                 || matching.anyNamed()
@@ -214,6 +221,7 @@ final class BenchCommand implements Callable<Integer> {
                 streams,
                 churn,
                 surge,
+                Objects.requireNonNullElse(surgeCity, Workload.ANY_CITY),
                 mobileDelay,
                 Objects.requireNonNullElse(samples, affordable),
                 Part.parse(part, start));

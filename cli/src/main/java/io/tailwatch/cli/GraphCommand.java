@@ -8,6 +8,7 @@ import io.tailwatch.roads.GraphCheck;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.city.CountryGenerator;
 import io.tailwatch.roads.city.CountryRoads;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.roads.osm.OsmImport;
@@ -32,17 +33,19 @@ import picocli.CommandLine.Parameters;
         })
 final class GraphCommand {
     @Command(
-            description = "Writes a generated city.",
+            description = "Writes a generated city or country.",
             footer = "  tailwatch graph generate --intersections 500000 --seed 1 --out city")
     void generate(
-            @Option(names = "--intersections", paramLabel = "N", required = true, description = "The city's size.")
+            @Option(names = "--intersections", paramLabel = "N", required = true, description = "Its size.")
                     int intersections,
             @Option(
                             names = "--seed",
                             paramLabel = "S",
                             defaultValue = "1",
-                            description = "The same seed gives the same city.")
+                            description = "The same seed gives the same graph.")
                     long seed,
+            @Option(names = "--country", description = "About a dozen cities, with motorways between them.")
+                    boolean country,
             @Option(
                             names = "--country-roads",
                             paramLabel = "N",
@@ -59,11 +62,15 @@ final class GraphCommand {
                     Path out,
             @Option(names = "--force", description = "Replaces another graph in that folder.") boolean force)
             throws IOException {
-        Progress.note("Generating the city...");
-        RoadGraph city =
-                CountryRoads.around(CityGenerator.generate(intersections, seed), countryRoads, countryKm, seed);
-        Outputs.fill(out, force, draft -> GraphFolder.write(city, draft));
-        announce(city, out);
+        if (country && countryRoads != 0) {
+            throw new BadInputException("--country-roads lead out of one city, so they do not go with --country");
+        }
+        Progress.note(country ? "Generating the country..." : "Generating the city...");
+        RoadGraph graph = country
+                ? CountryGenerator.generate(intersections, seed)
+                : CountryRoads.around(CityGenerator.generate(intersections, seed), countryRoads, countryKm, seed);
+        Outputs.fill(out, force, draft -> GraphFolder.write(graph, draft));
+        announce(graph, out);
     }
 
     @Command(

@@ -38,7 +38,8 @@ final class TrafficOptions {
             defaultValue = "steady",
             description =
                     "steady (default), rush-hour, event-crowd, parked-ties, dirty, sparse-reports, countryside, teleports,"
-                            + " stale-fixes, wild-points, lonely, query-churn, fleet-churn, mass-jump, moving-hot-spot, flicker, everyday or wrong-place.")
+                            + " stale-fixes, wild-points, lonely, query-churn, fleet-churn, mass-jump, moving-hot-spot, flicker, everyday,"
+                            + " wrong-place, country-day or country-night.")
     private String scenario;
 
     @Option(
@@ -52,13 +53,14 @@ final class TrafficOptions {
             names = "--wrong-place",
             paramLabel = "NAME=N",
             split = ",",
-            description = "For that scenario, which draws the rest from the seed: vehicles and riders (percent),"
-                    + " distance and radius (m), speed (m/s round the spot, or 0), from and ticks.")
+            description =
+                    "For that scenario and country-day, which draw the rest from the seed: vehicles and riders (percent),"
+                            + " distance and radius (m), speed (m/s round the spot, or 0), from and ticks.")
     private Map<String, Double> wrongPlace = new HashMap<>();
 
     void validate() {
-        if (!wrongPlace.isEmpty() && scenario() != Scenario.WRONG_PLACE) {
-            throw new BadInputException("--wrong-place needs --scenario wrong-place");
+        if (!wrongPlace.isEmpty() && scenario() != Scenario.WRONG_PLACE && scenario() != Scenario.COUNTRY_DAY) {
+            throw new BadInputException("--wrong-place needs --scenario wrong-place or country-day");
         }
         ClusterSettings.requireRange("--vehicles", vehicles, 1, Integer.MAX_VALUE);
         ClusterSettings.requireRange("--queries", queries, 1, 10_000_000);

@@ -59,7 +59,7 @@ public final class GraphBuilder {
     }
 
     /** The graph of these nodes, whose edges keep their ids. */
-    static RoadGraph only(RoadGraph graph, IntPredicate kept) {
+    public static RoadGraph only(RoadGraph graph, IntPredicate kept) {
         return part(graph, kept, true).build();
     }
 

@@ -38,6 +38,7 @@ final class Fleet {
     }
 
     private final RoadGraph graph;
+    private final boolean allExpress;
     private final SplittableRandom random;
     /** The city's trees, then any added ones. A vehicle on an added tree stays on it. */
     private final List<RouteTree> trees;
@@ -55,8 +56,15 @@ final class Fleet {
     private final byte[] waitTicks;
 
     /** Vehicles that are not yet placed. The city's routes lead only to inhabited nodes. */
-    Fleet(RoadGraph graph, int size, IntPredicate inhabited, SplittableRandom routes, SplittableRandom random) {
+    Fleet(
+            RoadGraph graph,
+            boolean allExpress,
+            int size,
+            IntPredicate inhabited,
+            SplittableRandom routes,
+            SplittableRandom random) {
         this.graph = graph;
+        this.allExpress = allExpress;
         this.random = random;
         tree = new byte[size];
         leg = new Leg[size];
@@ -119,7 +127,7 @@ final class Fleet {
         leg[vehicle] = random.nextBoolean() ? Leg.INWARD : Leg.OUTWARD;
         enter(vehicle, node, inward == RouteTree.ARRIVED ? anyEdge(node) : inward);
         forward[vehicle] ^= leg[vehicle] == Leg.OUTWARD;
-        boolean stopped = random.nextDouble() < STOPPED_SHARE;
+        boolean stopped = !allExpress && random.nextDouble() < STOPPED_SHARE;
         remainingDm[vehicle] = stopped ? queuePlace(vehicle) : (int) random.nextLong(lengthDm[vehicle] + 1L);
         // What is left of a stop that is met at a random moment has a triangular distribution.
         waitTicks[vehicle] = (byte) (stopped ? 1 + LONGEST_STOP_TICKS * (1 - Math.sqrt(random.nextDouble())) : 0);
@@ -210,7 +218,7 @@ final class Fleet {
         forward[vehicle] = graph.from(next) == node;
         // Each driver has a habit, from 8 to 14 m/s on side streets.
         int cruise = 80 + vehicle % 61;
-        boolean express = leg[vehicle] == Leg.EXPRESS;
+        boolean express = allExpress || leg[vehicle] == Leg.EXPRESS;
         RouteTree routes = trees.get(tree[vehicle]);
         boolean mainRoad = routes.isMainRoad(node) && routes.isMainRoad(nodeAhead(vehicle));
         speedDm[vehicle] = (short) (express ? cruise + 170 : mainRoad ? cruise * 7 / 5 : cruise);

@@ -13,10 +13,12 @@ final class RidePlanner {
         Ride ride(int seat, int number, int start);
     }
 
+    /** Each seat's first ride in order of seat, and all the others. */
+    record Plan(List<Ride> first, List<Ride> later) {}
+
     private RidePlanner() {}
 
-    /** Each seat's first ride in order of seat, then all the others. */
-    static List<Ride> plan(Timetable timetable, int seatCount, int ticks, Seats seats) {
+    static Plan plan(Timetable timetable, int seatCount, int ticks, Seats seats) {
         List<Ride> first = new ArrayList<>();
         List<Ride> later = new ArrayList<>();
         Ride[] current = new Ride[seatCount];
@@ -24,7 +26,6 @@ final class RidePlanner {
         Arrays.setAll(current, seat -> seats.ride(seat, 0, 0));
         Arrays.stream(current).filter(ride -> ride.from() < ticks).forEach(first::add);
         SplittableRandom draws = new SplittableRandom(timetable.seed());
-        int briefEachTick = timetable.scenario().has(Scenario.QUERY_CHURN) ? Math.ceilDiv(seatCount, 50) : 0;
         for (int tick = 0; tick < ticks; tick++) {
             for (int seat = 0; seat < seatCount; seat++) {
                 if (current[seat].until() < tick) {
@@ -32,14 +33,13 @@ final class RidePlanner {
                     later.add(current[seat]);
                 }
             }
-            for (int i = 0; i < briefEachTick; i++) {
+            for (int left = timetable.briefQueries(seatCount, tick); left > 0; left--) {
                 Ride on = current[draws.nextInt(seatCount)];
                 int k = (int) StrictMath.pow(Query.MAX_K + 1, draws.nextDouble());
                 int until = Math.min(ticks - 1, draws.nextInt(4) == 0 ? tick : tick + draws.nextInt(1, 20));
                 later.add(on.brief(k, tick, until));
             }
         }
-        first.addAll(later);
-        return first;
+        return new Plan(first, later);
     }
 }

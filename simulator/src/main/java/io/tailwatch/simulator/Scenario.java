@@ -37,11 +37,15 @@ public enum Scenario {
     /** 3% of riders and 1% of others report other places for some or all ticks, and downtown's fixes are 20 to 80 m off. */
     FLICKER,
     /** Everyday traffic, in which most devices of a crowded district report one {@link WrongPlace} for a minute or two. */
-    WRONG_PLACE;
+    WRONG_PLACE,
+    /** Everyday traffic in each of the graph's cities and between them, a rush hour for each, and a wrong place in one. */
+    COUNTRY_DAY,
+    /** In each city and between them, phones share cars and report every 1 to 5 ticks. Crowds gather, and demand jumps. */
+    COUNTRY_NIGHT;
 
     boolean has(Scenario feature) {
         return this == feature
-                || ((this == EVERYDAY || this == WRONG_PLACE)
+                || ((this == EVERYDAY || this == WRONG_PLACE || this == COUNTRY_DAY)
                         && switch (feature) {
                             case STALE_FIXES, WILD_POINTS, LONELY, QUERY_CHURN, FLEET_CHURN, FLICKER -> true;
                             default -> false;

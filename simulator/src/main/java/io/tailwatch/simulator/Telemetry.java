@@ -43,7 +43,16 @@ final class Telemetry {
                 int draw = random.nextInt(2 + 3 + 4 + 5);
                 silentTicks[vehicle] = (byte) (draw < 2 ? draw : draw < 5 ? draw - 2 : draw < 9 ? draw - 5 : draw - 9);
             }
+        } else if (scenario == Scenario.COUNTRY_NIGHT) {
+            for (int vehicle = 0; vehicle < vehicles; vehicle++) {
+                silentTicks[vehicle] = (byte) random.nextInt(1 + ownPauseTicks(vehicle));
+            }
         }
+    }
+
+    /** For devices that each keep a period of their own, from 1 to 5 ticks. */
+    private static int ownPauseTicks(int place) {
+        return (int) (Traffic.sparse(place) % 5);
     }
 
     /** An edge's id and an offset in one value, so that a report costs one cache miss for both. */
@@ -101,6 +110,9 @@ final class Telemetry {
     private int pauseTicks(int place, int fault) {
         if (scenario == Scenario.SPARSE_REPORTS) {
             return random.nextInt(1, 5);
+        }
+        if (scenario == Scenario.COUNTRY_NIGHT) {
+            return ownPauseTicks(place);
         }
         if (fault == SLOW) {
             return 1 + place / DEVICES_PER_FAULT % 60;

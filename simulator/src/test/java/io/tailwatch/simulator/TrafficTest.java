@@ -313,7 +313,7 @@ class TrafficTest {
                 .toList();
     }
 
-    private static Map<Long, Long> points(RoadGraph graph, PositionBatch batch) {
+    static Map<Long, Long> points(RoadGraph graph, PositionBatch batch) {
         Map<Long, Long> points = new Long2LongOpenHashMap(batch.size());
         for (int i = 0; i < batch.size(); i++) {
             points.put(batch.vehicles()[i], graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]));

@@ -16,9 +16,9 @@ final class StreetPlan {
     private static final int NONE = -1;
     private static final double DISTRICT_METRES = 1000;
     private static final double[] BRIDGES_AT = {0.3, 0.5, 0.75};
-    private static final double ORIGIN_LAT = 37;
-    private static final double ORIGIN_LON = -128;
-    private static final double METRES_PER_DEGREE_EAST = Earth.metresPerDegreeEast(ORIGIN_LAT);
+    static final double ORIGIN_LAT = 37;
+    static final double ORIGIN_LON = -128;
+    static final double METRES_PER_DEGREE_EAST = Earth.metresPerDegreeEast(ORIGIN_LAT);
 
     private final Terrain terrain;
     private final SplittableRandom random;

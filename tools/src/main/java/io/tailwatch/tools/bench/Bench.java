@@ -60,6 +60,7 @@ public final class Bench {
     private final Samples samples;
     private final Resender resender;
     private final Surge surge;
+    private final CityShares cityShares;
     private final Set<Integer> hadRegions = new HashSet<>();
     private final Set<Integer> seenDown = new ConcurrentSkipListSet<>();
     private final long firstKnowableTick;
@@ -104,6 +105,7 @@ public final class Bench {
         firstKnowableTick = plan.firstTick() + (costs.hasSeenPaths() ? 2L * window : 0);
         samples = new Samples(plan, workload.samples(), workload.seed());
         surge = new Surge(plan);
+        cityShares = new CityShares(plan, graph, traffic.cities());
         resender = new Resender(client::send, schedule, clock, sent);
     }
 
@@ -224,7 +226,8 @@ public final class Bench {
     private void book(FeedEvent event, long receivedMillis) {
         ledger.received(event);
         samples.received(event);
-        if (workload.surge() > 0) {
+        cityShares.received(event);
+        if (workload.hasSurge()) {
             surge.received(event);
         }
         if (event.tick() >= plan.firstTick() && event.tick() <= plan.lastTick()) {
@@ -251,7 +254,8 @@ public final class Bench {
 
     public List<String> figures() {
         List<String> lines = new ArrayList<>(report().lines());
-        if (workload.surge() > 0) {
+        lines.addAll(cityShares.lines());
+        if (workload.hasSurge()) {
             lines.add(BenchReport.line("Surge", "%s", surge.describe(Disturbance.among(plan.firstTick(), tallies))));
         }
         lines.add(BenchReport.line("Servers seen down", "%s", seenDown.isEmpty() ? "none" : seenDown));

@@ -174,6 +174,11 @@ final class BenchReport {
                 Arrays.stream(mean(cost -> (double) cost.migrated())).sum()));
         lines.add(cpuLine("Matching CPU", TickCosts.Cost::matchCpuMillis));
         lines.add(cpuLine("Process CPU", TickCosts.Cost::processCpuMillis));
+        lines.add(line(
+                "CPU a result",
+                "%.1f microseconds of the processes, %.1f of matching",
+                microsAResult(TickCosts.Cost::processCpuMillis),
+                microsAResult(TickCosts.Cost::matchCpuMillis)));
         Balance matching = balance(TickCosts.Cost::matchCpuMillis);
         Balance process = balance(TickCosts.Cost::processCpuMillis);
         lines.add(line(
@@ -274,6 +279,12 @@ final class BenchReport {
         double[] byServer = mean(measure);
         return line(
                 label, "%.0f ms a tick; by server %s", Arrays.stream(byServer).sum(), listed(byServer));
+    }
+
+    /** The costs are the whole run's, and each of its parts is due about as many results as this one. */
+    private double microsAResult(ToDoubleFunction<TickCosts.Cost> millis) {
+        long results = total.due * workload.part().count();
+        return 1000 * Arrays.stream(mean(millis)).sum() * workload.ticks() / Math.max(1, results);
     }
 
     private double[] mean(ToDoubleFunction<TickCosts.Cost> measure) {

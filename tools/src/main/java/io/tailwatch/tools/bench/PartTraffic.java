@@ -1,7 +1,9 @@
 package io.tailwatch.tools.bench;
 
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.city.Cities;
 import io.tailwatch.simulator.Followers;
 import io.tailwatch.simulator.Ride;
 import io.tailwatch.simulator.Traffic;
@@ -33,6 +35,8 @@ public final class PartTraffic {
         }
     }
 
+    private final RoadGraph graph;
+    private final Cities cities;
     private final List<Fleet> shared;
     private final List<Fleet> own;
 
@@ -41,6 +45,12 @@ public final class PartTraffic {
     }
 
     PartTraffic(RoadGraph graph, Workload workload, int mostInAFleet) {
+        this.graph = graph;
+        cities = new Cities(graph);
+        if (workload.surgeCity() > cities.count()) {
+            throw new BadInputException("--surge-city is %d, but the graph's last city is number %d"
+                    .formatted(workload.surgeCity(), cities.count()));
+        }
         Part part = workload.part();
         int riders = part.sharedRiders();
         CompletableFuture<List<Fleet>> sharing = CompletableFuture.supplyAsync(() -> part.isWhole()
@@ -74,6 +84,14 @@ public final class PartTraffic {
                 Followers.DEFAULT,
                 variant,
                 workload.wrongPlace());
+    }
+
+    Cities cities() {
+        return cities;
+    }
+
+    int cityOf(Ride ride) {
+        return cities.ofEdge(graph.edgeIndex(ride.firstEdgeId()));
     }
 
     /** The rides that every part follows. */

@@ -2,6 +2,7 @@ package io.tailwatch.tools.bench;
 
 import io.tailwatch.model.Query;
 import io.tailwatch.simulator.Ride;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -18,6 +19,7 @@ final class QueryPlan {
 
     private final List<Query> queries = new ArrayList<>();
     private final List<Ride> rides = new ArrayList<>();
+    private final IntArrayList cities = new IntArrayList();
     private final int sharedCount;
     private final int firstOfSurge;
     private final Workload workload;
@@ -43,7 +45,36 @@ final class QueryPlan {
             }
         }
         firstOfSurge = queries.size();
-        addSurge(own);
+        if (workload.surgeCity() == Workload.ANY_CITY) {
+            addSurge(own);
+        } else {
+            List<Ride> ofCity = own.stream()
+                    .filter(ride -> traffic.cityOf(ride) == workload.surgeCity() - 1)
+                    .toList();
+            if (workload.surge() > 0) {
+                addSurge(ofCity);
+            } else {
+                addTwins(ofCity);
+            }
+        }
+        rides.forEach(ride -> cities.add(traffic.cityOf(ride)));
+    }
+
+    /** Doubles the matching for these rides while the surge lasts. */
+    private void addTwins(List<Ride> own) {
+        for (Ride ride : own) {
+            int from = Math.max(ride.from(), (int) (firstSurgeTick() - firstTick));
+            int until = Math.min(ride.until(), (int) (lastSurgeTick() - firstTick));
+            if (from <= until) {
+                int k = ride.isBrief() ? ride.k() : workload.k();
+                // The nearest k that shares no search with the ride's own.
+                add(ride.brief(k == Query.MAX_K ? k - 1 : k + 1, from, until), nextSurgeFeed(), false);
+            }
+        }
+    }
+
+    private String nextSurgeFeed() {
+        return "surge-" + workload.part().index() + "-" + (queries.size() - firstOfSurge) / workload.feedSize();
     }
 
     /** On the riders that are costly throughout it, or on any if there are none. */
@@ -55,11 +86,10 @@ final class QueryPlan {
                 .filter(ride -> ride.isCostlyAt(from) && ride.isCostlyAt(until))
                 .toList();
         List<Ride> riders = costly.isEmpty() ? own : costly;
-        for (int i = 0; i < workload.part().shareOf(workload.surge()); i++) {
-            String feed = "surge-" + workload.part().index() + "-" + i / workload.feedSize();
+        for (int i = 0; !riders.isEmpty() && i < workload.part().shareOf(workload.surge()); i++) {
             // Queries with one rider and one k share a search, and would add no work.
             int k = 1 + (workload.k() + i / riders.size()) % Query.MAX_K;
-            add(riders.get(i % riders.size()).brief(k, from, until), feed, false);
+            add(riders.get(i % riders.size()).brief(k, from, until), nextSurgeFeed(), false);
         }
     }
 
@@ -90,6 +120,10 @@ final class QueryPlan {
 
     Ride.Hardship hardshipAt(long id, long tick) {
         return rides.get(indexOf(id)).hardshipAt(tick - firstTick);
+    }
+
+    int cityOf(long id) {
+        return cities.getInt(indexOf(id));
     }
 
     long firstTick() {

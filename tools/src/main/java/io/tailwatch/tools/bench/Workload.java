@@ -15,6 +15,7 @@ import io.tailwatch.tools.ClusterSettings;
  * @param streams how many of the queries are followed on a stream of their own instead of in a feed
  * @param churn further queries started each tick, each standing for ten
  * @param surge further queries on costly riders, in the middle third of the measured ticks
+ * @param surgeCity the city that has the whole surge, counted from 1 as in the report, or {@link #ANY_CITY}
  * @param mobileDelay whether batches are held up as a mobile network would
  * @param samples results to compare with the oracle
  * @param part the share of the vehicles and queries that this machine sends
@@ -33,9 +34,12 @@ public record Workload(
         int streams,
         int churn,
         int surge,
+        int surgeCity,
         boolean mobileDelay,
         int samples,
         Part part) {
+    public static final int ANY_CITY = 0;
+
     public Workload {
         ClusterSettings.requireRange("--warmup", warmup, 0, 100_000);
         ClusterSettings.requireRange("--ticks", ticks, 1, 100_000);
@@ -49,6 +53,10 @@ public record Workload(
             throw new BadInputException(
                     "with --part, each part needs a vehicle and a query, and there is no --streams or --churn");
         }
+    }
+
+    boolean hasSurge() {
+        return surge > 0 || surgeCity != ANY_CITY;
     }
 
     int allTicks() {

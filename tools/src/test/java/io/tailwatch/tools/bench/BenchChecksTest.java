@@ -30,7 +30,23 @@ class BenchChecksTest {
     private static final long FIRST = 100;
     private static final RoadGraph GRAPH = OddGraphs.random(1, 40);
     private static final Workload WORKLOAD = new Workload(
-            Scenario.STEADY, WrongPlace.of(1), 1, 20, 1, 19, 0, 4, 100, 10, 0, 0, 0, false, 32, Part.WHOLE);
+            Scenario.STEADY,
+            WrongPlace.of(1),
+            1,
+            20,
+            1,
+            19,
+            0,
+            4,
+            100,
+            10,
+            0,
+            0,
+            0,
+            Workload.ANY_CITY,
+            false,
+            32,
+            Part.WHOLE);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();
@@ -122,6 +138,7 @@ class BenchChecksTest {
                 0,
                 0,
                 0,
+                Workload.ANY_CITY,
                 false,
                 12,
                 Part.WHOLE);
@@ -152,7 +169,23 @@ class BenchChecksTest {
     @Test
     void aSurgeStandsForTheMiddleThirdAndIsCountedApart() {
         Workload workload = new Workload(
-                Scenario.WILD_POINTS, WrongPlace.of(1), 1, 200, 100, 10, 2, 9, 100, 10, 0, 0, 40, false, 0, Part.WHOLE);
+                Scenario.WILD_POINTS,
+                WrongPlace.of(1),
+                1,
+                200,
+                100,
+                10,
+                2,
+                9,
+                100,
+                10,
+                0,
+                0,
+                40,
+                Workload.ANY_CITY,
+                false,
+                0,
+                Part.WHOLE);
         QueryPlan surging = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Surge surge = new Surge(surging);
         List<Query> own = surging.queries().stream()

@@ -41,6 +41,7 @@ class SplitRunTest {
                 0,
                 0,
                 0,
+                Workload.ANY_CITY,
                 false,
                 64,
                 new Part(index, PARTS, 1));
