@@ -7,13 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * A bound on all that a replica can have promised before it started: it acknowledged no entry past {@code last}, and
  * voted in no term past {@code term}. A replica that honours the fence breaks no promise, whatever its disk forgot.
  */
-record Fence(long term, TermIndex last) {
+record Fence(long term, LogPlace last) {
     /**
      * The fence that these replicas' statuses give, if they give one.
      *
@@ -69,7 +68,7 @@ record Fence(long term, TermIndex last) {
         return Collections.max(statuses, Comparator.comparing(ReplicaStatus::last));
     }
 
-    boolean reachedBy(TermIndex lastEntry) {
+    boolean reachedBy(LogPlace lastEntry) {
         return lastEntry.compareTo(last) >= 0;
     }
 
@@ -78,7 +77,7 @@ record Fence(long term, TermIndex last) {
     }
 
     /** A pre-vote promises nothing, and carries the term before the one that the candidate will ask for. */
-    boolean admitsCandidate(long candidateTerm, TermIndex candidateLast, boolean preVote) {
+    boolean admitsCandidate(long candidateTerm, LogPlace candidateLast, boolean preVote) {
         return reachedBy(candidateLast) && (preVote || candidateTerm > term);
     }
 }

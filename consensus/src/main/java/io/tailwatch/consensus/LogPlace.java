@@ -3,8 +3,8 @@ package io.tailwatch.consensus;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 
-/** A committed entry of a group's log. */
-public record LogPlace(long term, long index) {
+/** An entry of a group's log. Of two logs, the one whose last entry compares higher is the newer. */
+public record LogPlace(long term, long index) implements Comparable<LogPlace> {
     public static final LogPlace NONE = new LogPlace(0, 0);
 
     public static LogPlace read(ByteReader in) {
@@ -16,6 +16,11 @@ public record LogPlace(long term, long index) {
     }
 
     public LogPlace orLater(LogPlace other) {
-        return other.term > term || (other.term == term && other.index > index) ? other : this;
+        return other.compareTo(this) > 0 ? other : this;
+    }
+
+    @Override
+    public int compareTo(LogPlace other) {
+        return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
     }
 }

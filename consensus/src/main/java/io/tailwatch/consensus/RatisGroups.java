@@ -34,7 +34,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -291,8 +290,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public boolean wasUndone(int group, LogPlace place) {
-        TermIndex entry = TermIndex.valueOf(place.term(), place.index());
-        return local.diskRecord().restarts(group).stream().anyMatch(restart -> restart.undid(entry))
+        return local.diskRecord().restarts(group).stream().anyMatch(restart -> restart.undid(place))
                 || keeperOf(group)
                         .filter(keeper -> keeper.worksWithoutLeapTo(place.term()))
                         .isPresent();

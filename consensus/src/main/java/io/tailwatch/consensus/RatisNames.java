@@ -5,6 +5,7 @@ import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /** Our numbers as Ratis's ids. Peers have no address, because {@link PeerRpc} finds them by id. */
 final class RatisNames {
@@ -20,6 +21,10 @@ final class RatisNames {
 
     static int server(RaftPeerId id) {
         return Integer.parseInt(id.toString());
+    }
+
+    static LogPlace place(TermIndex entry) {
+        return new LogPlace(entry.getTerm(), entry.getIndex());
     }
 
     static RaftGroupId groupId(String cluster, int group) {

@@ -34,7 +34,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 
 /** One running replica. It has a Ratis server to itself, so it opens, fails and closes without touching the others. */
-final class Replica implements AutoCloseable {
+final class Replica implements Moves.Leader, AutoCloseable {
     private static final int TRANSFER_TIMEOUT_MILLIS = 300;
     private static final int CLOSE_MILLIS = 5_000;
     private static final int MAX_PURGE_DELAY_MILLIS = 120_000;
@@ -189,7 +189,8 @@ final class Replica implements AutoCloseable {
     }
 
     /** During a change, the voters before it and after it. */
-    List<Integer> voters() {
+    @Override
+    public List<Integer> voters() {
         return division.getRaftConf().getAllPeers().stream()
                 .map(peer -> RatisNames.server(peer.getId()))
                 .distinct()
@@ -221,7 +222,8 @@ final class Replica implements AutoCloseable {
         return division.getRaftConf().getLogEntryIndex();
     }
 
-    boolean votersSettled() {
+    @Override
+    public boolean votersSettled() {
         return division.getRaftConf().getPreviousPeers().isEmpty() && votersIndex() <= log().getLastCommittedIndex();
     }
 
@@ -230,7 +232,8 @@ final class Replica implements AutoCloseable {
         return leader == null ? OptionalInt.empty() : OptionalInt.of(RatisNames.server(leader));
     }
 
-    boolean leads() {
+    @Override
+    public boolean leads() {
         return info().isLeader() && info().isLeaderReady() && failure().isEmpty();
     }
 
@@ -254,7 +257,8 @@ final class Replica implements AutoCloseable {
         return voters.stream().filter(rpc::isAnsweredBy).count() >= voters.size() / 2;
     }
 
-    long keptUpMillis(int follower) {
+    @Override
+    public long keptUpMillis(int follower) {
         return rpc.keptUpMillis(follower);
     }
 

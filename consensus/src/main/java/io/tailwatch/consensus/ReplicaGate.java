@@ -57,14 +57,14 @@ final class ReplicaGate {
 
     boolean caughtUp(Replica replica) {
         Fence now = fence;
-        return now != null && now.reachedBy(replica.last());
+        return now != null && now.reachedBy(RatisNames.place(replica.last()));
     }
 
     /** As a sole voter, which asks nobody for a vote, and so never passes this gate. */
     boolean mayElectItself(Replica replica) {
         Fence now = fence;
         return now != null
-                && now.reachedBy(replica.last())
+                && now.reachedBy(RatisNames.place(replica.last()))
                 && now.admitsLeader(replica.info().getCurrentTerm());
     }
 
@@ -80,7 +80,7 @@ final class ReplicaGate {
         TermIndex last = flushed >= replica.last().getIndex()
                 ? replica.last()
                 : replica.log().getTermIndex(flushed);
-        return writing.isDone() && now != null && last != null && now.reachedBy(last);
+        return writing.isDone() && now != null && last != null && now.reachedBy(RatisNames.place(last));
     }
 
     /** A write that was under way when the last replica closed never ends. */
@@ -233,7 +233,7 @@ final class ReplicaGate {
 
     private boolean admits(RequestVoteRequestProto request) {
         Fence now = fence;
-        TermIndex last = TermIndex.valueOf(request.getCandidateLastEntry());
+        LogPlace last = RatisNames.place(TermIndex.valueOf(request.getCandidateLastEntry()));
         return now != null && now.admitsCandidate(request.getCandidateTerm(), last, request.getPreVote());
     }
 }

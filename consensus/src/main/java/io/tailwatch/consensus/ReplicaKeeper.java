@@ -2,7 +2,6 @@ package io.tailwatch.consensus;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -15,29 +14,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This server's place in one group: it opens the replica if there is one, reopens it when it fails, and replaces or
- * deletes its files. Changes come only from the group's own thread.
+ * deletes its files, as its {@link Upkeep} decides. Changes come only from the group's own thread.
  */
 final class ReplicaKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaKeeper.class);
-    private static final int FAILURES_BEFORE_REBUILD = 3;
     /** Time for an election that is under way to finish. */
     private static final int ELECTION_MILLIS = 350;
 
-    private static final int DISK_RETRY_MILLIS = 500;
-    /** A disk that fails now and then passes a probe by chance. */
-    private static final int DISK_DOUBTED_MILLIS = 10_000;
-
-    private static final int MAX_BACKOFF_MILLIS = 10_000;
     private static final long MIN_FREE_BYTES = 16 << 20;
-
-    /** Why no replica is open. */
-    private enum Closed {
-        /** Its files will be opened, soon or once the disk works. */
-        FOR_NOW,
-        NO_FILES,
-        /** Its files keep failing on a disk that works. They are still tried, until others are shown to hold all that they did. */
-        DAMAGED
-    }
 
     private final LocalServer local;
     private final int group;
@@ -45,21 +29,15 @@ final class ReplicaKeeper {
     private final IntFunction<Machine> newMachine;
     private final ReplicaGate gate;
     private final Takeover takeover;
+    private final Upkeep upkeep;
 
     private volatile @Nullable Replica replica;
 
     /** The machine has state before its replica is open, and until that has closed. */
     private volatile Supplier<LogPlace> given = () -> LogPlace.NONE;
 
-    private volatile Closed closed = Closed.FOR_NOW;
-    private volatile boolean diskFails;
     private volatile boolean holdsReplacedFiles = true;
-    private volatile @Nullable String trouble;
-    private long openAt = LocalServer.millis();
-    private long diskTrustedAt = LocalServer.millis();
-    private int failures;
     private long closedVotersIndex = Long.MAX_VALUE;
-    private long failedAtIndex = -1;
 
     ReplicaKeeper(
             LocalServer local, int group, ReplicaFolder folder, Takeover takeover, IntFunction<Machine> newMachine) {
@@ -68,6 +46,7 @@ final class ReplicaKeeper {
         this.group = group;
         this.folder = folder;
         this.newMachine = newMachine;
+        this.upkeep = new Upkeep(group, LocalServer.millis());
         this.gate = new ReplicaGate(local, folder, takeover, this::wouldBeUndoneBy);
     }
 
@@ -86,30 +65,35 @@ final class ReplicaKeeper {
     }
 
     boolean isEmpty() {
-        return closed == Closed.NO_FILES;
+        return upkeep.state() == Upkeep.State.NO_FILES;
     }
 
     boolean isDamaged() {
-        return closed == Closed.DAMAGED;
+        return upkeep.state() == Upkeep.State.DAMAGED;
     }
 
     /** Whether the replica is waiting for its disk to work again. */
     boolean diskFails() {
-        return diskFails;
+        return upkeep.state() == Upkeep.State.AWAITING_DISK;
     }
 
     boolean holdsReplacedFiles() {
         return holdsReplacedFiles;
     }
 
-    /** Where the newest change of voters stood in this replica's log. If it has never been open, that may be anywhere. */
+    /** See {@link OwnReplica#committed}. */
+    LogPlace committed() {
+        return RatisNames.place(local.diskRecord().mark(group).entry());
+    }
+
+    /** See {@link OwnReplica#votersIndex}. */
     long votersIndex() {
         Replica open = replica;
         return open == null ? closedVotersIndex : open.votersIndex();
     }
 
     Optional<String> trouble() {
-        return Optional.ofNullable(trouble);
+        return upkeep.trouble();
     }
 
     /** The end of the log or, while its files are closed, the last entry that they are known to hold. */
@@ -126,7 +110,7 @@ final class ReplicaKeeper {
     Optional<ReplicaStatus> status() {
         Replica open = replica;
         if (open == null || open.failure().isPresent()) {
-            return closed == Closed.FOR_NOW ? Optional.empty() : Optional.of(ReplicaStatus.ABSENT);
+            return isEmpty() || isDamaged() ? Optional.of(ReplicaStatus.ABSENT) : Optional.empty();
         }
         TermIndex last = open.last();
         Optional<Fence> fence = gate.fence();
@@ -179,15 +163,12 @@ final class ReplicaKeeper {
     void tend() throws IOException {
         Replica open = replica;
         if (open == null) {
-            if (!isEmpty() && LocalServer.millis() >= openAt) {
+            if (!isEmpty() && upkeep.isDue(LocalServer.millis())) {
                 open();
             }
         } else if (open.failure().isPresent()) {
-            long index = open.info().getLastAppliedIndex();
-            failures = index > failedAtIndex ? 0 : failures;
-            failedAtIndex = Math.max(index, failedAtIndex);
             Throwable cause = open.failure().get();
-            failures = cause instanceof Watchdog.StuckException ? 0 : failures;
+            upkeep.stoppedAt(open.info().getLastAppliedIndex(), cause instanceof Watchdog.StuckException);
             // Asked before closing frees its scratch files. A rebuilt replica would fit no better.
             boolean outOfRoom = isDiskFull();
             close();
@@ -207,7 +188,7 @@ final class ReplicaKeeper {
 
     /** Opens the replica before its disk has been checked. It has no fence, so it takes no part in its group. */
     void preload() throws IOException {
-        if (replica == null && folder.exists() && LocalServer.millis() >= openAt) {
+        if (replica == null && folder.exists() && upkeep.isDue(LocalServer.millis())) {
             open();
         }
     }
@@ -222,7 +203,7 @@ final class ReplicaKeeper {
         local.diskRecord().setMark(group, DiskRecord.Mark.FOUNDED);
         local.diskRecord().save();
         open();
-        gate.setFence(new Fence(founding.at().getTerm(), founding.at()));
+        gate.setFence(new Fence(founding.at().getTerm(), RatisNames.place(founding.at())));
     }
 
     /** Applies what this disk knows to be committed, without waiting for a leader. Only a fence vouches for the disk. */
@@ -253,26 +234,29 @@ final class ReplicaKeeper {
      * Whether the group has gone on without entries that this replica knows were committed. The server then stops, unless
      * they had expired first.
      */
-    boolean isUndoneBy(List<UnprovenRestart> restarts) {
-        TermIndex committed = local.diskRecord().mark(group).entry();
-        Optional<UnprovenRestart> first = restarts.stream()
-                .filter(restart -> restart.undid(committed))
-                .min(Comparator.comparingLong(UnprovenRestart::index));
+    private boolean isUndoneBy(List<UnprovenRestart> restarts) {
+        Optional<UnprovenRestart> first = UnprovenRestart.firstToUndo(restarts, committed());
         if (first.isEmpty()) {
             return false;
         }
-        if (!first.get().followsExpiry()) {
+        if (first.get().followsExpiry()) {
+            deleteExpired();
+        } else {
             stopAsUndone();
-            return true;
         }
+        return true;
+    }
+
+    void deleteExpired() {
         LOG.warn(
-                "Rebuilding the replica of {}, which went on once entry {} had expired", Groups.name(group), committed);
+                "Rebuilding the replica of {}, which went on once entry {} had expired",
+                Groups.name(group),
+                local.diskRecord().mark(group).entry());
         try {
             delete();
         } catch (IOException e) {
             failed("cannot be deleted", e, isDiskFull());
         }
-        return true;
     }
 
     /** The same for entries of a leader's log. Each marks a place by which its term had begun. */
@@ -339,10 +323,10 @@ final class ReplicaKeeper {
         } else {
             forget();
         }
-        closed = Closed.FOR_NOW;
+        upkeep.installing();
         holdsReplacedFiles = true;
         folder.install(snapshot, working);
-        failures = 0;
+        upkeep.installed();
         open();
         return replica != null;
     }
@@ -382,6 +366,7 @@ final class ReplicaKeeper {
         Replica open = replica;
         replica = null;
         if (open != null) {
+            upkeep.closed();
             closedVotersIndex = open.votersIndex();
             open.close();
             given = () -> LogPlace.NONE;
@@ -396,10 +381,7 @@ final class ReplicaKeeper {
 
     private void becomeEmpty() {
         gate.setFence(null);
-        trouble = null;
-        diskFails = false;
-        failures = 0;
-        closed = Closed.NO_FILES;
+        upkeep.emptied();
     }
 
     private void open() {
@@ -408,11 +390,11 @@ final class ReplicaKeeper {
             return;
         }
         if (isDiskFull()) {
-            awaitDisk("waits because the disk is full");
+            upkeep.diskIsFull(LocalServer.millis());
             return;
         }
         // Or each try would rewrite the end of the log on a disk that is known to fail.
-        if (trouble != null && !diskWorks()) {
+        if (trouble().isPresent() && !diskWorks()) {
             return;
         }
         try {
@@ -427,20 +409,19 @@ final class ReplicaKeeper {
             given = hosted::given;
             Replica opened = new Replica(local, group, folder, hosted, gate::mayAskForVote);
             DiskRecord.Mark mark = local.diskRecord().mark(group);
-            if (opened.last().getIndex() < mark.committed() || opened.info().getCurrentTerm() < mark.term()) {
+            TermIndex last = opened.last();
+            if (last.getIndex() < mark.committed() || opened.info().getCurrentTerm() < mark.term()) {
                 LOG.warn(
                         "The replica of {} ends at {}, but once held entry {}",
                         Groups.name(group),
-                        opened.last(),
+                        last,
                         mark.committed());
                 doubt(Doubt.LOST);
             }
             gate.reopened();
-            closed = Closed.FOR_NOW;
-            diskFails = false;
-            trouble = null;
+            upkeep.opened();
             replica = opened;
-            LOG.debug("Opened the replica of {}, which ends at {}", Groups.name(group), opened.last());
+            LOG.debug("Opened the replica of {}, which ends at {}", Groups.name(group), last);
         } catch (IOException | RuntimeException e) {
             given = () -> LogPlace.NONE;
             failed("cannot be loaded", e, isDiskFull());
@@ -479,7 +460,7 @@ final class ReplicaKeeper {
         while (cause.getCause() != null) {
             cause = cause.getCause();
         }
-        if (trouble == null && failures == 0 && LocalServer.millis() >= diskTrustedAt) {
+        if (upkeep.isUntroubled(LocalServer.millis())) {
             LOG.warn(
                     "The replica of {} {}: {}",
                     Groups.name(group),
@@ -487,18 +468,10 @@ final class ReplicaKeeper {
                     cause.toString(),
                     cause instanceof IOException ? null : cause);
         }
-        if (!diskWorks()) {
-            return;
+        if (diskWorks()) {
+            boolean blamesFiles = !outOfRoom && !(cause instanceof OutOfMemoryError);
+            upkeep.failed(how, cause.toString(), blamesFiles, LocalServer.millis());
         }
-        if (LocalServer.millis() < diskTrustedAt) {
-            awaitDisk(how + " on a disk that has lately failed: " + cause);
-            return;
-        }
-        diskFails = false;
-        trouble = "the replica of " + Groups.name(group) + " " + how + ": " + cause;
-        openAt = LocalServer.millis() + Math.min(MAX_BACKOFF_MILLIS, 200L << Math.min(failures++, 16));
-        boolean blamesFiles = !outOfRoom && !(cause instanceof OutOfMemoryError);
-        closed = failures >= FAILURES_BEFORE_REBUILD && blamesFiles ? Closed.DAMAGED : Closed.FOR_NOW;
     }
 
     private boolean diskWorks() {
@@ -506,18 +479,9 @@ final class ReplicaKeeper {
             folder.probeDisk();
             return true;
         } catch (IOException e) {
-            diskTrustedAt = LocalServer.millis() + DISK_DOUBTED_MILLIS;
-            awaitDisk("waits because the disk fails: " + e);
+            upkeep.diskFailed(e.toString(), LocalServer.millis());
             return false;
         }
-    }
-
-    private void awaitDisk(String why) {
-        trouble = "the replica of " + Groups.name(group) + " " + why;
-        diskFails = true;
-        failures = 0;
-        closed = Closed.FOR_NOW;
-        openAt = LocalServer.millis() + DISK_RETRY_MILLIS;
     }
 
     private boolean isDiskFull() {

@@ -1,7 +1,6 @@
 package io.tailwatch.consensus;
 
 import java.util.List;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * What a server tells of its replica of a group.
@@ -31,7 +30,7 @@ record ReplicaStatus(
         return voterSets.stream().flatMap(List::stream).distinct().sorted().toList();
     }
 
-    TermIndex last() {
-        return TermIndex.valueOf(lastTerm, lastIndex);
+    LogPlace last() {
+        return new LogPlace(lastTerm, lastIndex);
     }
 }

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /**
  * Replaces a leader as soon as its server is suspected, and without a split vote. A follower that misses its leader asks
@@ -61,7 +60,7 @@ final class Succession {
         if (replica != keeper.replica() || statuses.size() <= replica.voters().size() / 2) {
             return;
         }
-        TermIndex longest = Fence.newest(statuses.values()).last();
+        LogPlace longest = Fence.newest(statuses.values()).last();
         Optional<Integer> chosen = Stream.concat(preferred.get().stream(), replica.voters().stream())
                 .filter(voter -> statusOf(voter, statuses).last().equals(longest))
                 .min(Comparator.<Integer, Boolean>comparing(

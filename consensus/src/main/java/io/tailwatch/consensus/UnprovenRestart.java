@@ -1,6 +1,8 @@
 package io.tailwatch.consensus;
 
-import org.apache.ratis.server.protocol.TermIndex;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * A place where a group resumed on the word of restarted replicas only, which may all be from one past moment: the first
@@ -28,8 +30,15 @@ record UnprovenRestart(long term, long index) {
         return millisOf(term) > 0 && (term >> ELECTION_BITS) % 2 == 1;
     }
 
+    /** The earliest of these at which the group went on without that entry. */
+    static Optional<UnprovenRestart> firstToUndo(List<UnprovenRestart> restarts, LogPlace committed) {
+        return restarts.stream()
+                .filter(restart -> restart.undid(committed))
+                .min(Comparator.comparingLong(UnprovenRestart::index));
+    }
+
     /** Terms never fall along a log, so no later term can begin at or before a committed entry. */
-    boolean undid(TermIndex committed) {
-        return committed.getIndex() > 0 && term > committed.getTerm() && index <= committed.getIndex();
+    boolean undid(LogPlace committed) {
+        return committed.index() > 0 && term > committed.term() && index <= committed.index();
     }
 }

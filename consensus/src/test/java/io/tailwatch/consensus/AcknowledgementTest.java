@@ -411,7 +411,7 @@ class AcknowledgementTest {
 
     private void open() throws IOException {
         keeper.tend();
-        keeper.gate().setFence(new Fence(1, TermIndex.valueOf(1, 0)));
+        keeper.gate().setFence(new Fence(1, new LogPlace(1, 0)));
     }
 
     private Replica replica() {

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -101,7 +100,7 @@ class RollbackTest {
             for (RatisGroups server : cluster.all()) {
                 await("the replica", () -> server.replica(SHARD) != null);
                 server.replica(SHARD).raiseTerm(term);
-                server.keeper(SHARD).gate().setFence(new Fence(term, TermIndex.valueOf(1, 0)));
+                server.keeper(SHARD).gate().setFence(new Fence(term, new LogPlace(1, 0)));
             }
             cluster.lose((_, _) -> false);
             cluster.forgetAfter(SHARD, 20);

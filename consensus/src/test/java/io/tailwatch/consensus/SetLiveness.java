@@ -1,0 +1,58 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** What server 0's heartbeats tell it, as a test sets it. */
+public final class SetLiveness implements Liveness {
+    public final Set<Integer> down = new HashSet<>();
+    public boolean majority = true;
+
+    private final List<Member> members;
+    private final Map<String, byte[]> announced = new HashMap<>();
+
+    public SetLiveness(List<Member> members) {
+        this.members = members;
+    }
+
+    @Override
+    public List<Member> members() {
+        return members;
+    }
+
+    @Override
+    public void setMembers(long version, List<Member> members) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean hasMajority() {
+        return majority;
+    }
+
+    @Override
+    public boolean isUp(int server) {
+        return !down.contains(server);
+    }
+
+    @Override
+    public long nowMillis() {
+        return 1_800_000_000_000L;
+    }
+
+    @Override
+    public void announce(String subject, byte[] value) {
+        announced.put(subject, value);
+    }
+
+    @Override
+    public Optional<byte[]> announced(int server, String subject) {
+        return Optional.ofNullable(server == 0 ? announced.get(subject) : null);
+    }
+}
