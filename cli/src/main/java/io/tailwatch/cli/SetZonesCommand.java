@@ -1,7 +1,7 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.consensus.FoundingRecord;
+import io.tailwatch.consensus.disk.FoundingRecord;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Progress;

@@ -39,6 +39,8 @@ class StructureTest {
 
     /** What the simulation runs. It must know the world only by its {@code Platform}, {@code Peers} and groups. */
     private static final DescribedPredicate<JavaClass> COORDINATION = resideInAnyPackage(
+                    "io.tailwatch.consensus.proof..",
+                    "io.tailwatch.consensus.repair..",
                     "io.tailwatch.log..",
                     "io.tailwatch.control..",
                     "io.tailwatch.region.tick..",
@@ -78,6 +80,17 @@ class StructureTest {
     @Test
     void coordinationReadsNoClockAndNeverWaits() {
         noClasses().that(COORDINATION).should().accessTargetWhere(UNSIMULATED).check(PRODUCT);
+    }
+
+    @Test
+    void onlyTheAdapterAndItsFilesKnowRatis() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("io.tailwatch.consensus.ratis..", "io.tailwatch.consensus.disk..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.ratis..")
+                .check(PRODUCT);
     }
 
     /** A request's own steps, in the gateway's HTTP package, change no state, and a bug in one is a 500. */

@@ -3,7 +3,6 @@ package io.tailwatch.consensus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import org.apache.ratis.server.protocol.TermIndex;
 
 /** What an operator is told where only a new cluster can go on. */
 public final class Advice {
@@ -15,14 +14,14 @@ public final class Advice {
                 .formatted(cause, restoreFrom(dataDir.toString()));
     }
 
-    /** @param last of this server's replica, if it has one */
-    static String withoutControl(List<Integer> voters, Path dataDir, Optional<TermIndex> last) {
+    /** For a control group without a leader. {@code last} is the end of this server's replica, if it has one. */
+    public static String withoutControl(List<Integer> voters, Path dataDir, Optional<LogPlace> last) {
         return "the control group waits for enough of its voters %s with their own disks. If those are gone for good, %s. %s"
                 .formatted(
                         voters,
                         restoreFrom(last.isPresent() ? dataDir.toString() : "DIR"),
                         last.map(entry -> "Back up the survivor that is furthest: this one is at term %d, entry %d"
-                                        .formatted(entry.getTerm(), entry.getIndex()))
+                                        .formatted(entry.term(), entry.index()))
                                 .orElse("This server has no replica of it, so DIR is a surviving voter's data folder"));
     }
 

@@ -1,4 +1,4 @@
-/** Replicated groups on Apache Ratis, with their placement and repair. */
+/** Replicated groups, as the rest of a server sees them. Each package below this one is a part of what runs them. */
 @NullMarked
 package io.tailwatch.consensus;
 

@@ -1,7 +1,7 @@
 package io.tailwatch.control;
 
-import io.tailwatch.consensus.DataStamp;
-import io.tailwatch.consensus.StoppedControlLog;
+import io.tailwatch.consensus.disk.DataStamp;
+import io.tailwatch.consensus.disk.StoppedControlLog;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;

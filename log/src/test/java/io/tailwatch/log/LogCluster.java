@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
-import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.consensus.ratis.RatisGroups;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;

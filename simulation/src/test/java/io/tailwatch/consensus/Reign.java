@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.consensus.placement.LeaderDirectory;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;

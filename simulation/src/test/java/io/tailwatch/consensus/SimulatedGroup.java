@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
@@ -195,7 +196,7 @@ final class SimulatedGroup {
         return Math.max(consensus.slownessMillis(leader), followers);
     }
 
-    /** Stands in for a handover or a {@link Takeover}. Neither needs the old leader's disk. */
+    /** Stands in for a handover or a {@code Takeover}. Neither needs the old leader's disk. */
     private boolean replaceDrainedLeader() {
         Liveness liveness = reign.server.liveness;
         Drain drain = Drain.of(liveness, reign.server.id());
@@ -315,7 +316,7 @@ final class SimulatedGroup {
         return ready;
     }
 
-    /** One of {@link ReplicaMover}'s steps, now and then: hands over the lead, or drops or adds a voter. */
+    /** One of {@code ReplicaMover}'s steps, now and then: hands over the lead, or drops or adds a voter. */
     private void move(long now) {
         SimulatedGroups leader = reign.server;
         reign.majorityMillis = leader.liveness.hasMajority() ? now : reign.majorityMillis;

@@ -1,5 +1,8 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.consensus.placement.LeaderDirectory;
+import io.tailwatch.consensus.placement.Runs;
+import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.transport.Liveness;

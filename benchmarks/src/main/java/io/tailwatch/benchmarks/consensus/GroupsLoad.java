@@ -1,7 +1,7 @@
 package io.tailwatch.benchmarks.consensus;
 
 import io.tailwatch.consensus.Machine;
-import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.consensus.ratis.RatisGroups;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;

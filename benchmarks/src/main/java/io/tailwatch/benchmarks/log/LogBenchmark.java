@@ -3,7 +3,7 @@ package io.tailwatch.benchmarks.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.consensus.RatisGroups;
+import io.tailwatch.consensus.ratis.RatisGroups;
 import io.tailwatch.log.Generations;
 import io.tailwatch.log.Lease;
 import io.tailwatch.log.Overload;

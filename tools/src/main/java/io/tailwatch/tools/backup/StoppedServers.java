@@ -1,8 +1,8 @@
 package io.tailwatch.tools.backup;
 
-import io.tailwatch.consensus.DataLock;
-import io.tailwatch.consensus.DataStamp;
-import io.tailwatch.consensus.StoppedControlLog;
+import io.tailwatch.consensus.disk.DataLock;
+import io.tailwatch.consensus.disk.DataStamp;
+import io.tailwatch.consensus.disk.StoppedControlLog;
 import io.tailwatch.control.QueriesTooLargeError;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tailwatch.consensus.DataLock;
+import io.tailwatch.consensus.disk.DataLock;
 import io.tailwatch.control.QueryFileReader;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;

@@ -1,0 +1,72 @@
+package io.tailwatch.consensus.disk;
+
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This server's say in whether the cluster is new. It agrees on an operator's order, which serves once. Without one it
+ * agrees only if the {@link FoundingRecord} is blank, and can be made to say otherwise for good before anything is founded.
+ */
+public final class Founder {
+    private static final Logger LOG = LoggerFactory.getLogger(Founder.class);
+
+    private final FoundingRecord record;
+    private final Path order;
+
+    /** A founding that fails on a full disk must be able to try again. */
+    private boolean wroteRecord;
+
+    public Founder(FoundingRecord record, Path dataDir) {
+        this.record = record;
+        order = dataDir.resolve("new-cluster");
+    }
+
+    /** Why this server, which has no history, does not agree to found the cluster. */
+    public Optional<String> objection() {
+        if (wroteRecord || Files.exists(order)) {
+            return Optional.empty();
+        }
+        if (record.saysFounded()) {
+            return Optional.of("a server that holds the cluster's data: this disk is empty, and " + record.folder()
+                    + " shows that the cluster was founded. If all its data is gone for good, create " + order
+                    + " on each founder to begin again");
+        }
+        return record.canBeKept()
+                ? Optional.empty()
+                : Optional.of("a server that holds the cluster's data, or an order: if the cluster is new, create "
+                        + order + " on each founder");
+    }
+
+    /** Comes before the first step of a founding. */
+    public void beginFounding() throws IOException {
+        if (!Files.exists(order)) {
+            record.write();
+            wroteRecord = true;
+        }
+    }
+
+    /** Once this disk durably has a history. */
+    public void noteFounded() {
+        try {
+            record.write();
+        } catch (IOException readOnly) {
+            LOG.debug("Cannot record the founding in {}", record.folder(), readOnly);
+        }
+    }
+
+    /** An order that stayed would excuse a later loss of the replicas. */
+    public void consumeOrder() throws IOException {
+        if (Files.deleteIfExists(order)) {
+            DurableFiles.sync(order.resolveSibling("."));
+        }
+    }
+
+    public Optional<Path> signOfGrowth() {
+        return record.fileNamed("{grown,server-[0-9]*.json}");
+    }
+}

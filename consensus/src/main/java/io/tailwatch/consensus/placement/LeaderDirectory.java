@@ -1,0 +1,239 @@
+package io.tailwatch.consensus.placement;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.consensus.Run;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Who leads and holds each group, as the leaders say with their heartbeats. */
+public final class LeaderDirectory {
+    /**
+     * A leader's word on its group.
+     *
+     * @param ready the voters that have caught up
+     * @param joining the server being fed to become a voter, if any
+     * @param stalled the leader has long been unable to commit
+     */
+    public record Claim(
+            int group,
+            long term,
+            int leader,
+            List<Integer> voters,
+            List<Integer> ready,
+            List<Integer> joining,
+            boolean stalled) {}
+
+    private record Heard(Claim claim, boolean current) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderDirectory.class);
+    public static final String SUBJECT = "groups";
+    private static final byte[] NO_CLAIMS = Json.write(List.of());
+
+    private final Liveness liveness;
+    private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
+    private final Map<Integer, ByteBuffer> lastAnnounced = new HashMap<>();
+    private final Set<Integer> caughtUp = ConcurrentHashMap.newKeySet();
+
+    /** The voters of each group until its leader is heard. */
+    private final Map<Integer, List<Integer>> assumed = new ConcurrentHashMap<>();
+
+    private volatile KeptGroups kept;
+    private @Nullable List<Claim> own;
+
+    public LeaderDirectory(ClusterConfig config, Liveness liveness) {
+        this.liveness = liveness;
+        kept = KeptGroups.atFounding(config.shards());
+        List<List<Integer>> founding = TargetPlacement.founding(config);
+        kept.current().forEach(group -> assumed.put(group, founding.get(group)));
+    }
+
+    public KeptGroups kept() {
+        return kept;
+    }
+
+    /** See {@link HostedGroups#host}. */
+    public void keep(Map<Integer, List<Run>> foundersByGroup, Run self) {
+        foundersByGroup.forEach((group, founders) -> {
+            assumed.putIfAbsent(group, founders.stream().map(Run::server).toList());
+            if (founders.contains(self)) {
+                caughtUp.add(group);
+            }
+        });
+        kept = kept.after(foundersByGroup.keySet());
+        Stream.of(groups.keySet(), assumed.keySet(), caughtUp).forEach(known -> known.removeIf(kept::isForgotten));
+    }
+
+    public OptionalInt leader(int group) {
+        Heard heard = groups.get(group);
+        return heard != null && heard.current() && liveness.isUp(heard.claim().leader())
+                ? OptionalInt.of(heard.claim().leader())
+                : OptionalInt.empty();
+    }
+
+    /** This server's own replica knows better than the founders' placement, however the cluster has changed. */
+    public void assumeVoters(int group, List<Integer> voters) {
+        if (!groups.containsKey(group)) {
+            assumed.put(group, voters);
+        }
+    }
+
+    public long term(int group) {
+        Heard heard = groups.get(group);
+        return heard == null ? 0 : heard.claim().term();
+    }
+
+    public List<Integer> replicas(int group) {
+        Heard heard = groups.get(group);
+        return heard == null
+                ? assumed.getOrDefault(group, List.of())
+                : heard.claim().ready();
+    }
+
+    public boolean hasQuorum(int group) {
+        return hasQuorum(group, server -> liveness.serves(server) || liveness.standsAside(server));
+    }
+
+    /**
+     * A leader that stands aside would hold the group while taking no entries. So one leads only if the voters that serve are too few,
+     * to pass them the longest log. It asks others that stand aside for their votes only if it cannot win without.
+     */
+    public boolean allowsFromAside(boolean isAppend, int group, int to) {
+        return !hasQuorum(group, liveness::serves)
+                && (isAppend
+                        || liveness.serves(to)
+                        || !hasQuorum(group, voter -> voter == to || liveness.serves(voter)));
+    }
+
+    private boolean hasQuorum(int group, Predicate<Integer> counts) {
+        List<Integer> voters = voters(group);
+        return voters.stream().filter(counts).count() > voters.size() / 2;
+    }
+
+    public List<Integer> voters(int group) {
+        Heard heard = groups.get(group);
+        return heard == null
+                ? assumed.getOrDefault(group, List.of())
+                : heard.claim().voters();
+    }
+
+    /** See {@link HostedGroups#ready}. */
+    public boolean isReady(int self, TargetPlacement placement) {
+        // A replica that comes here later catches up before it votes, unless it takes a free seat.
+        Predicate<Integer> hasSeat = group -> voters(group).contains(self)
+                || (placement.hasFreeSeat(group, voters(group))
+                        && placement.of(group).contains(self));
+        List<Integer> current = kept.current();
+        for (int group : current) {
+            if (leader(group).isPresent() && (replicas(group).contains(self) || !hasSeat.test(group))) {
+                caughtUp.add(group);
+            }
+        }
+        return current.stream()
+                .noneMatch(group -> !caughtUp.contains(group) && hasSeat.test(group) && hasQuorum(group));
+    }
+
+    /** See {@link HostedGroups#absentFrom}. */
+    public List<Integer> absentFrom(int group, List<Integer> wanted) {
+        List<Integer> ready = replicas(group).stream().filter(liveness::isUp).toList();
+        return ready.size() >= wanted.size()
+                ? List.of()
+                : Stream.concat(voters(group).stream(), wanted.stream())
+                        .filter(server -> !ready.contains(server))
+                        .distinct()
+                        .sorted()
+                        .toList();
+    }
+
+    public boolean isJoining(int group, int server) {
+        Heard heard = groups.get(group);
+        return heard != null && heard.claim().joining().contains(server);
+    }
+
+    public boolean isStalled(int group) {
+        Heard heard = groups.get(group);
+        return heard != null && heard.claim().stalled() && leader(group).isPresent();
+    }
+
+    public long shardsLedBy(int server) {
+        return kept.current().stream()
+                .filter(group -> group != Groups.CONTROL && leader(group).equals(OptionalInt.of(server)))
+                .count();
+    }
+
+    public long joining(int server) {
+        return kept.current().stream()
+                .filter(group -> leader(group).isPresent() && isJoining(group, server))
+                .count();
+    }
+
+    /** Whether the server is a voter or about to be one. True also while the group has not been heard from. */
+    public boolean involves(int group, int server) {
+        Heard heard = groups.get(group);
+        return heard == null || heard.claim().voters().contains(server) || isJoining(group, server);
+    }
+
+    /** Announces this server's claims and takes in the others'. */
+    public void refresh(List<Claim> claims) {
+        if (!claims.equals(own)) {
+            logNew(claims);
+            own = claims;
+            liveness.announce(SUBJECT, Json.write(claims));
+        }
+        // A claim that was passed over may be the true one, and its leader has no reason to announce it again.
+        if (groups.keySet().stream().anyMatch(group -> leader(group).isEmpty())) {
+            lastAnnounced.clear();
+        }
+        for (Member member : liveness.members()) {
+            int server = member.id();
+            // A process that has just started leads nothing, whatever the one before it claimed.
+            byte[] bytes = liveness.announced(server, SUBJECT).orElse(NO_CLAIMS);
+            ByteBuffer announced = ByteBuffer.wrap(bytes);
+            if (!announced.equals(lastAnnounced.put(server, announced))) {
+                take(server, Json.read(bytes, Claim[].class));
+            }
+        }
+    }
+
+    private void logNew(List<Claim> claims) {
+        claims.stream()
+                .filter(claim -> claim.term() > term(claim.group()) && !kept.isForgotten(claim.group()))
+                .forEach(claim -> LOG.info("This server leads {}", Groups.name(claim.group())));
+    }
+
+    private void take(int server, Claim[] claims) {
+        Set<Integer> claimed = new HashSet<>();
+        for (Claim claim : claims) {
+            if (kept.isForgotten(claim.group())) {
+                continue;
+            }
+            claimed.add(claim.group());
+            if (claim.term() > term(claim.group())) {
+                LOG.debug("Server {} leads {} in term {}", server, Groups.name(claim.group()), claim.term());
+            }
+            // A leader that is being deposed can name its successor's term for a moment.
+            if (claim.term() > term(claim.group())
+                    || (claim.term() == term(claim.group())
+                            && leader(claim.group()).orElse(server) == server)) {
+                groups.put(claim.group(), new Heard(claim, true));
+            }
+        }
+        groups.replaceAll((group, heard) ->
+                heard.claim().leader() == server && !claimed.contains(group) ? new Heard(heard.claim(), false) : heard);
+    }
+}

@@ -1,0 +1,213 @@
+package io.tailwatch.consensus.placement;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.HostedGroups;
+import io.tailwatch.consensus.Run;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The {@link Placement} for the servers that are available now. */
+public final class TargetPlacement {
+    /** See {@link Placement#of}. */
+    private record Available(List<Integer> up, List<Integer> down) {}
+
+    /** For so long after it came up, a server may be taking back a seat that it has lost. */
+    private static final int RETURNING_MILLIS = 60_000;
+
+    private final int shards;
+    private final Liveness liveness;
+    private final Duration replaceAfter;
+    private final Map<Integer, Long> upAt = new HashMap<>();
+    private final Map<Integer, Long> heardAt = new HashMap<>();
+    private final Map<Integer, Long> deadAt = new HashMap<>();
+    private volatile Set<Integer> dead = Set.of();
+    private volatile Set<Integer> returning = Set.of();
+    private volatile List<Object> placedFor = List.of();
+    private volatile Set<Integer> retiring = Set.of();
+    private volatile Set<Integer> withoutRegion = Set.of();
+    private volatile Set<Integer> countedOn = Set.of();
+    private volatile List<List<Integer>> groups;
+
+    /**
+     * A server may be down for {@code replaceAfter} before its shards' replicas move. The control group's small one moves
+     * after a third of that.
+     */
+    public TargetPlacement(ClusterConfig config, Liveness liveness, Duration replaceAfter) {
+        this.liveness = liveness;
+        this.replaceAfter = replaceAfter;
+        shards = config.shards();
+        groups = founding(config);
+    }
+
+    public static List<List<Integer>> founding(ClusterConfig config) {
+        return Placement.of(
+                config.shards(),
+                config.members().stream().map(Member::id).sorted().toList(),
+                List.of(),
+                Zones.of(config.members()));
+    }
+
+    /** See {@link HostedGroups#place}. */
+    public void place(Set<Integer> retiring, Set<Integer> withoutRegion) {
+        this.retiring = retiring;
+        this.withoutRegion = withoutRegion;
+    }
+
+    /** Whether a server that leads so many shards should give one to another. Every change of leader costs a little, so few do. */
+    public boolean wantsLeadMoved(long leads, int to) {
+        Map<Integer, Long> wanted =
+                groups.stream().skip(1).collect(Collectors.groupingBy(List::getFirst, Collectors.counting()));
+        return !withoutRegion.contains(to) && leads > Collections.max(wanted.values());
+    }
+
+    /** The servers that should hold the group, with its leader first. All generations of a shard have the same. */
+    public List<Integer> of(int group) {
+        return groups.get(group == Groups.CONTROL ? 0 : 1 + Groups.shardOf(group));
+    }
+
+    /** See {@link HostedGroups#foundersFor}. Servers that stand in come from other zones if they can, and differ by shard. */
+    public List<Run> foundersFor(int shard, IntFunction<OptionalLong> runOf) {
+        List<Integer> wanted = of(Groups.of(shard, 0));
+        List<Run> able = new ArrayList<>();
+        for (Member member : liveness.members()) {
+            runOf.apply(member.id()).ifPresent(id -> able.add(new Run(member.id(), id)));
+        }
+        Collections.rotate(able, -shard);
+        Zones zones = Zones.of(liveness.members());
+        List<Run> founders = new ArrayList<>();
+        while (founders.size() < Placement.SHARD_REPLICAS && !able.isEmpty()) {
+            Set<String> taken =
+                    founders.stream().map(run -> zones.nameOf(run.server())).collect(Collectors.toSet());
+            Run next = Collections.min(
+                    able,
+                    Comparator.<Run, Boolean>comparing(run -> !wanted.contains(run.server()))
+                            .thenComparing(run -> !countsOn(run.server()))
+                            .thenComparing(run -> taken.contains(zones.nameOf(run.server()))));
+            able.remove(next);
+            founders.add(next);
+        }
+        return List.copyOf(founders);
+    }
+
+    /** Whether the placement takes the server for available, as it does for a while after it has gone down. */
+    public boolean countsOn(int server) {
+        return countedOn.contains(server);
+    }
+
+    /** Whether a group may stop counting on the server's return. */
+    public boolean isDead(int server) {
+        return dead.contains(server);
+    }
+
+    /** Whether the group could take one more voter, and should, without needing more of them for a majority. */
+    public boolean hasFreeSeat(int group, List<Integer> voters) {
+        return voters.size() % 2 == 0 && voters.size() < of(group).size();
+    }
+
+    /** The server that is to have that seat at once, since it has just come back. */
+    public Optional<Integer> returningTo(int group, List<Integer> voters) {
+        return of(group).stream()
+                .filter(server -> hasFreeSeat(group, voters) && !voters.contains(server))
+                .filter(server -> returning.contains(server) && liveness.isUp(server))
+                .findFirst();
+    }
+
+    /** Whether a group with these voters is to gain or lose one. It may, until new zones have been taken in. */
+    public boolean moves(int group, List<Integer> voters) {
+        return !placedFor.contains(Zones.of(liveness.members()))
+                || voters.size() > of(group).size()
+                || of(group).stream().anyMatch(server -> !voters.contains(server) && liveness.isUp(server));
+    }
+
+    public void refresh(long nowMillis) {
+        List<Integer> members = liveness.members().stream().map(Member::id).toList();
+        for (int server : members) {
+            // Without a majority, this server cannot tell who is down.
+            boolean up = liveness.isUp(server) || !liveness.hasMajority();
+            note(upAt, server, up, nowMillis);
+            note(heardAt, server, up || liveness.serves(server) || liveness.standsAside(server), nowMillis);
+        }
+        long soon = replaceAfter.toMillis() / 3;
+        // A silent process may only be cut off, and could vote again with no proof. One that has ended never can.
+        dead = those(
+                members, server -> since(heardAt, server, nowMillis) >= (liveness.hasEnded(server) ? soon / 4 : soon));
+        dead.forEach(server -> deadAt.put(server, nowMillis));
+        deadAt.values().removeIf(at -> nowMillis - at >= RETURNING_MILLIS);
+        // Where each server is in every group, a seat can be nobody else's, though this one has not seen it lost.
+        returning = Set.copyOf(members.size() <= Placement.SHARD_REPLICAS ? members : deadAt.keySet());
+
+        List<Integer> staying =
+                members.stream().filter(server -> !retiring.contains(server)).toList();
+        Available forShards = available(staying, server -> since(upAt, server, nowMillis) < replaceAfter.toMillis());
+        Available forControl = available(
+                staying,
+                server -> since(upAt, server, nowMillis) < replaceAfter.toMillis()
+                        && since(heardAt, server, nowMillis) < soon);
+        Zones zones = Zones.of(liveness.members());
+        List<Object> placeFor = List.of(forShards, forControl, zones);
+        if (!forControl.up().isEmpty() && !placedFor.equals(placeFor)) {
+            List<List<Integer>> placed = new ArrayList<>(Placement.of(shards, forShards.up(), forShards.down(), zones));
+            placed.set(
+                    Groups.CONTROL,
+                    Placement.of(0, forControl.up(), forControl.down(), zones).getFirst());
+            groups = placed;
+            countedOn = Set.copyOf(forShards.up());
+            placedFor = placeFor;
+        }
+    }
+
+    private static void note(Map<Integer, Long> lastAt, int server, boolean isSo, long nowMillis) {
+        if (isSo || !lastAt.containsKey(server)) {
+            lastAt.put(server, nowMillis);
+        }
+    }
+
+    private static long since(Map<Integer, Long> lastAt, int server, long nowMillis) {
+        return nowMillis - lastAt.getOrDefault(server, nowMillis);
+    }
+
+    private static Set<Integer> those(List<Integer> servers, Predicate<Integer> test) {
+        return servers.stream().filter(test).collect(Collectors.toUnmodifiableSet());
+    }
+
+    private Available available(List<Integer> servers, Predicate<Integer> isUp) {
+        List<Integer> up = new ArrayList<>(servers.stream().filter(isUp).toList());
+        List<Integer> drained = drained(up);
+        up.removeAll(drained);
+        return new Available(
+                up,
+                Stream.concat(drained.stream(), servers.stream().filter(isUp.negate()))
+                        .toList());
+    }
+
+    /** As many of those that want no replicas as leaves a place for each of a shard's. Those that are well again come last. */
+    private List<Integer> drained(List<Integer> up) {
+        Map<Integer, Drain> drains =
+                up.stream().collect(Collectors.toMap(server -> server, server -> Drain.of(liveness, server)));
+        return drains.entrySet().stream()
+                .filter(server -> server.getValue().givesUp(Drain.Work.REPLICAS))
+                .sorted(Comparator.<Map.Entry<Integer, Drain>, Boolean>comparing(
+                                server -> server.getValue().cause() == Drain.Cause.NONE)
+                        .thenComparing(Map.Entry::getKey))
+                .map(Map.Entry::getKey)
+                .limit(Math.max(0, up.size() - Placement.SHARD_REPLICAS))
+                .toList();
+    }
+}

@@ -1,0 +1,37 @@
+package io.tailwatch.consensus.proof;
+
+import io.tailwatch.consensus.LogPlace;
+import java.util.List;
+
+/**
+ * What a server tells of its replica of a group.
+ *
+ * @param voterSets the voters, and during a change those before it too; empty if it has no replica
+ * @param fenced it takes part in its group
+ * @param settledLeader it leads the group, and its voters are committed
+ * @param missesLeader it has no leader that it means to keep, and could vote for another now
+ * @param replaying it has many committed entries yet to apply, and could not lead until it has
+ */
+public record ReplicaStatus(
+        Doubt doubt,
+        long term,
+        long lastTerm,
+        long lastIndex,
+        List<List<Integer>> voterSets,
+        long votersIndex,
+        boolean fenced,
+        boolean settledLeader,
+        boolean missesLeader,
+        boolean replaying,
+        List<UnprovenRestart> restarts) {
+    public static final ReplicaStatus ABSENT =
+            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, false, false, List.of());
+
+    List<Integer> voters() {
+        return voterSets.stream().flatMap(List::stream).distinct().sorted().toList();
+    }
+
+    public LogPlace last() {
+        return new LogPlace(lastTerm, lastIndex);
+    }
+}

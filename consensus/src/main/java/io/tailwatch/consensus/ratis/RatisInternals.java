@@ -1,0 +1,259 @@
+package io.tailwatch.consensus.ratis;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** What Ratis has no public call for. The module's tests use each of these, so an upgrade that breaks one fails them. */
+final class RatisInternals {
+    private RatisInternals() {}
+
+    /**
+     * Takes over the thread that evicts a log's cache, which the caller must interrupt when it closes the log. Ratis joins
+     * it while holding the lock that it may be waiting for, and the replica would then never close or open again.
+     */
+    static Thread adoptCacheEvictor(RaftLog log) throws IOException {
+        try {
+            @SuppressWarnings("unchecked")
+            var thread = (AtomicReference<@Nullable Thread>) field(field(log, "cacheEviction"), "daemon");
+            return Objects.requireNonNull(thread.getAndSet(null));
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot find the cache evictor of " + log, e);
+        }
+    }
+
+    /** Ratis forgets a log that fails to load, but this thread of it would live on, and hold its direct buffer of 4 MB. */
+    static void endCacheEvictorOf(RaftGroupMemberId replica) {
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith(replica + "-cacheEviction"))
+                .forEach(Thread::interrupt);
+    }
+
+    /**
+     * Closes the segment that a log is writing. Ratis keeps that one on the heap, cannot purge it, and closes it only when
+     * it is full, which takes an idle group half a day. These are the steps that it takes after installing a snapshot.
+     */
+    static void closeOpenSegment(RaftLog log) throws IOException {
+        try (var _ = ((SegmentedRaftLog) log).writeLock()) {
+            Object cache = field(log, "cache");
+            Object writer = field(log, "fileLogWorker");
+            if (method(cache, "getOpenSegment").invoke(cache) instanceof LogSegment open
+                    && (boolean) method(open, "hasEntries").invoke(open)) {
+                method(writer, "closeLogSegment", LogSegment.class).invoke(writer, open);
+                method(cache, "rollOpenSegment", boolean.class).invoke(cache, false);
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot close a segment of " + log, e);
+        }
+    }
+
+    /**
+     * Ratis's public call works only on a running replica, whose timer may have fired by then. A paused replica still becomes
+     * a candidate, with no timer and no election, so it is made a follower again.
+     */
+    static void pauseElections(RaftServer.Division replica, boolean paused) throws IOException {
+        synchronized (replica) {
+            try {
+                Object role = field(replica, "role");
+                method(role, "setLeaderElectionPause", boolean.class).invoke(role, paused);
+                if (replica.getInfo().isCandidate()) {
+                    var _ = changeToFollower(replica, replica.getInfo().getCurrentTerm(), "paused");
+                }
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("cannot pause the elections of " + replica, e);
+            }
+        }
+    }
+
+    /** Ratis's own steps for a vote, but only in a term that is new to the replica. */
+    static boolean grantVote(RaftServer.Division replica, RaftPeerId candidate, long term, BooleanSupplier logIsAhead)
+            throws IOException {
+        CompletableFuture<?> changed;
+        synchronized (replica) {
+            DivisionInfo info = replica.getInfo();
+            if (info.getLifeCycleState() != LifeCycle.State.RUNNING
+                    || info.getCurrentTerm() >= term
+                    || info.isLeader()
+                    || !logIsAhead.getAsBoolean()) {
+                return false;
+            }
+            try {
+                changed = changeToFollower(replica, term, "candidate:" + candidate);
+                Object state = field(replica, "state");
+                method(state, "grantVote", RaftPeerId.class).invoke(state, candidate);
+                method(state, "persistMetadata").invoke(state);
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("cannot vote in " + replica, e);
+            }
+        }
+        changed.join();
+        return true;
+    }
+
+    private static CompletableFuture<?> changeToFollower(RaftServer.Division replica, long term, String reason)
+            throws ReflectiveOperationException {
+        return (CompletableFuture<?>) method(
+                        replica,
+                        "changeToFollower",
+                        long.class,
+                        boolean.class,
+                        boolean.class,
+                        Object.class,
+                        AtomicBoolean.class)
+                .invoke(replica, term, true, false, reason, new AtomicBoolean());
+    }
+
+    /** Ratis's public call declines after a term without a leader, so a failed election would cost a second or more. */
+    static void standForElection(RaftServer.Division replica, long term) throws IOException {
+        synchronized (replica) {
+            DivisionInfo info = replica.getInfo();
+            if (info.isFollower()
+                    && info.getLifeCycleState() == LifeCycle.State.RUNNING
+                    && info.getCurrentTerm() == term) {
+                try {
+                    method(replica, "changeToCandidate", boolean.class).invoke(replica, true);
+                } catch (ReflectiveOperationException e) {
+                    throw new IOException("cannot start an election in " + replica, e);
+                }
+            }
+        }
+    }
+
+    /** Ends the lead if no majority answers. Ratis looks only while it has nothing else to do, such as to add a voter. */
+    static void checkLeadership(RaftServer.Division replica) throws IOException {
+        try {
+            Object role = field(replica, "role");
+            if (method(role, "getLeaderState").invoke(role) instanceof Optional<?> lead && lead.isPresent()) {
+                method(lead.get(), "checkLeadership").invoke(lead.get());
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot check the lead of " + replica, e);
+        }
+    }
+
+    /** Ratis's own steps for when the voters that it is feeding have caught up, or else for when they have fallen silent. */
+    static void endStaging(RaftServer.Division replica, boolean admit) throws IOException {
+        synchronized (replica) {
+            try {
+                Object role = field(replica, "role");
+                if (!(method(role, "getLeaderState").invoke(role) instanceof Optional<?> state) || state.isEmpty()) {
+                    return;
+                }
+                Object lead = state.get();
+                Field staging = accessible(lead, "stagingState");
+                Object stage = staging.get(lead);
+                if (stage == null) {
+                    return;
+                }
+                if (admit) {
+                    method(lead, "applyOldNewConf", stage.getClass()).invoke(lead, stage);
+                    staging.set(lead, null);
+                    for (Object sender : (Iterable<?>) field(lead, "senders")) {
+                        Object follower = ((LogAppender) sender).getFollower();
+                        method(follower, "catchUp").invoke(follower);
+                    }
+                } else {
+                    Class<?> progress = Class.forName(lead.getClass().getName() + "$BootStrapProgress");
+                    method(stage, "fail", progress).invoke(stage, progress.getEnumConstants()[0]);
+                }
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("cannot end the feeding of a voter in " + replica, e);
+            }
+        }
+    }
+
+    /** Has a log save its term and vote in that file. */
+    static void useVoteFile(RaftLog log, RaftStorageMetadataFile votes) throws IOException {
+        try {
+            Field field = accessible(log, "storage");
+            field.set(log, new StorageWithVotes((RaftStorage) field.get(log), votes));
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot find the storage of " + log, e);
+        }
+    }
+
+    /** A replica refuses every entry meanwhile. */
+    static boolean isHandingOver(RaftServer.Division replica) throws IOException {
+        try {
+            Object transfer = field(replica, "transferLeadership");
+            return (boolean) method(transfer, "isSteppingDown").invoke(transfer);
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot find the handover of " + replica, e);
+        }
+    }
+
+    /**
+     * Has the thread that applies entries stop where it is. As it closes, Ratis waits for it to apply all that is committed,
+     * and for ever if it fails to read one of those.
+     */
+    static void stopApplying(RaftServer.Division replica) throws IOException {
+        try {
+            Object state = field(replica, "state");
+            Object updater = method(state, "getStateMachineUpdater").invoke(state);
+            @SuppressWarnings("unchecked")
+            var stopAt = (AtomicReference<Long>) field(updater, "stopIndex");
+            stopAt.set(RaftLog.INVALID_LOG_INDEX);
+            method(updater, "notifyUpdater").invoke(updater);
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot stop the updater of " + replica, e);
+        }
+    }
+
+    private record StorageWithVotes(RaftStorage real, RaftStorageMetadataFile getMetadataFile) implements RaftStorage {
+        @Override
+        public void initialize() throws IOException {
+            real.initialize();
+        }
+
+        @Override
+        public RaftStorageDirectory getStorageDir() {
+            return real.getStorageDir();
+        }
+
+        @Override
+        public CorruptionPolicy getLogCorruptionPolicy() {
+            return real.getLogCorruptionPolicy();
+        }
+
+        @Override
+        public void close() throws IOException {
+            real.close();
+        }
+    }
+
+    private static Object field(Object owner, String name) throws ReflectiveOperationException {
+        return accessible(owner, name).get(owner);
+    }
+
+    private static Field accessible(Object owner, String name) throws NoSuchFieldException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+
+    private static Method method(Object owner, String name, Class<?>... parameters) throws NoSuchMethodException {
+        Method method = owner.getClass().getDeclaredMethod(name, parameters);
+        method.setAccessible(true);
+        return method;
+    }
+}

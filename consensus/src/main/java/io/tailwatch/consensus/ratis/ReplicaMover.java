@@ -1,0 +1,106 @@
+package io.tailwatch.consensus.ratis;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.placement.LeaderDirectory;
+import io.tailwatch.consensus.placement.TargetPlacement;
+import io.tailwatch.consensus.repair.Feeding;
+import io.tailwatch.consensus.repair.Moves;
+import io.tailwatch.runtime.Futures;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks Ratis for the steps that a leader's {@link Moves} decide on, and tells them how each ended. */
+final class ReplicaMover {
+    private interface Request {
+        CompletableFuture<RaftClientReply> send() throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaMover.class);
+
+    private final int self;
+    private final int group;
+    private final Moves moves;
+    private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
+
+    ReplicaMover(LocalServer local, int group, TargetPlacement placement, LeaderDirectory directory, Feeding feeding) {
+        this.self = local.self();
+        this.group = group;
+        moves = new Moves(
+                self,
+                group,
+                local.liveness(),
+                directory,
+                placement,
+                feeding,
+                local.config().schedule(),
+                local.tuning().steadyAfter(),
+                LocalServer.millis());
+    }
+
+    /** A voter that is being dropped is named until that is committed, since an election may need it until then. */
+    static List<Integer> announcedVoters(Replica leader) {
+        return Stream.concat(leader.voters().stream(), leader.machine().committedVoters())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    LeaderDirectory.Claim claim(Replica leader) {
+        List<Integer> voters = announcedVoters(leader);
+        return new LeaderDirectory.Claim(
+                group,
+                leader.info().getCurrentTerm(),
+                self,
+                voters,
+                moves.ready(leader, voters),
+                moves.joining(),
+                leader.isStalled());
+    }
+
+    /** Ratis may never answer a change whose replica has failed or closed, and no other group could then feed one. */
+    void forgetStepUnlessLeading(@Nullable Replica replica) {
+        if (replica == null || !replica.info().isLeader()) {
+            change.cancel(false);
+        }
+    }
+
+    void tend(Replica replica) throws IOException {
+        Optional<Moves.Step> step = moves.tend(replica, LocalServer.millis());
+        if (step.isEmpty()) {
+            return;
+        }
+        switch (step.get()) {
+            case Moves.Step.Feed(List<Integer> voters) -> begin(() -> replica.setVoters(voters));
+            case Moves.Step.Seat(List<Integer> voters) -> begin(() -> replica.setVotersAtOnce(voters));
+            case Moves.Step.Drop(List<Integer> voters) -> begin(() -> replica.setVoters(voters));
+            case Moves.Step.HandOver(OptionalInt successor) -> begin(() -> replica.handOver(successor));
+            case Moves.Step.GiveUpFeeding _ -> replica.giveUpFeeding();
+        }
+    }
+
+    private void begin(Request request) throws IOException {
+        CompletableFuture<RaftClientReply> own;
+        try {
+            own = request.send().copy();
+        } catch (IOException | RuntimeException | Error e) {
+            moves.notBegun(LocalServer.millis());
+            throw e;
+        }
+        change = own;
+        var _ = Futures.after(own, (reply, thrown) -> {
+            boolean succeeded = thrown == null && reply.isSuccess();
+            if (!succeeded) {
+                LOG.debug("A change to {} failed", Groups.name(group), thrown != null ? thrown : reply.getException());
+            }
+            moves.ended(succeeded, LocalServer.millis());
+        });
+    }
+}

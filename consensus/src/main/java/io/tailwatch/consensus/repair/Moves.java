@@ -1,0 +1,338 @@
+package io.tailwatch.consensus.repair;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.HandoverTime;
+import io.tailwatch.consensus.placement.LeaderDirectory;
+import io.tailwatch.consensus.placement.Placement;
+import io.tailwatch.consensus.placement.TargetPlacement;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides a leader's steps towards the {@link TargetPlacement}, one at a time: add a replica, hand over the lead, drop a
+ * replica. It is given the time, and returns what to do. One thread tends it, and any may say that a step has ended.
+ */
+public final class Moves {
+    public enum State {
+        IDLE,
+        /** A new replica is catching up, and votes when it has. */
+        FEEDING,
+        /** A server that has come back gets its vote at once. */
+        SEATING,
+        DROPPING,
+        HANDING_OVER,
+        /** The last step failed. Only a change of seats is tried again at once. */
+        BACKING_OFF;
+
+        Set<State> next() {
+            return switch (this) {
+                case IDLE -> EnumSet.of(FEEDING, SEATING, DROPPING, HANDING_OVER);
+                case FEEDING, SEATING, DROPPING, HANDING_OVER -> EnumSet.of(IDLE, BACKING_OFF);
+                case BACKING_OFF -> EnumSet.of(IDLE, SEATING, DROPPING);
+            };
+        }
+
+        boolean isBusy() {
+            return this != IDLE && this != BACKING_OFF;
+        }
+    }
+
+    /** What may be read of this server's replica. */
+    public interface Leader {
+        boolean leads();
+
+        List<Integer> voters();
+
+        boolean votersSettled();
+
+        /** For how long that follower has kept up, or less than 0 if it has not. */
+        long keptUpMillis(int follower);
+    }
+
+    /** Each but {@link GiveUpFeeding} is answered by {@link #ended} or {@link #notBegun}. */
+    public sealed interface Step {
+        record Feed(List<Integer> voters) implements Step {}
+
+        record Seat(List<Integer> voters) implements Step {}
+
+        record Drop(List<Integer> voters) implements Step {}
+
+        /** Without a successor the lead is just given up. */
+        record HandOver(OptionalInt successor) implements Step {}
+
+        /** Fail the step under way, if its new voter is still being fed. */
+        record GiveUpFeeding() implements Step {}
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Moves.class);
+
+    private static final int MINORITY_MILLIS = 1_000;
+    private static final int RETRY_MILLIS = 1_000;
+    private static final int MAX_JOINING_ONE_SERVER = 2;
+
+    private final int self;
+    private final int group;
+    private final Liveness liveness;
+    private final LeaderDirectory directory;
+    private final TargetPlacement placement;
+    private final Feeding feeding;
+    private final Schedule schedule;
+    private final Duration steadyAfter;
+
+    private volatile State state = State.IDLE;
+    private volatile List<Integer> joining = List.of();
+    private volatile long retryAt;
+    private long majorityAt;
+
+    /** A follower is handed the lead once it has kept up for {@code steadyAfter}. */
+    public Moves(
+            int self,
+            int group,
+            Liveness liveness,
+            LeaderDirectory directory,
+            TargetPlacement placement,
+            Feeding feeding,
+            Schedule schedule,
+            Duration steadyAfter,
+            long now) {
+        this.self = self;
+        this.group = group;
+        this.liveness = liveness;
+        this.directory = directory;
+        this.placement = placement;
+        this.feeding = feeding;
+        this.schedule = schedule;
+        this.steadyAfter = steadyAfter;
+        retryAt = now;
+        majorityAt = now;
+    }
+
+    public State state() {
+        return state;
+    }
+
+    /** The server that is being fed to become a voter, if any. */
+    public List<Integer> joining() {
+        return joining;
+    }
+
+    /** Those of the voters that have caught up. */
+    public List<Integer> ready(Leader leader, List<Integer> voters) {
+        return voters.stream()
+                .filter(voter -> voter == self || leader.keptUpMillis(voter) >= 0)
+                .toList();
+    }
+
+    /** Called often, whether the replica leads or not. */
+    public Optional<Step> tend(Leader leader, long now) {
+        if (liveness.hasMajority() || !leader.leads()) {
+            majorityAt = now;
+        }
+        if (!joining.isEmpty() && leader.voters().containsAll(joining)) {
+            // The change may wait long for its commit, which must not hold up this server's other groups.
+            feeding.end(group);
+        }
+        if (state == State.BACKING_OFF && now >= retryAt) {
+            moveTo(State.IDLE);
+        }
+        if (!leader.leads() || !leader.votersSettled()) {
+            return Optional.empty();
+        }
+        List<Integer> wanted = placement.of(group);
+        List<Integer> voters = leader.voters();
+        List<Integer> ready = ready(leader, voters);
+        Optional<Step> seat = changeSeat(voters, ready);
+        if (seat.isPresent() || state != State.IDLE) {
+            return seat;
+        }
+        OptionalInt successor = successor(leader, wanted, steadyAfter.toMillis());
+        if (!liveness.hasMajority()) {
+            List<Integer> heirs = heirs(voters);
+            if (!heirs.isEmpty()) {
+                return feed(voters, heirs.get(group % heirs.size()));
+            }
+            return now - majorityAt >= MINORITY_MILLIS && voters.size() > 1
+                    ? handOver(successor.isPresent() ? successor : successor(leader, wanted, 0))
+                    : Optional.empty();
+        }
+        if (Drain.of(liveness, self).givesUp(Drain.Work.LEADS)) {
+            OptionalInt any = successor.isPresent() ? successor : successor(leader, wanted, 0);
+            if (any.isPresent()) {
+                return handOver(any);
+            }
+        }
+        return approach(wanted, voters, ready, successor);
+    }
+
+    public void ended(boolean succeeded, long now) {
+        if (!succeeded) {
+            retryAt = now + RETRY_MILLIS;
+        }
+        if (state == State.FEEDING) {
+            joining = List.of();
+            feeding.end(group);
+        }
+        // Last, since the next step may begin at once on the other thread.
+        moveTo(now < retryAt ? State.BACKING_OFF : State.IDLE);
+    }
+
+    /** The step could not even be asked for. It may be tried again at once. */
+    public void notBegun(long now) {
+        ended(true, now);
+    }
+
+    private Optional<Step> approach(
+            List<Integer> wanted, List<Integer> voters, List<Integer> ready, OptionalInt successor) {
+        Optional<Integer> missing = wanted.stream()
+                .filter(server -> !voters.contains(server) && liveness.isUp(server))
+                // Feeding a sick server is slow, and holds up this server's other groups.
+                .filter(server -> ready.size() < wanted.size()
+                        || !Drain.of(liveness, server).cause().isSickness())
+                .findFirst();
+        Optional<Integer> surplus = surplus(wanted, voters, ready);
+        // The control group's leader has no more work than its followers, so it stays wherever it is elected.
+        boolean misplaced = group != Groups.CONTROL
+                && !directory.kept().isSucceeded(group)
+                && successor.equals(OptionalInt.of(wanted.getFirst()))
+                && placement.wantsLeadMoved(directory.shardsLedBy(self), wanted.getFirst());
+        boolean leaving = surplus.equals(Optional.of(self));
+        if (successor.isPresent() && (misplaced || leaving)) {
+            return HandoverTime.isGood(schedule, liveness.nowMillis()) ? handOver(successor) : Optional.empty();
+        }
+        if (surplus.isPresent() && !leaving) {
+            return drop(voters, surplus.get());
+        }
+        return missing.isPresent() && ready.size() > voters.size() / 2 ? feed(voters, missing.get()) : Optional.empty();
+    }
+
+    /**
+     * Takes a dead voter's seat away, or gives it back, before any other step. Neither changes how many voters are a majority,
+     * so every entry is on as many disks as ever, and the one that returns need not catch up first.
+     */
+    private Optional<Step> changeSeat(List<Integer> voters, List<Integer> ready) {
+        Optional<Integer> dead = deadWitness(voters, ready);
+        Optional<Integer> back = placement.returningTo(group, voters);
+        if ((dead.isEmpty() && back.isEmpty()) || !liveness.hasMajority()) {
+            return Optional.empty();
+        }
+        if (state.isBusy()) {
+            // Feeding a new replica can take a minute.
+            return Optional.of(new Step.GiveUpFeeding());
+        }
+        if (dead.isPresent()) {
+            return drop(voters, dead.get());
+        }
+        LOG.info("Seating server {} in {}", back.get(), Groups.name(group));
+        return begin(State.SEATING, new Step.Seat(with(voters, back.get())));
+    }
+
+    /** Where the living are a bare majority of an odd number, none of them could restart without a dead one's word. */
+    private Optional<Integer> deadWitness(List<Integer> voters, List<Integer> ready) {
+        int majority = voters.size() / 2 + 1;
+        List<Integer> living =
+                voters.stream().filter(voter -> !placement.isDead(voter)).toList();
+        return voters.size() % 2 == 1
+                        && living.size() == majority
+                        && living.contains(self)
+                        && living.stream().allMatch(voter -> ready.contains(voter) && liveness.isUp(voter))
+                ? voters.stream().filter(voter -> !living.contains(voter)).findFirst()
+                : Optional.empty();
+    }
+
+    private static List<Integer> with(List<Integer> voters, int server) {
+        return Stream.concat(voters.stream(), Stream.of(server)).toList();
+    }
+
+    /** If this server stands aside and no voter serves, one of these must become a voter to take the lead. */
+    private List<Integer> heirs(List<Integer> voters) {
+        return liveness.standsAside(self) && voters.stream().noneMatch(liveness::serves)
+                ? liveness.counted().stream()
+                        .map(Member::id)
+                        .filter(server -> Drain.accepts(liveness, server, Drain.Work.LEADS))
+                        .toList()
+                : List.of();
+    }
+
+    /** The first follower that would lead, and has kept up for so long. */
+    private OptionalInt successor(Leader leader, List<Integer> wanted, long steadyMillis) {
+        return Stream.concat(wanted.stream(), leader.voters().stream())
+                .filter(server -> leader.voters().contains(server)
+                        && liveness.serves(server)
+                        && !Drain.of(liveness, server).givesUp(Drain.Work.LEADS)
+                        && leader.keptUpMillis(server) >= steadyMillis)
+                .mapToInt(server -> server)
+                .findFirst();
+    }
+
+    /** A voter that can go without leaving the group with fewer voters, or fewer working ones, than it should have. */
+    private Optional<Integer> surplus(List<Integer> wanted, List<Integer> voters, List<Integer> ready) {
+        // One that is down cannot be added, and waiting for it would keep a retiring voter for good.
+        long attainable = wanted.stream()
+                .filter(server -> voters.contains(server) || liveness.isUp(server))
+                .count();
+        if (voters.size() <= Math.max(attainable, Math.min(wanted.size(), Placement.SHARD_REPLICAS))) {
+            return Optional.empty();
+        }
+        return voters.stream()
+                .filter(voter -> !wanted.contains(voter))
+                .filter(voter -> ready.contains(voter)
+                        ? canSpare(voter, wanted, voters, ready)
+                        : ready.size() > voters.size() / 2)
+                .min(Comparator.<Integer, Boolean>comparing(ready::contains).thenComparing(voter -> voter == self));
+    }
+
+    /** It stays until a server that has just gone down is back or given up, unless it is sick and would slow each commit. */
+    private boolean canSpare(int working, List<Integer> wanted, List<Integer> voters, List<Integer> ready) {
+        boolean isWell = !Drain.of(liveness, working).cause().isSickness();
+        long expected = wanted.stream()
+                .filter(server -> liveness.isUp(server) || (isWell && placement.countsOn(server)))
+                .count();
+        // One that has just died still seems to keep up.
+        return ready.stream().filter(liveness::isUp).count() > Math.max(expected, (voters.size() - 1) / 2 + 1);
+    }
+
+    private Optional<Step> feed(List<Integer> voters, int server) {
+        if ((group != Groups.CONTROL && directory.joining(server) >= MAX_JOINING_ONE_SERVER)
+                || !feeding.tryToBegin(group, directory.kept())) {
+            return Optional.empty();
+        }
+        LOG.info("Adding server {} to {}", server, Groups.name(group));
+        joining = List.of(server);
+        return begin(State.FEEDING, new Step.Feed(with(voters, server)));
+    }
+
+    private Optional<Step> drop(List<Integer> voters, int server) {
+        LOG.info("Dropping server {} from {}", server, Groups.name(group));
+        return begin(
+                State.DROPPING,
+                new Step.Drop(voters.stream().filter(voter -> voter != server).toList()));
+    }
+
+    private Optional<Step> handOver(OptionalInt successor) {
+        return begin(State.HANDING_OVER, new Step.HandOver(successor));
+    }
+
+    private Optional<Step> begin(State next, Step step) {
+        moveTo(next);
+        return Optional.of(step);
+    }
+
+    private void moveTo(State next) {
+        if (!state.next().contains(next)) {
+            throw new IllegalStateException("a leader's moves cannot go from " + state + " to " + next);
+        }
+        state = next;
+    }
+}

@@ -1,0 +1,45 @@
+package io.tailwatch.consensus.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.LocalNetworks;
+import io.tailwatch.transport.Member;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TargetPlacementTest {
+    @Test
+    void aGroupHasVotersToMoveUntilItIsWhereTheNewestZonesWantIt(@TempDir Path folder) {
+        ClusterConfig config = LocalNetworks.config(4, 1, 6, Schedule.MANUAL);
+        try (var networks = new LocalNetworks(folder)) {
+            config.members().forEach(member -> networks.start(config, member));
+            networks.awaitAllUp();
+            Liveness liveness = networks.get(0).liveness();
+            var placement = new TargetPlacement(config, liveness, Duration.ofHours(1));
+            placement.refresh(0);
+            List<Integer> wanted = placement.of(1);
+            assertThat(placement.moves(1, wanted)).isFalse();
+            assertThat(placement.moves(1, List.of(0, 1, 2, 3))).isTrue();
+            List<Integer> elsewhere = IntStream.range(0, 4)
+                    .filter(id -> id != wanted.getFirst())
+                    .boxed()
+                    .toList();
+            LocalNetworks.await("a move to a server that is up", () -> placement.moves(1, elsewhere));
+
+            List<Member> zoned = config.members().stream()
+                    .map(member -> member.inZone("z" + member.id()))
+                    .toList();
+            liveness.setMembers(1, zoned);
+            assertThat(placement.moves(1, placement.of(1))).isTrue();
+            placement.refresh(0);
+            assertThat(placement.moves(1, placement.of(1))).isFalse();
+        }
+    }
+}

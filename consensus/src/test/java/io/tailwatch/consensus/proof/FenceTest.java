@@ -1,0 +1,69 @@
+package io.tailwatch.consensus.proof;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FenceTest {
+    private static final List<Integer> MEMBERS = List.of(0, 1, 2, 3);
+
+    /** Once 3 is dropped, 0 and 1 commit without either witness. */
+    @Test
+    void votersInTheMiddleOfAChangeMustVouchInEachSet() {
+        ReplicaStatus joint = status(Doubt.NONE, 20, List.of(List.of(0, 1, 2), List.of(0, 1, 2, 3)));
+        ReplicaStatus later = status(Doubt.NONE, 90, List.of(List.of(0, 1, 2)));
+
+        assertThat(Fence.from(1, MEMBERS, Map.of(1, ReplicaStatus.ABSENT, 2, joint, 3, joint)))
+                .isEmpty();
+        assertThat(Fence.from(1, MEMBERS, Map.of(0, later, 1, ReplicaStatus.ABSENT, 2, joint, 3, joint)))
+                .contains(new Fence(3, later.last()));
+    }
+
+    @Test
+    void aSoleVoterHearsEveryServerFirst() {
+        ReplicaStatus own = status(Doubt.NONE, 20, List.of(List.of(0)));
+        ReplicaStatus none = ReplicaStatus.ABSENT;
+
+        assertThat(Fence.from(0, MEMBERS, Map.of(0, own, 1, none, 2, none))).isEmpty();
+        assertThat(Fence.from(0, MEMBERS, Map.of(0, own, 1, none, 2, none, 3, none)))
+                .contains(new Fence(3, own.last()));
+    }
+
+    @Test
+    void copiesGoOnOnlyIfEveryVoterAnswersAndNoneIsOutdated() {
+        List<List<Integer>> voters = List.of(List.of(0, 1, 2));
+        ReplicaStatus copy = status(Doubt.UNPROVEN, 20, voters);
+        ReplicaStatus newest = status(Doubt.UNPROVEN, 30, voters);
+        ReplicaStatus outdated = status(Doubt.OLD_COPY, 10, voters);
+
+        assertThat(Fence.from(2, MEMBERS, Map.of(0, copy, 1, copy, 2, newest))).contains(new Fence(3, newest.last()));
+        assertThat(Fence.from(2, MEMBERS, Map.of(1, copy, 2, newest))).isEmpty();
+        assertThat(Fence.from(2, MEMBERS, Map.of(0, outdated, 1, copy, 2, newest)))
+                .isEmpty();
+    }
+
+    @Test
+    void serversWithoutAReplicaProveNothing() {
+        assertThat(Fence.from(0, List.of(0), Map.of(0, ReplicaStatus.ABSENT))).isEmpty();
+    }
+
+    @Test
+    void aLeapClearsEveryEarlierOneAndIsNoExpiry() {
+        long now = 1_800_000_000_000L;
+        long expiry = ((2 * now + 1) << 19) + 100_000;
+        long later = UnprovenRestart.leap(3, now + 1);
+        long withASlowClock = UnprovenRestart.leap(expiry, now - 60_000);
+
+        assertThat(List.of(later, withASlowClock)).allMatch(term -> term > expiry + UnprovenRestart.LEAST_LEAP);
+        assertThat(UnprovenRestart.millisOf(expiry)).isEqualTo(now);
+        assertThat(new UnprovenRestart(expiry, 5).followsExpiry()).isTrue();
+        assertThat(new UnprovenRestart(later + 7, 5).followsExpiry()).isFalse();
+        assertThat(new UnprovenRestart(600_003, 5).followsExpiry()).isFalse();
+    }
+
+    private static ReplicaStatus status(Doubt doubt, long lastIndex, List<List<Integer>> voterSets) {
+        return new ReplicaStatus(doubt, 3, 3, lastIndex, voterSets, 0, false, false, false, false, List.of());
+    }
+}

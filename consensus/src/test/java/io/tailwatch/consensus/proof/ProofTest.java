@@ -1,0 +1,203 @@
+package io.tailwatch.consensus.proof;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.consensus.LogPlace;
+import io.tailwatch.consensus.SetLiveness;
+import io.tailwatch.consensus.placement.LeaderDirectory;
+import io.tailwatch.consensus.placement.TargetPlacement;
+import io.tailwatch.consensus.proof.Proof.State;
+import io.tailwatch.consensus.proof.Proof.Step;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.LocalNetworks;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ProofTest {
+    private static final ClusterConfig CONFIG = LocalNetworks.config(5, 1, 6, Schedule.MANUAL);
+    private static final List<Integer> VOTERS = List.of(0, 1, 2);
+    private static final long TERM = 3;
+    private static final Proof.Survey WIDE = new Proof.Survey(Set.of(1, 2, 3, 4), true);
+
+    /** An open follower on server 0, which has heard from no leader. */
+    private record Open(ReplicaStatus own) implements OwnReplica {
+        @Override
+        public boolean isOpen() {
+            return true;
+        }
+
+        @Override
+        public boolean isEmpty() {
+            return false;
+        }
+
+        @Override
+        public boolean isDamaged() {
+            return false;
+        }
+
+        @Override
+        public boolean hasFence() {
+            return own.fenced();
+        }
+
+        @Override
+        public LogPlace committed() {
+            return own.last();
+        }
+
+        @Override
+        public long votersIndex() {
+            return own.votersIndex();
+        }
+
+        @Override
+        public Optional<ReplicaStatus> status() {
+            return Optional.of(own);
+        }
+
+        @Override
+        public boolean caughtUp() {
+            return own.fenced();
+        }
+
+        @Override
+        public boolean isLeader() {
+            return false;
+        }
+
+        @Override
+        public long silentMillis() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public long term() {
+            return own.term();
+        }
+
+        @Override
+        public List<Integer> voters() {
+            return own.voters();
+        }
+    }
+
+    private final SetLiveness liveness = new SetLiveness(CONFIG.members());
+    private final Proof proof = newProof();
+    private final OwnReplica restarted = new Open(status(10, false));
+
+    @Test
+    void aRestartedReplicaAsksItsVotersAndNeedsBoth() {
+        assertThat(proof.tend(restarted, true, 0)).isEmpty();
+        assertThat(proof.tend(restarted, false, 0)).contains(new Proof.Survey(Set.copyOf(VOTERS), false));
+        assertThat(proof.weigh(restarted, WIDE, Map.of(1, status(20, true)), 6_000))
+                .isEmpty();
+        assertThat(proof.problem().orElseThrow()).contains("It waits for servers [2]");
+
+        assertThat(proof.weigh(restarted, WIDE, Map.of(1, status(20, true), 2, status(30, true)), 7_000))
+                .containsExactly(new Step.TakeFence(new Fence(TERM, new LogPlace(TERM, 30))), new Step.Replay());
+        assertThat(proof.state()).isEqualTo(State.PROVEN);
+        assertThat(proof.problem()).isEmpty();
+    }
+
+    @Test
+    void restartedReplicasAloneWaitForEveryServerThatIsUpAndThenLeap() {
+        Map<Integer, ReplicaStatus> answers = Map.of(1, status(10, false), 2, status(10, false));
+        assertThat(proof.weigh(restarted, WIDE, answers, 100)).containsExactly(new Step.Replay());
+        assertThat(proof.state()).isEqualTo(State.RESUMING);
+        assertThat(proof.tend(restarted, false, 200).orElseThrow().servers()).hasSize(5);
+        assertThat(proof.weigh(restarted, WIDE, answers, 5_099)).containsExactly(new Step.Replay());
+
+        long leapt = UnprovenRestart.leap(TERM, liveness.nowMillis());
+        assertThat(proof.weigh(restarted, WIDE, answers, 5_100))
+                .containsExactly(
+                        new Step.RaiseTerm(leapt),
+                        new Step.TakeFence(new Fence(leapt, new LogPlace(TERM, 10))),
+                        new Step.Replay());
+    }
+
+    @Test
+    void aReplicaWhoseEntriesWereUndoneStopsForGood() {
+        assertThat(proof.weigh(restarted, WIDE, Map.of(1, resumedAt(10)), 0)).containsExactly(new Step.Stop());
+        proof.restartWait(1);
+        assertThat(proof.tend(restarted, false, 9_000)).isEmpty();
+        assertThat(proof.state()).isEqualTo(State.UNDONE);
+    }
+
+    @Test
+    void onlyALeaderThatKnowsOfLaterVotersDropsIt() {
+        assertThat(proof.weigh(restarted, WIDE, Map.of(1, leaderOfOthers(4)), 0))
+                .isEmpty();
+        assertThat(proof.weigh(restarted, WIDE, Map.of(1, leaderOfOthers(6)), 0))
+                .containsExactly(new Step.Delete());
+    }
+
+    /** Entry 50 was committed by this replica and one other, and this one's disk has gone back. */
+    @Test
+    void noAnswersGiveAFenceBelowWhatWasAcknowledged() {
+        Set<State> seen = EnumSet.noneOf(State.class);
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            Proof tried = newProof();
+            int holder = 1 + random.nextInt(2);
+            for (long now = 0; now < 30_000; now += random.nextInt(2_000)) {
+                OwnReplica own = new Open(status(random.nextInt(50), false));
+                if (random.nextInt(8) == 0) {
+                    tried.restartWait(now);
+                }
+                seen.add(tried.state());
+                liveness.majority = random.nextInt(5) > 0;
+                Map<Integer, ReplicaStatus> answers = new HashMap<>();
+                answers.put(holder, status(50, random.nextInt(3) == 0));
+                answers.put(3 - holder, random.nextInt(4) == 0 ? ReplicaStatus.ABSENT : status(20, false));
+                answers.put(3, ReplicaStatus.ABSENT);
+                answers.put(4, ReplicaStatus.ABSENT);
+                answers.keySet().removeIf(_ -> random.nextInt(3) == 0);
+                if (random.nextInt(40) == 0) {
+                    answers.put(3, random.nextBoolean() ? leaderOfOthers(6) : resumedAt(1));
+                }
+                for (Step step : tried.weigh(own, tried.tend(own, false, now).orElse(WIDE), answers, now)) {
+                    if (step instanceof Step.TakeFence(Fence fence)) {
+                        assertThat(fence.last().index()).as("seed %d", seed).isGreaterThanOrEqualTo(50);
+                    }
+                }
+            }
+        }
+        assertThat(seen).containsExactly(State.values());
+    }
+
+    private Proof newProof() {
+        return new Proof(
+                0,
+                1,
+                liveness,
+                new LeaderDirectory(CONFIG, liveness),
+                new TargetPlacement(CONFIG, liveness, Duration.ofSeconds(25)),
+                Duration.ofSeconds(1),
+                0);
+    }
+
+    private static ReplicaStatus status(long lastIndex, boolean fenced) {
+        return new ReplicaStatus(
+                Doubt.NONE, TERM, TERM, lastIndex, List.of(VOTERS), 5, fenced, false, false, false, List.of());
+    }
+
+    private static ReplicaStatus leaderOfOthers(long votersIndex) {
+        List<List<Integer>> others = List.of(List.of(1, 2, 3));
+        return new ReplicaStatus(Doubt.NONE, TERM, TERM, 60, others, votersIndex, true, true, false, false, List.of());
+    }
+
+    private static ReplicaStatus resumedAt(long index) {
+        long leapt = UnprovenRestart.leap(TERM, 1_000);
+        List<UnprovenRestart> restarts = List.of(new UnprovenRestart(leapt, index));
+        return new ReplicaStatus(Doubt.NONE, leapt, leapt, 60, List.of(VOTERS), 5, true, false, false, false, restarts);
+    }
+}

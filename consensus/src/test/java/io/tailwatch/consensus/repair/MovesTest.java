@@ -1,0 +1,152 @@
+package io.tailwatch.consensus.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.consensus.SetLiveness;
+import io.tailwatch.consensus.placement.LeaderDirectory;
+import io.tailwatch.consensus.placement.TargetPlacement;
+import io.tailwatch.consensus.repair.Moves.State;
+import io.tailwatch.consensus.repair.Moves.Step;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.LocalNetworks;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MovesTest {
+    private static final int GROUP = 1;
+    private static final ClusterConfig THREE = LocalNetworks.config(3, 1, 6, Schedule.MANUAL);
+    private static final ClusterConfig FIVE = LocalNetworks.config(5, 1, 6, Schedule.MANUAL);
+
+    /** Server 0, whose followers keep up while they are up. */
+    private static final class Led implements Moves.Leader {
+        final SetLiveness liveness;
+        final TargetPlacement placement;
+        final Moves moves;
+        List<Integer> voters = List.of(0, 1, 2);
+
+        Led(ClusterConfig config) {
+            liveness = new SetLiveness(config.members());
+            placement = new TargetPlacement(config, liveness, Duration.ofSeconds(24));
+            var directory = new LeaderDirectory(config, liveness);
+            moves = new Moves(
+                    0, GROUP, liveness, directory, placement, new Feeding(), config.schedule(), Duration.ZERO, 0);
+            placement.refresh(0);
+        }
+
+        Optional<Step> tend(long now) {
+            placement.refresh(now);
+            return moves.tend(this, now);
+        }
+
+        @Override
+        public boolean leads() {
+            return true;
+        }
+
+        @Override
+        public List<Integer> voters() {
+            return voters;
+        }
+
+        @Override
+        public boolean votersSettled() {
+            return true;
+        }
+
+        @Override
+        public long keptUpMillis(int follower) {
+            return follower != 0 && liveness.isUp(follower) ? 0 : -1;
+        }
+    }
+
+    @Test
+    void aDeadVoterLosesItsSeatAndGetsItBackAtOnce() {
+        Led led = new Led(THREE);
+        led.liveness.down.add(2);
+        assertThat(led.tend(7_999)).isEmpty();
+        assertThat(led.tend(8_000)).contains(new Step.Drop(List.of(0, 1)));
+        led.voters = List.of(0, 1);
+        led.moves.ended(true, 8_010);
+
+        led.liveness.down.clear();
+        assertThat(led.tend(9_000)).contains(new Step.Seat(List.of(0, 1, 2)));
+        led.moves.ended(false, 9_010);
+        assertThat(led.moves.state()).isEqualTo(State.BACKING_OFF);
+        assertThat(led.tend(9_020)).contains(new Step.Seat(List.of(0, 1, 2)));
+    }
+
+    @Test
+    void aLeaderWithoutAMajorityHandsOverAndWaitsAfterAFailure() {
+        Led led = new Led(THREE);
+        led.liveness.majority = false;
+        led.liveness.down.add(1);
+        Step toTwo = new Step.HandOver(OptionalInt.of(2));
+        assertThat(led.tend(999)).isEmpty();
+        assertThat(led.tend(1_000)).contains(toTwo);
+        assertThat(led.tend(1_100)).isEmpty();
+        led.moves.ended(false, 1_200);
+        assertThat(led.tend(2_199)).isEmpty();
+        assertThat(led.tend(2_200)).contains(toTwo);
+        led.moves.notBegun(2_200);
+        assertThat(led.tend(2_201)).contains(toTwo);
+    }
+
+    @Test
+    void stepsComeOneAtATimeAndNoDropCostsTheMajority() {
+        Set<State> seen = EnumSet.noneOf(State.class);
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            Led led = new Led(FIVE);
+            List<Integer> asked = null;
+            for (long now = 0; now < 300_000; now += random.nextInt(2_000)) {
+                int server = 1 + random.nextInt(4);
+                if (random.nextInt(10) == 0 && !led.liveness.down.remove(server)) {
+                    led.liveness.down.add(server);
+                }
+                led.liveness.majority = led.liveness.down.size() < 3;
+                Step step = led.tend(now).orElse(null);
+                seen.add(led.moves.state());
+                if (step != null) {
+                    assertThat(asked != null).as("seed %d", seed).isEqualTo(step instanceof Step.GiveUpFeeding);
+                    asked = asked == null ? votersAfter(step, led) : asked;
+                }
+                if (asked != null && random.nextBoolean()) {
+                    boolean succeeded = random.nextInt(4) > 0;
+                    led.voters = succeeded ? asked : led.voters;
+                    led.moves.ended(succeeded, now);
+                    assertThat(led.moves.joining()).isEmpty();
+                    asked = null;
+                }
+            }
+        }
+        assertThat(seen).containsExactly(State.values());
+    }
+
+    private static List<Integer> votersAfter(Step step, Led led) {
+        return switch (step) {
+            case Step.Drop(List<Integer> voters) -> {
+                assertThat(led.voters).containsAll(voters).hasSize(voters.size() + 1);
+                assertThat(voters).contains(0).hasSizeGreaterThan(1);
+                assertThat(led.moves.ready(led, voters)).hasSizeGreaterThan(voters.size() / 2);
+                yield voters;
+            }
+            case Step.Seat(List<Integer> voters) -> {
+                assertThat(voters.size() / 2).as("a majority is no larger").isEqualTo(led.voters.size() / 2);
+                yield voters;
+            }
+            case Step.Feed(List<Integer> voters) -> {
+                assertThat(voters).doesNotHaveDuplicates().containsAll(led.voters);
+                assertThat(led.moves.joining()).containsExactly(voters.getLast());
+                yield voters;
+            }
+            default -> led.voters;
+        };
+    }
+}
