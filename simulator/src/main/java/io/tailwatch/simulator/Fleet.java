@@ -89,11 +89,11 @@ final class Fleet {
                 .toList());
     }
 
-    /** Spreads the vehicles from this one on over the city, in map order, which makes driving them cache-friendly. */
-    void spreadOverCity(int first) {
+    /** Spreads the vehicles from the first up to the end over the city, in map order, which makes driving them cache-friendly. */
+    void spreadOverCity(int first, int end) {
         for (int t = 0; t < CITY_TREES; t++) {
             spread(
-                    IntStream.iterate(first + t, v -> v < edge.length, v -> v + CITY_TREES)
+                    IntStream.iterate(first + t, v -> v < end, v -> v + CITY_TREES)
                             .toArray(),
                     t);
         }

@@ -104,8 +104,12 @@ final class LocalTraffic {
         SplittableRandom routes = city.split();
         fleet = new Fleet(
                 graph, area.isMotorway(), vehicles, inhabited, routes, variant == 0 ? routes : random.split());
-        fleet.spreadOverCity(firstOrdinary);
-        settleRiders();
+        fleet.spreadOverCity(firstOrdinary, vehicles);
+        if (area.isMotorway()) {
+            fleet.spreadOverCity(0, riderCount);
+        } else {
+            settleRiders();
+        }
         addFeature();
         nightlife = scenario == Scenario.COUNTRY_NIGHT && !area.isMotorway()
                 ? new Nightlife(graph, places, fleet, riderCount, new SplittableRandom(seed))
@@ -168,9 +172,6 @@ final class LocalTraffic {
 
     /** A place for {@link Geography#nodeAt}. */
     private double drawHome(int rider) {
-        if (area.isMotorway()) {
-            return random.nextDouble();
-        }
         if (scenario != Scenario.RUSH_HOUR && !commutes(rider)) {
             // Squaring puts half of the riders in the inner quarter of the city, and 14% downtown.
             double draw = random.nextDouble();

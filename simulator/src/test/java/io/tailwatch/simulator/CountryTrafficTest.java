@@ -80,6 +80,13 @@ class CountryTrafficTest {
     }
 
     @Test
+    void ridersAreOnTheMotorwaysToo() {
+        assertThat(traffic(Scenario.COUNTRY_NIGHT).rides(1))
+                .filteredOn(ride -> cityOf(ride.firstEdgeId()) == Cities.NONE)
+                .hasSizeBetween(QUERIES / 200, QUERIES / 50);
+    }
+
+    @Test
     void byDayEachCityHasItsOwnPeakAndOneHasABadEvent() {
         List<Ride> rides = traffic(Scenario.COUNTRY_DAY).rides(420);
         assertThat(rides.stream().map(ride -> ride.hardshipAt(110)).distinct()).contains(Ride.Hardship.values());
