@@ -4,10 +4,10 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.roads.Point;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -53,7 +53,7 @@ record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
     }
 
     /** A predecessor's tick is closed, so saving in it only finds what has been copied. */
-    CompletableFuture<byte[]> save(long tick, int count, Supplier<CompletableFuture<byte[]>> save) {
+    CompletableFuture<byte[]> save(long tick, long[] points, Supplier<CompletableFuture<byte[]>> save) {
         Tenure tenure = book.tenure();
         if (tenure.owns(tick)) {
             return save.get();
@@ -61,13 +61,18 @@ record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
         if (tenure.role() == Tenure.Role.FOLLOWING || tick > tenure.lastToClose()) {
             throw refusal(tenure);
         }
-        if (tick < tenure.knownFrom()) {
-            byte[] outcomes = new byte[count];
-            Arrays.fill(outcomes, Outcome.EXPIRED.code());
-            return CompletableFuture.completedFuture(outcomes);
-        }
+        CompletableFuture<byte[]> outcomes =
+                tick < tenure.knownFrom() ? CompletableFuture.completedFuture(expired(points)) : save.get();
         Tenure.Copy copy = tenure.copy();
-        return copy != null && copy.alike() ? save.get() : save.get().thenApply(Ownership::withoutVerdicts);
+        return copy == null || copy.alike() ? outcomes : outcomes.thenApply(Ownership::withoutVerdicts);
+    }
+
+    private static byte[] expired(long[] points) {
+        byte[] outcomes = new byte[points.length];
+        for (int i = 0; i < points.length; i++) {
+            outcomes[i] = (points[i] == Point.NONE ? Outcome.INVALID : Outcome.EXPIRED).code();
+        }
+        return outcomes;
     }
 
     /** On its own roads the predecessor may have accepted what is refused on these. */

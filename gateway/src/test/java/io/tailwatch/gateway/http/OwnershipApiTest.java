@@ -128,6 +128,19 @@ class OwnershipApiTest {
         assertThat(reasonOf(post(999, 99)))
                 .as("the other graph may have that edge")
                 .isEqualTo("expired");
+        assertThat(reasonOf(post(989, 99))).isEqualTo("expired");
         assertThat(reasonOf(post(1001, 99))).isEqualTo("invalid");
+    }
+
+    @Test
+    void invalidComesBeforeExpiredUnlessThePredecessorHadOtherRoads() {
+        for (Tenure tenure : List.of(
+                Tenure.SUCCESSOR.replacing(1001, 1001),
+                STANDBY.copying("old", 999, 990, true).succeeding(1001))) {
+            cluster.book.tenure = tenure;
+
+            assertThat(reasonOf(post(989, 99))).isEqualTo("invalid");
+            assertThat(reasonOf(post(989, 17))).isEqualTo("expired");
+        }
     }
 }

@@ -61,7 +61,7 @@ public record SimulatedGateway(
         return named.thenCompose(_ -> ownership()
                         .save(
                                 tick,
-                                points.length,
+                                points,
                                 () -> log.save(tick, batch.vehicles().clone(), points)))
                 .thenApply(outcomes -> receipt(tick, outcomes));
     }
