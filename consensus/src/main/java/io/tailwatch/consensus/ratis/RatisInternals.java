@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.leader.LogAppender;
@@ -178,6 +179,27 @@ final class RatisInternals {
                 }
             } catch (ReflectiveOperationException e) {
                 throw new IOException("cannot end the feeding of a voter in " + replica, e);
+            }
+        }
+    }
+
+    /**
+     * A leader that was elected while a voter was being dropped goes on sending to it. Adding that one again would fail
+     * halfway, and so would every later change of voters.
+     */
+    static void dropStraySenders(RaftServer.Division replica) throws IOException {
+        synchronized (replica) {
+            try {
+                Object role = field(replica, "role");
+                RaftConfiguration voters = replica.getRaftConf();
+                if (method(role, "getLeaderState").invoke(role) instanceof Optional<?> lead
+                        && lead.isPresent()
+                        && voters.getPreviousPeers().isEmpty()
+                        && accessible(lead.get(), "stagingState").get(lead.get()) == null) {
+                    method(lead.get(), "updateSenders", voters.getClass()).invoke(lead.get(), voters);
+                }
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("cannot drop the stray senders of " + replica, e);
             }
         }
     }

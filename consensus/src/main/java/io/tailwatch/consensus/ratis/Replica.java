@@ -286,6 +286,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
 
     /** A new voter is first fed without a vote, and gets one when it has caught up. */
     CompletableFuture<RaftClientReply> setVoters(List<Integer> voters) throws IOException {
+        RatisInternals.dropStraySenders(division);
         var peers = voters.stream().map(RatisNames::peer).toList();
         return server.setConfigurationAsync(
                 new SetConfigurationRequest(client, server.getId(), groupId, calls.incrementAndGet(), peers));

@@ -200,4 +200,25 @@ class DeadVoterTest {
             cluster.awaitWhole(SHARD, voters.getFirst());
         }
     }
+
+    @Test
+    void aLeaderThatWasElectedDuringTheDropGivesTheSeatBack() throws IOException {
+        try (var cluster = started(new TestCluster(folder, 3, 1, QUICK))) {
+            int leader = cluster.leader(SHARD);
+            int stays = (leader + 1) % 3;
+            int dropped = (leader + 2) % 3;
+            Replica replica = cluster.get(leader).replica(SHARD);
+            cluster.lose((_, request) ->
+                    Messenger.group(request) == SHARD && Messenger.kind(request) == Messenger.Kind.APPEND);
+            var _ = replica.setVoters(List.of(leader, stays));
+            cluster.stop(dropped);
+            await("its election has ended the drop", () -> !replica.voters().contains(dropped));
+
+            cluster.lose((_, _) -> false);
+            cluster.commit(SHARD, 1, 10);
+            cluster.start(dropped);
+            awaitVoters(cluster, leader, SHARD, 0, 1, 2);
+            cluster.awaitWhole(SHARD, dropped);
+        }
+    }
 }
