@@ -25,7 +25,9 @@
     <module>tools</module>
     <module>faults</module>
     <module>server</module>
+    <module>kafka</module>
     <module>cli</module>
+    <module>kafka-tests</module>
     <module>simulation</module>
     <module>benchmarks</module>
   </modules>
@@ -33,6 +35,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <compiler.modules>jdk.incubator.vector</compiler.modules>
+    <kafka.version>4.4.0</kafka.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Records carry primitive arrays on purpose: they are messages, never map keys. -->
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-.*sources/.* -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec</errorprone>

@@ -66,6 +66,16 @@
     <!-- mvn -Prelease package writes target/tailwatch-VERSION.tar.gz. -->
     <profile>
       <id>release</id>
+      <dependencies>
+        <!-- Only so that the plugin is built before the archive. -->
+        <dependency>
+          <groupId>io.tailwatch</groupId>
+          <artifactId>tailwatch-kafka</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>

@@ -1,12 +1,11 @@
 package io.tailwatch.client;
 
-import io.tailwatch.model.PositionBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Batches of one tick that travel as one request, and each get a receipt of their own. Not thread-safe. */
+/** Batches of one tick and form that travel as one request, and each get a receipt of their own. Not thread-safe. */
 final class Bundle {
     /** Servers refuse large requests first, so a bundle stays well below the limit. */
     static final int MAX_POSITIONS = 16_384;
@@ -14,7 +13,7 @@ final class Bundle {
     private record Share(int from, int to, CompletableFuture<Receipt> receipt) {}
 
     private final long tick;
-    private final List<PositionBatch> batches = new ArrayList<>();
+    private final List<Cargo> batches = new ArrayList<>();
     private final List<Share> shares = new ArrayList<>();
     private int size;
 
@@ -30,11 +29,11 @@ final class Bundle {
         return size;
     }
 
-    boolean hasRoomFor(PositionBatch batch) {
-        return size + batch.size() <= MAX_POSITIONS;
+    boolean hasRoomFor(Cargo batch) {
+        return size + batch.size() <= MAX_POSITIONS && batch.getClass() == batches.get(0).getClass();
     }
 
-    CompletableFuture<Receipt> add(PositionBatch batch) {
+    CompletableFuture<Receipt> add(Cargo batch) {
         Share share = new Share(size, size + batch.size(), new CompletableFuture<>());
         batches.add(batch);
         shares.add(share);
@@ -43,8 +42,8 @@ final class Bundle {
     }
 
     /** All positions in the order added. The bundle lets go of them, so that settled ones take no memory. */
-    PositionBatch takePositions() {
-        PositionBatch all = PositionBatch.join(tick, batches);
+    Cargo takePositions() {
+        Cargo all = batches.get(0).join(batches);
         batches.clear();
         return all;
     }

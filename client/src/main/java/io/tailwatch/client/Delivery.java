@@ -1,9 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.Outcome;
-import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.model.wire.PositionBatchCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -39,13 +37,13 @@ final class Delivery {
     private final boolean[] maybeStored;
 
     /** The positions without a final outcome, and their indexes in the whole batch. */
-    private PositionBatch open;
+    private Cargo open;
 
     private int[] openIndexes;
     private boolean foundLate;
     private boolean mayHaveSaved;
 
-    Delivery(PositionBatch batch) {
+    Delivery(Cargo batch) {
         codes = new byte[batch.size()];
         maybeStored = new boolean[batch.size()];
         open = batch;
@@ -80,9 +78,7 @@ final class Delivery {
     }
 
     Call call(boolean json) {
-        return json
-                ? new Call("POST", PATH, Call.JSON, PositionsJson.write(open), tick())
-                : new Call("POST", PATH, PositionBatchCodec.MEDIA_TYPE, PositionBatchCodec.encode(open), tick());
+        return open.post(PATH, json);
     }
 
     private void settle(List<Rejection> rejections) {

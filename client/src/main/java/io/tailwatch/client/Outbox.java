@@ -1,6 +1,5 @@
 package io.tailwatch.client;
 
-import io.tailwatch.model.PositionBatch;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -87,7 +86,7 @@ final class Outbox {
     }
 
     /** The future ends on one of the client's own threads. */
-    CompletableFuture<Receipt> send(PositionBatch batch) {
+    CompletableFuture<Receipt> send(Cargo batch) {
         int lasting = BATCH_WEIGHT + batch.size() / SETTLED_PER_OPEN;
         if (!room.tryAcquire(BUNDLE_WEIGHT + lasting + batch.size())) {
             return CompletableFuture.completedFuture(new Delivery(batch).receipt());
@@ -103,7 +102,7 @@ final class Outbox {
         }
     }
 
-    private synchronized CompletableFuture<Receipt> board(PositionBatch batch) {
+    private synchronized CompletableFuture<Receipt> board(Cargo batch) {
         Bundle waiting = boarding.get(batch.tick());
         if (waiting != null && waiting.hasRoomFor(batch)) {
             room.release(BUNDLE_WEIGHT);

@@ -1,7 +1,9 @@
 package io.tailwatch.client;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.tailwatch.model.PositionBatch;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /** The JSON body of {@code POST /v1/positions}. */
 final class PositionsJson {
@@ -26,5 +28,28 @@ final class PositionsJson {
                     .append('}');
         }
         return json.append("]}").toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    static byte[] write(long tick, List<CoordinateBatch.Fix> fixes) {
+        StringBuilder json = new StringBuilder(2 * USUAL_POSITION_CHARS * (fixes.size() + 1));
+        json.append("{\"tick\":").append(tick).append(",\"positions\":[");
+        String opening = "{\"vehicle\":";
+        for (CoordinateBatch.Fix fix : fixes) {
+            json.append(opening).append(fix.vehicle());
+            appendIfFinite(json, ",\"lat\":", fix.lat());
+            appendIfFinite(json, ",\"lon\":", fix.lon());
+            appendIfFinite(json, ",\"bearing\":", fix.bearing());
+            appendIfFinite(json, ",\"speed\":", fix.speed());
+            json.append('}');
+            opening = ",{\"vehicle\":";
+        }
+        return json.append("]}").toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** JSON has no NaN, and one would spoil the whole request. */
+    private static void appendIfFinite(StringBuilder json, String name, double value) {
+        if (Double.isFinite(value)) {
+            json.append(name).append(NumberOutput.toString(value, true));
+        }
     }
 }

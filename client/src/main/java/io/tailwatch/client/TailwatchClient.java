@@ -55,7 +55,15 @@ public final class TailwatchClient implements AutoCloseable {
      * are not sent and come back {@code UNAVAILABLE} at once.
      */
     public CompletableFuture<Receipt> send(PositionBatch batch) {
-        CompletableFuture<Receipt> ours = sendOnOwnThreads(batch);
+        return onCallersThreads(sendOnOwnThreads(batch));
+    }
+
+    /** The same for coordinates. One that is over 50 m from every road, or is no number, is {@code INVALID}. */
+    public CompletableFuture<Receipt> send(CoordinateBatch batch) {
+        return onCallersThreads(dispatch(new Cargo.AtCoordinates(batch.tick(), batch.fixes())));
+    }
+
+    private static CompletableFuture<Receipt> onCallersThreads(CompletableFuture<Receipt> ours) {
         if (ours.isDone()) {
             return ours;
         }
@@ -65,6 +73,10 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     CompletableFuture<Receipt> sendOnOwnThreads(PositionBatch batch) {
+        return dispatch(new Cargo.OnEdges(batch));
+    }
+
+    private CompletableFuture<Receipt> dispatch(Cargo batch) {
         if (batch.size() > PositionBatch.MAX_SIZE) {
             throw new IllegalArgumentException("a batch holds at most " + PositionBatch.MAX_SIZE + " positions");
         }

@@ -1,0 +1,176 @@
+package io.tailwatch.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.wire.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A real broker, and a real Connect worker in exactly-once mode, each a process on loopback. */
+final class Kafka implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(90);
+    private static final Path EXAMPLE = Path.of("../examples/kafka");
+
+    final Jvm broker;
+    final Jvm worker;
+    final String address = "127.0.0.1:" + freePort();
+
+    private final String rest = "http://127.0.0.1:" + freePort();
+    private final HttpClient http = HttpClient.newHttpClient();
+    private final Admin admin;
+    private final KafkaProducer<String, String> producer;
+
+    Kafka(Path folder, List<String> jvmOptions) throws Exception {
+        String controller = "127.0.0.1:" + freePort();
+        String brokerFile = Files.writeString(folder.resolve("broker.properties"), """
+                process.roles=broker,controller
+                node.id=1
+                controller.quorum.voters=1@%2$s
+                listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
+                controller.listener.names=CONTROLLER
+                log.dirs=%3$s
+                offsets.topic.replication.factor=1
+                offsets.topic.num.partitions=1
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                transaction.state.log.num.partitions=1
+                group.initial.rebalance.delay.ms=0
+                broker.session.timeout.ms=5000
+                broker.heartbeat.interval.ms=500
+                log.cleaner.dedupe.buffer.size=8388608
+                """.formatted(address, controller, folder.resolve("broker"))).toString();
+        new Jvm(folder.resolve("format.log"), jvmOptions, "kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "-c", brokerFile).awaitSuccess();
+        broker = new Jvm(folder.resolve("broker.log"), jvmOptions, "kafka.Kafka", brokerFile);
+
+        // Of two lines with one key, the later counts.
+        Path workerFile = Files.writeString(folder.resolve("worker.properties"), Files.readString(EXAMPLE.resolve("worker.properties")).replace("offset.storage.file", "# offset.storage.file") + """
+                bootstrap.servers=%s
+                listeners=%s
+                plugin.path=%s
+                plugin.discovery=service_load
+                exactly.once.source.support=enabled
+                group.id=workers
+                session.timeout.ms=6000
+                heartbeat.interval.ms=1000
+                scheduled.rebalance.max.delay.ms=0
+                config.storage.topic=connect-configs
+                config.storage.replication.factor=1
+                offset.storage.topic=connect-offsets
+                offset.storage.replication.factor=1
+                offset.storage.partitions=1
+                status.storage.topic=connect-statuses
+                status.storage.replication.factor=1
+                status.storage.partitions=1
+                """.formatted(address, rest, Files.createDirectory(folder.resolve("plugins"))));
+        worker = new Jvm(folder.resolve("worker.log"), jvmOptions, "org.apache.kafka.connect.cli.ConnectDistributed", workerFile.toString());
+        admin = Admin.create(Map.of("bootstrap.servers", address));
+        producer = new KafkaProducer<>(Map.of("bootstrap.servers", address, "batch.size", 1 << 18), new StringSerializer(), new StringSerializer());
+    }
+
+    /** Below those that the system gives to connections, since a restart must find it still free. */
+    static int freePort() {
+        while (true) {
+            int port = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException taken) {
+                // Another will do.
+            }
+        }
+    }
+
+    void createTopic(String name, int partitions) throws Exception {
+        admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+    }
+
+    /** Starts a connector with the settings of one of the example's, but for these. */
+    void connect(String example, List<URI> servers, Map<String, String> changes) throws Exception {
+        Properties settings = new Properties();
+        try (var text = Files.newBufferedReader(EXAMPLE.resolve(example + ".properties"))) {
+            settings.load(text);
+        }
+        settings.put("tailwatch.servers", servers.stream().map(URI::toString).collect(Collectors.joining(",")));
+        settings.put("tailwatch.kafka.bootstrap.servers", address);
+        settings.putAll(changes);
+        order("PUT", "/connectors/" + settings.get("name") + "/config", new String(Json.write(settings), StandardCharsets.UTF_8));
+    }
+
+    /** Repeats a request to the worker until it succeeds. */
+    void order(String method, String path, String body) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(rest + path))
+                .header("Content-Type", "application/json")
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        await(method + " " + path, () -> {
+            try {
+                return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() / 100 == 2;
+            } catch (IOException notUp) {
+                return false;
+            }
+        });
+    }
+
+    Future<RecordMetadata> send(String topic, long timestamp, String key, String json) {
+        return producer.send(new ProducerRecord<>(topic, null, timestamp, key, json.replace('\'', '"')));
+    }
+
+    /** Returns its offset. */
+    long write(String topic, String json) throws Exception {
+        return send(topic, System.currentTimeMillis(), null, json).get().offset();
+    }
+
+    /** The sum over a sink's partitions. */
+    long committed(String connector) throws Exception {
+        return admin.listConsumerGroupOffsets("connect-" + connector).partitionsToOffsetAndMetadata().get().values().stream()
+                .mapToLong(OffsetAndMetadata::offset)
+                .sum();
+    }
+
+    Topic read(String topic) throws Exception {
+        createTopic(topic, 1);
+        return new Topic(address, topic);
+    }
+
+    void await(String what, Callable<Boolean> condition) throws Exception {
+        long start = System.nanoTime();
+        while (!condition.call()) {
+            assertThat(Duration.ofNanos(System.nanoTime() - start))
+                    .as(() -> "waiting for " + what + "\n" + worker.output().lines().filter(line -> line.matches(".*( ERROR |Exception|io\\.tailwatch).*")).limit(200).collect(Collectors.joining("\n")))
+                    .isLessThan(PATIENCE);
+            Thread.sleep(100);
+        }
+    }
+
+    @Override
+    public void close() {
+        producer.close(Duration.ZERO);
+        admin.close(Duration.ZERO);
+        http.close();
+        worker.close();
+        broker.close();
+    }
+}

@@ -1,0 +1,248 @@
+package io.tailwatch.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.standby.StandbyOf;
+import io.tailwatch.tools.standby.Switching;
+import org.apache.kafka.common.errors.InterruptException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One fleet goes through a real broker, worker and cluster. The tests share them, and each leaves them working. */
+@Timeout(300)
+final class PipelineTest {
+    private static final Path GRAPH = Path.of("../examples/corner");
+    private static final List<String> LIGHT = List.of("-Xmx500m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+    private static final String RIDER = "7b0e6f0c-5a0d-4c56-9f6e-0d1f2a3b4c5d";
+    private static final String FOLLOWER = "grå \"van\" 🚐";
+    private static final String BYSTANDER = "42";
+
+    @TempDir
+    static Path folder;
+
+    private static Kafka kafka;
+    private static LocalCluster cluster;
+    private static LocalCluster standby;
+    private static TailwatchClient client;
+    private static Topic results;
+    private static Topic changes;
+    private static Topic refused;
+    private static Thread fleet;
+
+    @BeforeAll
+    static void start() throws Exception {
+        kafka = new Kafka(folder, LIGHT);
+        cluster = LocalCluster.start(GRAPH, folder.resolve("first"), new ClusterSettings(3, null, null, 1, 3, 500L, 1500L, null, null), 1);
+        standby = LocalCluster.start(GRAPH, folder.resolve("second"), new ClusterSettings(1, null, null, 1, null, null, null, null, null), 1, new StandbyOf(cluster.folder(), cluster.clientOptions()));
+        List<URI> servers = Stream.of(cluster, standby).flatMap(one -> one.clientOptions().servers().stream()).toList();
+        client = new TailwatchClient(ClientOptions.of(servers));
+        for (String topic : List.of("positions", "slow", "rides")) {
+            kafka.createTopic(topic, 1);
+        }
+        results = kafka.read("results");
+        changes = kafka.read("changes");
+        refused = kafka.read("positions-refused");
+        kafka.connect("positions", servers, Map.of());
+        kafka.connect("positions", servers, Map.of("name", "slow", "topics", "slow", "tailwatch.carry.late.ms", "30000", "tailwatch.field.device", "$key", "tailwatch.field.time", "gps.at", "value.converter", "org.apache.kafka.connect.converters.ByteArrayConverter"));
+        kafka.connect("rides", servers, Map.of());
+        kafka.connect("results", servers, Map.of("exactly.once.support", "required"));
+        kafka.connect("results", servers, Map.of("name", "changes", "tailwatch.results.topic", "changes", "tailwatch.only.changes", "true"));
+        fleet = Thread.ofPlatform().daemon().start(PipelineTest::drive);
+        startRide("warm-up", "");
+        kafka.await("both sources", () -> !results.valuesOf("warm-up").isEmpty() && !changes.valuesOf("warm-up").isEmpty());
+    }
+
+    private static void drive() {
+        try {
+            while (true) {
+                long now = System.currentTimeMillis();
+                String late = Instant.ofEpochMilli(now - 5000).toString();
+                var unused = List.of(
+                        kafka.send("positions", now, RIDER, "{'device':'%s','time':%d,'lat':10.001,'lon':20.001}".formatted(RIDER, now)),
+                        kafka.send("positions", now, FOLLOWER, "{'device':%s,'time':'%s','edge':3,'offset_m':90}".formatted(Json.MAPPER.valueToTree(FOLLOWER), Instant.ofEpochMilli(now))),
+                        kafka.send("positions", now, BYSTANDER, "{'device':42,'time':%d000,'edge':17,'offset_m':50}".formatted(now)),
+                        kafka.send("slow", now, "slow-cab", "{'gps':{'at':'%s'},'edge':17,'offset_m':0}".formatted(late)));
+                Thread.sleep(500);
+            }
+        } catch (InterruptedException | InterruptException over) {
+            // The tests have ended.
+        }
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        if (fleet != null) {
+            fleet.interrupt();
+            fleet.join();
+        }
+        for (AutoCloseable part : new AutoCloseable[] {results, changes, refused, client, kafka, standby, cluster}) {
+            if (part != null) {
+                part.close();
+            }
+        }
+    }
+
+    private static long startRide(String ride, String more) throws Exception {
+        return kafka.write("rides", "{'ride':'%s','event':'start','rider':'%s'%s}".formatted(ride, RIDER, more));
+    }
+
+    private static long endRide(String ride, String more) throws Exception {
+        return kafka.write("rides", "{'ride':'%s','event':'end'%s}".formatted(ride, more));
+    }
+
+    private static void awaitCommit(String sink, long offset) throws Exception {
+        kafka.await("a commit of " + sink, () -> kafka.committed(sink) > offset);
+    }
+
+    /** A ride's result that is exact and has this many matches, in a tick that is yet to come and has its own position. */
+    private static JsonNode awaitPresent(String ride, int matches) throws Exception {
+        long now = System.currentTimeMillis() / 500;
+        Supplier<Optional<JsonNode>> found = () -> results.valuesOf(ride).stream()
+                .filter(result -> result.get("tick").asLong() > now
+                        && result.get("status").asText().equals("exact")
+                        && result.get("rider_silent_ticks").asInt() == 0
+                        && result.get("matches").size() == matches)
+                .findFirst();
+        kafka.await("a timely result of " + ride, () -> found.get().isPresent());
+        return found.get().orElseThrow();
+    }
+
+    private static Map<Long, JsonNode> standing() throws InterruptedException {
+        return client.request("GET", "/v1/queries", null).get("queries").valueStream()
+                .collect(Collectors.toMap(query -> query.get("query").asLong(), query -> query));
+    }
+
+    @Test
+    void resultsHaveTheUsersOwnIdsAndACarriedDevice() throws Exception {
+        startRide("ride/1", "");
+        JsonNode result = awaitPresent("ride/1", 3);
+        assertThat(result.get("ride").asText()).isEqualTo("ride/1");
+        assertThat(result.findValuesAsText("device")).containsExactly(FOLLOWER, BYSTANDER, "slow-cab");
+        assertThat(result.findValuesAsText("score_m")).containsExactly("30.0", "450.0", "600.0");
+    }
+
+    @Test
+    void aSourceOfChangesWritesNoResultThatIsLikeTheOneBefore() throws Exception {
+        startRide("quiet", ",'k':1,'exclude':[" + Json.MAPPER.valueToTree(FOLLOWER) + "]");
+        kafka.await("ten ticks", () -> results.valuesOf("quiet").size() >= 10);
+        kafka.await("the bystander", () -> changes.valuesOf("quiet").stream().anyMatch(result -> result.findValuesAsText("device").equals(List.of(BYSTANDER))));
+        List<String> written = changes.valuesOf("quiet").stream()
+                .map(result -> result.get("status") + " " + result.get("reason") + result.findValuesAsText("device"))
+                .toList();
+        assertThat(IntStream.range(1, written.size())).allMatch(i -> !written.get(i).equals(written.get(i - 1)));
+    }
+
+    @Test
+    void eachPositionThatIsNotSavedIsADeadLetterWithItsReason() throws Exception {
+        long now = System.currentTimeMillis();
+        Map<String, String> byRefusal = Map.of(
+                "late: ", "{'device':'a','time':%d,'edge':3,'offset_m':1}".formatted(now - 10_000),
+                "expired: ", "{'device':'a','time':1000000000,'edge':3,'offset_m':1}",
+                "early: ", "{'device':'a','time':%d,'edge':3,'offset_m':1}".formatted(now + 3_600_000),
+                "invalid: no road", "{'device':'a','time':%d,'lat':11,'lon':20}".formatted(now),
+                "invalid: the graph", "{'device':'a','time':%d,'edge':99,'offset_m':1}".formatted(now),
+                "invalid: the record has no time", "{'device':'a','edge':3,'offset_m':1}",
+                "Converting byte[]", "{'device':");
+        for (Map.Entry<String, String> bad : byRefusal.entrySet()) {
+            kafka.send("positions", now, bad.getKey(), bad.getValue()).get();
+        }
+        for (String refusal : byRefusal.keySet()) {
+            kafka.await(refusal, () -> !refused.refusalsOf(refusal).isEmpty());
+            assertThat(refused.refusalsOf(refusal)).singleElement().asString().startsWith(refusal);
+        }
+    }
+
+    @Test
+    void redeliveryRevivesNoRideAndEndsNoLaterOne() throws Exception {
+        long now = System.currentTimeMillis();
+        startRide("over", ",'time':" + now);
+        awaitCommit("rides", startRide("reused", ""));
+        assertThat(standing()).containsKeys(Ids.of("over"), Ids.of("reused"));
+        endRide("over", ",'time':" + (now + 1));
+        awaitCommit("rides", endRide("reused", ""));
+        assertThat(standing()).doesNotContainKeys(Ids.of("over"), Ids.of("reused"));
+        awaitCommit("rides", startRide("reused", ",'k':2"));
+        awaitCommit("rides", startRide("reused", ",'k':1"));
+        Map<Long, JsonNode> before = standing();
+        assertThat(before.get(Ids.of("reused")).get("k").asInt()).isEqualTo(1);
+        long version = versionOf("reused");
+
+        // A new task reads the whole topic again, a record at a time, and then a producer's repeat.
+        long last = startRide("over", ",'time':" + now);
+        List<URI> servers = client.servers();
+        kafka.connect("rides", servers, Map.of("name", "rides-again", "consumer.override.max.poll.records", "1"));
+        awaitCommit("rides-again", last);
+        kafka.order("DELETE", "/connectors/rides-again", "");
+        assertThat(standing().keySet()).isEqualTo(before.keySet());
+        assertThat(versionOf("reused")).isEqualTo(version);
+    }
+
+    private static long versionOf(String ride) throws InterruptedException {
+        return client.request("GET", "/v1/queries/" + Ids.of(ride), null).get("added_version").asLong();
+    }
+
+    @Test
+    void noTickIsSkippedOrRepeatedThroughTheDeathOfEachPart() throws Exception {
+        startRide("long", "");
+        awaitPresent("long", 3);
+
+        cluster.servers().getFirst().kill();
+        awaitPresent("long", 3);
+
+        cluster.servers().forEach(server -> server.kill());
+        long unsettled = kafka.write("positions", "{'device':'b','time':%d,'edge':3,'offset_m':1}".formatted(System.currentTimeMillis()));
+        Thread.sleep(3000);
+        assertThat(kafka.committed("positions")).isLessThanOrEqualTo(unsettled);
+        for (var server : cluster.servers()) {
+            server.start();
+        }
+        awaitPresent("long", 3);
+        awaitCommit("positions", unsettled);
+
+        kafka.worker.kill();
+        long then = System.currentTimeMillis() - 20_000;
+        for (int i = 0; i < 50_000; i++) {
+            var unused = kafka.send("positions", then, "backlog", "{'device':%d,'time':%d,'edge':3,'offset_m':1}".formatted(1000 + i, then));
+        }
+        kafka.worker.start();
+        awaitPresent("long", 3);
+        assertThat(kafka.worker.output()).contains("Skipping offsets");
+
+        kafka.broker.kill();
+        kafka.broker.start();
+        awaitPresent("long", 3);
+
+        new Switching("second", standby.clientOptions(), note -> {}).takeOver(false);
+        awaitPresent("long", 3);
+
+        awaitCommit("rides", endRide("long", ""));
+        JsonNode query = client.request("GET", "/v1/queries/" + Ids.of("long"), null);
+        long last = query.get("last_tick").asLong();
+        kafka.await("the last tick", () -> results.valuesOf("long").getLast().get("tick").asLong() >= last);
+        assertThat(results.valuesOf("long"))
+                .extracting(result -> result.get("tick").asLong())
+                .containsExactlyElementsOf(LongStream.rangeClosed(query.get("first_tick").asLong(), last).boxed().toList());
+        assertThat(changes.valuesOf("long")).extracting(result -> result.get("tick").asLong()).isSorted().doesNotHaveDuplicates();
+        assertThat(refused.refusalsOf("backlog")).hasSizeLessThan(50_000);
+    }
+}

@@ -1,0 +1,97 @@
+package io.tailwatch.kafka;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTaskContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a task past the records that are too old to be saved, as reading them would make the newer ones late too. Not thread-safe. */
+final class Backlog implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Backlog.class);
+
+    /** Fewer are read about as soon as skipped, and then each gets its true outcome. */
+    private static final int LEAST_SKIPPED = 2000;
+
+    private static final Duration PERIOD = Duration.ofMillis(250);
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final Admin admin;
+    private final SinkTaskContext context;
+    private final Tally tally;
+    private final Map<TopicPartition, Long> askedNanos = new HashMap<>();
+
+    Backlog(Settings settings, SinkTaskContext context, Tally tally) {
+        admin = Admin.create(settings.kafka());
+        this.context = context;
+        this.tally = tally;
+    }
+
+    static TopicPartition partitionOf(SinkRecord record) {
+        return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+    }
+
+    /** Given the records just read, skips ahead in each partition whose last is from before that time. */
+    void skipTo(long millis, Collection<SinkRecord> records) throws InterruptedException {
+        if (records.stream().noneMatch(record -> isBefore(millis, record))) {
+            return;
+        }
+        Map<TopicPartition, SinkRecord> last = new HashMap<>();
+        records.forEach(record -> last.put(partitionOf(record), record));
+        long now = System.nanoTime();
+        last.entrySet().removeIf(entry -> !isBefore(millis, entry.getValue()) || now - askedNanos.getOrDefault(entry.getKey(), now - PERIOD.toNanos()) < PERIOD.toNanos());
+        if (last.isEmpty()) {
+            return;
+        }
+        try {
+            // The ends first: a record that comes between the two questions must not be skipped.
+            Map<TopicPartition, Long> ends = offsets(last.keySet(), OffsetSpec.latest());
+            Map<TopicPartition, Long> firsts = offsets(last.keySet(), OffsetSpec.forTimestamp(millis));
+            last.forEach((partition, record) -> {
+                long first = firsts.getOrDefault(partition, -1L);
+                skip(partition, record.originalKafkaOffset() + 1, first < 0 ? ends.getOrDefault(partition, -1L) : first);
+            });
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.warn("Cannot find the present in {}, so their backlog is read: {}", last.keySet(), e.toString());
+        }
+        last.keySet().forEach(partition -> askedNanos.put(partition, System.nanoTime()));
+    }
+
+    private static boolean isBefore(long millis, SinkRecord record) {
+        Long timestamp = record.timestamp();
+        return timestamp != null && timestamp < millis;
+    }
+
+    private void skip(TopicPartition partition, long from, long to) {
+        if (to - from >= LEAST_SKIPPED) {
+            LOG.warn("Skipping offsets {} to {} of {}, which are too old to be saved", from, to - 1, partition);
+            context.offset(partition, to);
+            tally.count("skipped", to - from);
+        }
+    }
+
+    private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) throws ExecutionException, InterruptedException, TimeoutException {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> which)))
+                .all()
+                .get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .forEach((partition, found) -> offsets.put(partition, found.offset()));
+        return offsets;
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+    }
+}

@@ -1,0 +1,181 @@
+package io.tailwatch.kafka;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Decimals;
+import io.tailwatch.model.Metres;
+import io.tailwatch.model.wire.Json;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.connect.data.Struct;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Where a record has one value, and that value in the forms that producers write. A bad one is a {@link BadInputException}. */
+final class Field {
+    /** A record, with its value as a map or a struct. */
+    record Source(SinkRecord record, Object value) {
+        static Source of(SinkRecord record) {
+            Object value = record.value();
+            try {
+                if (value instanceof byte[] json) {
+                    value = Json.MAPPER.readValue(json, Object.class);
+                } else if (value instanceof String json) {
+                    value = Json.MAPPER.readValue(json, Object.class);
+                }
+            } catch (IOException e) {
+                throw new BadInputException("the value is not JSON", e);
+            }
+            if (value == null || !(value instanceof Map || value instanceof Struct)) {
+                throw new BadInputException("the value has no fields");
+            }
+            return new Source(record, value);
+        }
+    }
+
+    /** As seconds this is in the year 5138, and as milliseconds in 1973. */
+    private static final double LEAST_MILLIS = 1e11;
+
+    private final String name;
+    private final String[] path;
+
+    Field(String name) {
+        this.name = name;
+        path = name.split("\\.", -1);
+    }
+
+    /** An empty value counts as absent. */
+    private @Nullable Object in(Source source) {
+        Object value = source.value;
+        for (String step : path) {
+            if (step.equals("$key")) {
+                value = source.record.key();
+            } else if (step.equals("$timestamp")) {
+                value = source.record.timestamp();
+            } else if (value instanceof Struct struct) {
+                value = struct.schema().field(step) == null ? null : struct.get(step);
+            } else {
+                value = value instanceof Map<?, ?> map ? map.get(step) : null;
+            }
+        }
+        return "".equals(value) ? null : value;
+    }
+
+    boolean isIn(Source source) {
+        return in(source) != null;
+    }
+
+    private Object required(Source source) {
+        Object value = in(source);
+        if (value == null) {
+            throw new BadInputException("the record has no " + name);
+        }
+        return value;
+    }
+
+    private BadInputException isNot(String wanted, Object value) {
+        return new BadInputException(name + " is " + BadInputException.quote(value.toString()) + ", which is not " + wanted);
+    }
+
+    String text(Source source) {
+        return asText(required(source));
+    }
+
+    List<String> texts(Source source) {
+        Object value = in(source);
+        if (value instanceof List<?> list) {
+            return list.stream().filter(Objects::nonNull).map(this::asText).toList();
+        }
+        return value == null ? List.of() : List.of(asText(value));
+    }
+
+    /** Two ids must never become one, so a number with a point, which may have lost digits, is none. Nor is broken Unicode. */
+    private String asText(Object value) {
+        String text = "";
+        if (value instanceof byte[] bytes) {
+            String decoded = new String(bytes, StandardCharsets.UTF_8);
+            text = Arrays.equals(bytes, decoded.getBytes(StandardCharsets.UTF_8)) ? decoded : "";
+        } else if (value instanceof String || (value instanceof Number && !(value instanceof Double || value instanceof Float))) {
+            text = value.toString();
+        }
+        if (text.isEmpty() || text.length() > Ids.MAX_CHARS || hasHalfACharacter(text)) {
+            throw isNot("a whole number or a text of up to " + Ids.MAX_CHARS + " characters", value);
+        }
+        return text;
+    }
+
+    private static boolean hasHalfACharacter(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isSurrogate(text.charAt(i))) {
+                return !StandardCharsets.UTF_8.newEncoder().canEncode(text);
+            }
+        }
+        return false;
+    }
+
+    /** NaN if it is absent, or no number. */
+    double numberIfAny(Source source) {
+        Object value = in(source);
+        if (value instanceof Number number) {
+            return number.doubleValue();
+        }
+        return value instanceof String text ? Decimals.parse(text) : Double.NaN;
+    }
+
+    double number(Source source) {
+        double number = numberIfAny(source);
+        if (!Double.isFinite(number)) {
+            throw isNot("a number", required(source));
+        }
+        return number;
+    }
+
+    int whole(Source source, int least, int most) {
+        double number = number(source);
+        if (number < least || number > most || number != Math.rint(number)) {
+            throw isNot("a whole number from " + least + " to " + most, required(source));
+        }
+        return (int) number;
+    }
+
+    int decimetres(Source source) {
+        double metres = number(source);
+        if (metres < 0 || metres >= Integer.MAX_VALUE / 10) {
+            throw isNot("an offset on an edge", required(source));
+        }
+        return (int) Metres.toDecimetres(Double.toString(metres));
+    }
+
+    /** From a timestamp of Connect's, ISO 8601 with a zone, or Unix time in s, ms, µs or ns, which their sizes tell apart. */
+    long unixMillis(Source source) {
+        Object value = required(source);
+        if (value instanceof Date date) {
+            return date.toInstant().toEpochMilli();
+        }
+        String wanted = "Unix time, or ISO 8601 with a zone";
+        if (value instanceof String text && text.indexOf(':') >= 0) {
+            try {
+                return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant().toEpochMilli();
+            } catch (DateTimeParseException | ArithmeticException e) {
+                throw isNot(wanted, value);
+            }
+        }
+        double time = numberIfAny(source);
+        if (!(time >= 0 && time < LEAST_MILLIS * 1e9)) {
+            throw isNot(wanted, value);
+        }
+        if (time < LEAST_MILLIS) {
+            return (long) (time * 1000);
+        }
+        while (time >= LEAST_MILLIS * 1000) {
+            time /= 1000;
+        }
+        return (long) time;
+    }
+}

@@ -1,0 +1,60 @@
+package io.tailwatch.kafka;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigDef.Type;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.source.ExactlyOnceSupport;
+import org.apache.kafka.connect.source.SourceConnector;
+
+/** Writes the results of a feed's rides to a topic. */
+public final class ResultsSource extends SourceConnector {
+    static final String TOPIC = "tailwatch.results.topic";
+    static final String ONLY_CHANGES = "tailwatch.only.changes";
+
+    private Map<String, String> given = Map.of();
+
+    static ConfigDef definition() {
+        return Settings.withFeed(Settings.definition())
+                .define(TOPIC, Type.STRING, ConfigDef.NO_DEFAULT_VALUE, new ConfigDef.NonEmptyString(), Importance.HIGH, "The topic to write to.")
+                // It writes far fewer records, but then silence may be a fault too, so it is off. Turn it on if something
+                // else watches the connector. See journal/kafka.md.
+                .define(ONLY_CHANGES, Type.BOOLEAN, false, Importance.MEDIUM, "Writes a ride's result only if its status or its list of devices has changed.");
+    }
+
+    @Override
+    public ConfigDef config() {
+        return definition();
+    }
+
+    @Override
+    public ExactlyOnceSupport exactlyOnceSupport(Map<String, String> settings) {
+        return ExactlyOnceSupport.SUPPORTED;
+    }
+
+    @Override
+    public void start(Map<String, String> settings) {
+        given = settings;
+    }
+
+    @Override
+    public Class<? extends Task> taskClass() {
+        return ResultsTask.class;
+    }
+
+    /** A feed is one stream. */
+    @Override
+    public List<Map<String, String>> taskConfigs(int maxTasks) {
+        return Settings.forTasks(given, 1);
+    }
+
+    @Override
+    public void stop() {}
+
+    @Override
+    public String version() {
+        return Settings.version();
+    }
+}

@@ -1,0 +1,49 @@
+package io.tailwatch.kafka;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Query;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+
+/** A record that starts or ends a ride. An end has no rider. */
+record Ride(RideMark mark, long rider, int k, List<Long> exclude) {
+    static final class Reader {
+        /** A time that is further ahead would hide the ride's later records. */
+        private static final Duration MOST_AHEAD = Duration.ofHours(1);
+
+        private final Settings settings;
+
+        Reader(Settings settings) {
+            this.settings = settings;
+        }
+
+        /** Null for an event that neither starts nor ends a ride. */
+        @Nullable Ride read(SinkRecord record, long nowMillis) {
+            Field.Source source = Field.Source.of(record);
+            String event = settings.field("event").text(source);
+            boolean ends = settings.getList(RidesSink.END_EVENTS).contains(event);
+            if (!ends && !settings.getList(RidesSink.START_EVENTS).contains(event)) {
+                return null;
+            }
+            Field time = settings.field("time");
+            boolean stated = time.isIn(source);
+            long millis = (stated ? time : new Field("$timestamp")).unixMillis(source);
+            if (millis > nowMillis + MOST_AHEAD.toMillis()) {
+                throw new BadInputException("its time, " + Instant.ofEpochMilli(millis) + ", is over an hour ahead");
+            }
+            RideMark mark = new RideMark(settings.field("ride").text(source), ends, millis, stated, record.originalTopic(), record.originalKafkaPartition(), record.originalKafkaOffset());
+            if (ends) {
+                return new Ride(mark, 0, 0, List.of());
+            }
+            List<Long> exclude = settings.field("exclude").texts(source).stream().map(Ids::of).distinct().toList();
+            if (exclude.size() > Query.MAX_EXCLUDED) {
+                throw new BadInputException("a ride can exclude at most " + Query.MAX_EXCLUDED + " devices");
+            }
+            Field k = settings.field("k");
+            return new Ride(mark, Ids.of(settings.field("rider").text(source)), k.isIn(source) ? k.whole(source, 1, Query.MAX_K) : settings.getInt(RidesSink.K), exclude);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.tailwatch.kafka;
+
+import io.tailwatch.model.Query;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef.Importance;
+import org.apache.kafka.common.config.ConfigDef.Range;
+import org.apache.kafka.common.config.ConfigDef.Type;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.sink.SinkConnector;
+
+/** Starts and ends a query for each ride of a topic. */
+public final class RidesSink extends SinkConnector {
+    static final String START_EVENTS = "tailwatch.events.start";
+    static final String END_EVENTS = "tailwatch.events.end";
+    static final String K = "tailwatch.k";
+    static final String MAX_HOURS = "tailwatch.ride.max.hours";
+
+    private Map<String, String> given = Map.of();
+
+    static ConfigDef definition() {
+        return Settings.withFeed(Settings.definition("ride", "event", "rider", "time", "k", "exclude"))
+                .define(START_EVENTS, Type.LIST, "start", Importance.MEDIUM, "The events that start a ride.")
+                .define(END_EVENTS, Type.LIST, "end", Importance.MEDIUM, "The events that end a ride.")
+                .define(K, Type.INT, Query.DEFAULT_K, Range.between(1, Query.MAX_K), Importance.MEDIUM, "How many matches a ride has, unless its record says.")
+                .define(MAX_HOURS, Type.INT, 24, Range.between(1, StateTopic.RETENTION.minusDays(1).toHours()), Importance.LOW, "A ride ends by itself this long after its start.");
+    }
+
+    @Override
+    public ConfigDef config() {
+        return definition();
+    }
+
+    @Override
+    public void start(Map<String, String> settings) {
+        given = settings;
+    }
+
+    @Override
+    public Class<? extends Task> taskClass() {
+        return RidesTask.class;
+    }
+
+    /** One, so that a ride's records may be in any partitions. */
+    @Override
+    public List<Map<String, String>> taskConfigs(int maxTasks) {
+        return Settings.forTasks(given, 1);
+    }
+
+    @Override
+    public void stop() {}
+
+    @Override
+    public String version() {
+        return Settings.version();
+    }
+}

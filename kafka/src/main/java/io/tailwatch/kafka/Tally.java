@@ -1,0 +1,106 @@
+package io.tailwatch.kafka;
+
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.connect.sink.ErrantRecordReporter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Counts a sink task's records by outcome, in JMX and the log, and makes dead letters of the refused. Not thread-safe. */
+public final class Tally implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Tally.class);
+    private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
+
+    /** One outcome's count, for JMX. */
+    public interface RecordsMXBean {
+        long getCount();
+    }
+
+    private static final class Records implements RecordsMXBean {
+        final AtomicLong count = new AtomicLong();
+
+        @Override
+        public long getCount() {
+            return count.get();
+        }
+    }
+
+    private final Map<String, Records> byOutcome = new TreeMap<>();
+    private final List<ObjectName> registered = new ArrayList<>();
+    private final Settings settings;
+    private final @Nullable ErrantRecordReporter deadLetters;
+    private long loggedNanos = System.nanoTime() - LOG_PERIOD.toNanos();
+    private @Nullable String unlogged;
+
+    Tally(Settings settings, @Nullable ErrantRecordReporter deadLetters) {
+        if (deadLetters != null && !"all".equalsIgnoreCase(String.valueOf(settings.originals().get("errors.tolerance")))) {
+            throw new ConfigException("set errors.tolerance=all, or the first record that is refused would stop the task");
+        }
+        this.settings = settings;
+        this.deadLetters = deadLetters;
+    }
+
+    void count(String outcome, long records) {
+        byOutcome.computeIfAbsent(outcome, this::register).count.addAndGet(records);
+    }
+
+    /** Connect commits the record's offset only once its dead letter is written. */
+    void refuse(SinkRecord record, String reason, String detail) {
+        count(reason, 1);
+        unlogged = reason + ": " + detail;
+        if (deadLetters != null) {
+            var unused = deadLetters.report(record, new Refusal(unlogged));
+        }
+    }
+
+    /** A stack would be the same in every dead letter, and larger than its record. */
+    private static final class Refusal extends RuntimeException {
+        Refusal(String message) {
+            super(message, null, false, false);
+        }
+    }
+
+    void logIfDue() {
+        if (unlogged != null && System.nanoTime() - loggedNanos >= LOG_PERIOD.toNanos()) {
+            Map<String, Long> counts = new TreeMap<>();
+            byOutcome.forEach((outcome, records) -> counts.put(outcome, records.getCount()));
+            LOG.warn("Records so far: {}. The last refusal was {}", counts, unlogged);
+            unlogged = null;
+            loggedNanos = System.nanoTime();
+        }
+    }
+
+    private Records register(String outcome) {
+        Records records = new Records();
+        try {
+            ObjectName name = new ObjectName("tailwatch:type=records,connector=%s,task=%s,outcome=%s"
+                    .formatted(ObjectName.quote(settings.connector()), settings.task(), outcome));
+            ManagementFactory.getPlatformMBeanServer().registerMBean(records, name);
+            registered.add(name);
+        } catch (JMException e) {
+            LOG.warn("JMX does not show the count of {}", outcome, e);
+        }
+        return records;
+    }
+
+    @Override
+    public void close() {
+        for (ObjectName name : registered) {
+            try {
+                ManagementFactory.getPlatformMBeanServer().unregisterMBean(name);
+            } catch (JMException e) {
+                LOG.warn("JMX still shows {}", name, e);
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.tailwatch.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.junit.jupiter.api.Test;
+
+class TallyTest {
+    private final Settings settings = Records.settings(PositionsSink.definition(), Map.of("name", "a, b", "tailwatch.task", "2"));
+
+    @Test
+    void countsShowInJmxUntilTheTaskStops() throws JMException {
+        ObjectName late = new ObjectName("tailwatch:type=records,connector=\"a, b\",task=2,outcome=late");
+        try (Tally tally = new Tally(settings, null)) {
+            tally.refuse(Records.of("{}"), "late", "");
+            tally.count("late", 2);
+            assertThat(ManagementFactory.getPlatformMBeanServer().getAttribute(late, "Count")).isEqualTo(3L);
+        }
+        assertThat(ManagementFactory.getPlatformMBeanServer().isRegistered(late)).isFalse();
+    }
+
+    @Test
+    void deadLettersWithoutToleranceAreRefusedAtTheStart() {
+        assertThatThrownBy(() -> new Tally(settings, (record, error) -> CompletableFuture.completedFuture(null))).hasMessageContaining("errors.tolerance=all");
+    }
+}
