@@ -74,7 +74,6 @@ final class Kafka implements AutoCloseable {
                 plugin.discovery=service_load
                 exactly.once.source.support=enabled
                 group.id=workers
-                session.timeout.ms=6000
                 heartbeat.interval.ms=1000
                 scheduled.rebalance.max.delay.ms=0
                 config.storage.topic=connect-configs

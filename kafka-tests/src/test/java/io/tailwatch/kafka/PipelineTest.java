@@ -25,11 +25,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One fleet goes through a real broker, worker and cluster. The tests share them, and each leaves them working. */
+/** One fleet goes through a real broker, worker and cluster. The tests share them, so the one that kills them is last. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class PipelineTest {
     private static final Path GRAPH = Path.of("../examples/corner");
     private static final List<String> LIGHT = List.of("-Xmx500m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
@@ -202,6 +206,7 @@ final class PipelineTest {
     }
 
     @Test
+    @Order(Integer.MAX_VALUE)
     void noTickIsSkippedOrRepeatedThroughTheDeathOfEachPart() throws Exception {
         startRide("long", "");
         awaitPresent("long", 3);
@@ -232,7 +237,7 @@ final class PipelineTest {
         kafka.broker.start();
         awaitPresent("long", 3);
 
-        new Switching("second", standby.clientOptions(), note -> {}).takeOver(false);
+        new Switching(standby.folder().config().clusterId(), standby.clientOptions(), note -> {}).takeOver(false);
         awaitPresent("long", 3);
 
         awaitCommit("rides", endRide("long", ""));

@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class Tally implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Tally.class);
     private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
+    private static final Map<String, Records> SHOWN = new HashMap<>();
 
     /** One outcome's count, for JMX. */
     public interface RecordsMXBean {
@@ -36,7 +38,6 @@ public final class Tally implements AutoCloseable {
     }
 
     private final Map<String, Records> byOutcome = new TreeMap<>();
-    private final List<ObjectName> registered = new ArrayList<>();
     private final Settings settings;
     private final @Nullable ErrantRecordReporter deadLetters;
     private long loggedNanos = System.nanoTime() - LOG_PERIOD.toNanos();
@@ -82,25 +83,37 @@ public final class Tally implements AutoCloseable {
 
     private Records register(String outcome) {
         Records records = new Records();
-        try {
-            ObjectName name = new ObjectName("tailwatch:type=records,connector=%s,task=%s,outcome=%s"
-                    .formatted(ObjectName.quote(settings.connector()), settings.task(), outcome));
-            ManagementFactory.getPlatformMBeanServer().registerMBean(records, name);
-            registered.add(name);
-        } catch (JMException e) {
-            LOG.warn("JMX does not show the count of {}", outcome, e);
-        }
+        show(nameOf(outcome), records);
         return records;
+    }
+
+    private String nameOf(String outcome) {
+        return "tailwatch:type=records,connector=%s,task=%s,outcome=%s".formatted(ObjectName.quote(settings.connector()), settings.task(), outcome);
+    }
+
+    /** A task that Connect has given up on may still run, and its successor takes its names. */
+    private static synchronized void show(String name, Records records) {
+        hide(name, SHOWN.get(name));
+        try {
+            ManagementFactory.getPlatformMBeanServer().registerMBean(records, new ObjectName(name));
+            SHOWN.put(name, records);
+        } catch (JMException e) {
+            LOG.warn("JMX does not show {}", name, e);
+        }
+    }
+
+    private static synchronized void hide(String name, @Nullable Records records) {
+        try {
+            if (SHOWN.remove(name, records)) {
+                ManagementFactory.getPlatformMBeanServer().unregisterMBean(new ObjectName(name));
+            }
+        } catch (JMException e) {
+            LOG.warn("JMX still shows {}", name, e);
+        }
     }
 
     @Override
     public void close() {
-        for (ObjectName name : registered) {
-            try {
-                ManagementFactory.getPlatformMBeanServer().unregisterMBean(name);
-            } catch (JMException e) {
-                LOG.warn("JMX still shows {}", name, e);
-            }
-        }
+        byOutcome.forEach((outcome, records) -> hide(nameOf(outcome), records));
     }
 }
