@@ -30,7 +30,8 @@ final class Bundle {
     }
 
     boolean hasRoomFor(Cargo batch) {
-        return size + batch.size() <= MAX_POSITIONS && batch.getClass() == batches.get(0).getClass();
+        return size + batch.size() <= MAX_POSITIONS
+                && batch.getClass() == batches.get(0).getClass();
     }
 
     CompletableFuture<Receipt> add(Cargo batch) {

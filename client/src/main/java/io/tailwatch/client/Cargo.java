@@ -56,13 +56,17 @@ sealed interface Cargo {
 
         @Override
         public Cargo select(int[] indexes) {
-            return new AtCoordinates(tick, Arrays.stream(indexes).mapToObj(fixes::get).toList());
+            return new AtCoordinates(
+                    tick, Arrays.stream(indexes).mapToObj(fixes::get).toList());
         }
 
         @Override
         public Cargo join(List<Cargo> parts) {
             return new AtCoordinates(
-                    tick, parts.stream().flatMap(part -> ((AtCoordinates) part).fixes.stream()).toList());
+                    tick,
+                    parts.stream()
+                            .flatMap(part -> ((AtCoordinates) part).fixes.stream())
+                            .toList());
         }
 
         /** Coordinates have no binary form. */

@@ -12,8 +12,6 @@ import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,14 +64,24 @@ class SendingTest {
     void coordinatesInDoubtAreSentAgainAndNoneSpoilsItsRequest() throws IOException {
         List<String> bodies = new CopyOnWriteArrayList<>();
         try (FakeServer server = new FakeServer((number, exchange) -> {
-                    bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8).replace('"', '\''));
+                    bodies.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)
+                            .replace('"', '\''));
                     FakeServer.reply(exchange, 200, number == 0 ? "{'outcomes':'14'}" : ALL_ACCEPTED);
                 });
                 TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofMinutes(1)))) {
-            Receipt receipt = client.send(new CoordinateBatch(7, List.of(new CoordinateBatch.Fix(1, Double.NaN, 2), new CoordinateBatch.Fix(2, 43.7384, -7.5, 270, 3)))).join();
-            assertThat(List.of(receipt.outcome(0), receipt.outcome(1))).containsExactly(Outcome.INVALID, Outcome.ACCEPTED);
+            Receipt receipt = client.send(new CoordinateBatch(
+                            7,
+                            List.of(
+                                    new CoordinateBatch.Fix(1, Double.NaN, 2),
+                                    new CoordinateBatch.Fix(2, 43.7384, -7.5, 270, 3))))
+                    .join();
+            assertThat(List.of(receipt.outcome(0), receipt.outcome(1)))
+                    .containsExactly(Outcome.INVALID, Outcome.ACCEPTED);
             String second = "{'vehicle':2,'lat':43.7384,'lon':-7.5,'bearing':270.0,'speed':3.0}]}";
-            assertThat(bodies).containsExactly("{'tick':7,'positions':[{'vehicle':1,'lon':2.0}," + second, "{'tick':7,'positions':[" + second);
+            assertThat(bodies)
+                    .containsExactly(
+                            "{'tick':7,'positions':[{'vehicle':1,'lon':2.0}," + second,
+                            "{'tick':7,'positions':[" + second);
         }
     }
 
@@ -227,7 +235,8 @@ class SendingTest {
             for (int from = 0, count; from < usual + 2; from += count) {
                 count = from < usual ? atOnce : 1;
                 List<CompletableFuture<Receipt>> receipts = IntStream.range(from, from + count)
-                        .mapToObj(tick -> outbox.send(new Cargo.OnEdges(new PositionBatch(tick, new long[1], new int[1], new int[1]))))
+                        .mapToObj(tick -> outbox.send(
+                                new Cargo.OnEdges(new PositionBatch(tick, new long[1], new int[1], new int[1]))))
                         .toList();
                 assertThat(receipts).allMatch(receipt -> receipt.join().outcome(0) == Outcome.ACCEPTED);
             }
@@ -377,7 +386,8 @@ class SendingTest {
             Outbox outbox = new Outbox(router);
             nanos.set(Duration.ofHours(2).toNanos());
             for (int permit = 1; permit <= 2 * Outbox.REQUEST_PERMITS; permit++) {
-                var unused = outbox.send(new Cargo.OnEdges(new PositionBatch(permit, new long[1], new int[1], new int[1])));
+                var unused =
+                        outbox.send(new Cargo.OnEdges(new PositionBatch(permit, new long[1], new int[1], new int[1])));
                 // In groups that the server's queue of connections holds.
                 if (permit % 32 == 0) {
                     arrived.acquire(32);

@@ -20,7 +20,8 @@ final class Jvm implements AutoCloseable {
         this.log = log;
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(options);
-        command.addAll(List.of("-Dorg.slf4j.simpleLogger.showDateTime=true", "-cp", System.getProperty("java.class.path")));
+        command.addAll(
+                List.of("-Dorg.slf4j.simpleLogger.showDateTime=true", "-cp", System.getProperty("java.class.path")));
         command.addAll(List.of(mainAndArguments));
         start();
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));

@@ -62,12 +62,26 @@ final class Kafka implements AutoCloseable {
                 broker.session.timeout.ms=5000
                 broker.heartbeat.interval.ms=500
                 log.cleaner.dedupe.buffer.size=8388608
-                """.formatted(address, controller, folder.resolve("broker"))).toString();
-        new Jvm(folder.resolve("format.log"), jvmOptions, "kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "-c", brokerFile).awaitSuccess();
+                """.formatted(
+                                address, controller, folder.resolve("broker")))
+                .toString();
+        new Jvm(
+                        folder.resolve("format.log"),
+                        jvmOptions,
+                        "kafka.tools.StorageTool",
+                        "format",
+                        "--cluster-id=" + Uuid.randomUuid(),
+                        "-c",
+                        brokerFile)
+                .awaitSuccess();
         broker = new Jvm(folder.resolve("broker.log"), jvmOptions, "kafka.Kafka", brokerFile);
 
         // Of two lines with one key, the later counts.
-        Path workerFile = Files.writeString(folder.resolve("worker.properties"), Files.readString(EXAMPLE.resolve("worker.properties")).replace("offset.storage.file", "# offset.storage.file") + """
+        Path workerFile = Files.writeString(
+                folder.resolve("worker.properties"),
+                Files.readString(EXAMPLE.resolve("worker.properties"))
+                                .replace("offset.storage.file", "# offset.storage.file")
+                        + """
                 bootstrap.servers=%s
                 listeners=%s
                 plugin.path=%s
@@ -85,9 +99,16 @@ final class Kafka implements AutoCloseable {
                 status.storage.replication.factor=1
                 status.storage.partitions=1
                 """.formatted(address, rest, Files.createDirectory(folder.resolve("plugins"))));
-        worker = new Jvm(folder.resolve("worker.log"), jvmOptions, "org.apache.kafka.connect.cli.ConnectDistributed", workerFile.toString());
+        worker = new Jvm(
+                folder.resolve("worker.log"),
+                jvmOptions,
+                "org.apache.kafka.connect.cli.ConnectDistributed",
+                workerFile.toString());
         admin = Admin.create(Map.of("bootstrap.servers", address));
-        producer = new KafkaProducer<>(Map.of("bootstrap.servers", address, "batch.size", 1 << 18), new StringSerializer(), new StringSerializer());
+        producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address, "batch.size", 1 << 18),
+                new StringSerializer(),
+                new StringSerializer());
     }
 
     /** Below those that the system gives to connections, since a restart must find it still free. */
@@ -103,7 +124,9 @@ final class Kafka implements AutoCloseable {
     }
 
     void createTopic(String name, int partitions) throws Exception {
-        admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1))).all().get();
+        admin.createTopics(List.of(new NewTopic(name, partitions, (short) 1)))
+                .all()
+                .get();
     }
 
     /** Starts a connector with the settings of one of the example's, but for these. */
@@ -115,7 +138,10 @@ final class Kafka implements AutoCloseable {
         settings.put("tailwatch.servers", servers.stream().map(URI::toString).collect(Collectors.joining(",")));
         settings.put("tailwatch.kafka.bootstrap.servers", address);
         settings.putAll(changes);
-        order("PUT", "/connectors/" + settings.get("name") + "/config", new String(Json.write(settings), StandardCharsets.UTF_8));
+        order(
+                "PUT",
+                "/connectors/" + settings.get("name") + "/config",
+                new String(Json.write(settings), StandardCharsets.UTF_8));
     }
 
     /** Repeats a request to the worker until it succeeds. */
@@ -126,7 +152,10 @@ final class Kafka implements AutoCloseable {
                 .build();
         await(method + " " + path, () -> {
             try {
-                return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() / 100 == 2;
+                return http.send(request, HttpResponse.BodyHandlers.discarding())
+                                        .statusCode()
+                                / 100
+                        == 2;
             } catch (IOException notUp) {
                 return false;
             }
@@ -144,7 +173,12 @@ final class Kafka implements AutoCloseable {
 
     /** The sum over a sink's partitions. */
     long committed(String connector) throws Exception {
-        return admin.listConsumerGroupOffsets("connect-" + connector).partitionsToOffsetAndMetadata().get().values().stream()
+        return admin
+                .listConsumerGroupOffsets("connect-" + connector)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .values()
+                .stream()
                 .mapToLong(OffsetAndMetadata::offset)
                 .sum();
     }
@@ -158,7 +192,12 @@ final class Kafka implements AutoCloseable {
         long start = System.nanoTime();
         while (!condition.call()) {
             assertThat(Duration.ofNanos(System.nanoTime() - start))
-                    .as(() -> "waiting for " + what + "\n" + worker.output().lines().filter(line -> line.matches(".*( ERROR |Exception|io\\.tailwatch).*")).limit(200).collect(Collectors.joining("\n")))
+                    .as(() -> "waiting for " + what + "\n"
+                            + worker.output()
+                                    .lines()
+                                    .filter(line -> line.matches(".*( ERROR |Exception|io\\.tailwatch).*"))
+                                    .limit(200)
+                                    .collect(Collectors.joining("\n")))
                     .isLessThan(PATIENCE);
             Thread.sleep(100);
         }

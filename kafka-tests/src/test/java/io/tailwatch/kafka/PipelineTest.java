@@ -10,7 +10,6 @@ import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.standby.StandbyOf;
 import io.tailwatch.tools.standby.Switching;
-import org.apache.kafka.common.errors.InterruptException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -22,11 +21,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.InterruptException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,9 +56,17 @@ final class PipelineTest {
     @BeforeAll
     static void start() throws Exception {
         kafka = new Kafka(folder, LIGHT);
-        cluster = LocalCluster.start(GRAPH, folder.resolve("first"), new ClusterSettings(3, null, null, 1, 3, 500L, 1500L, null, null), 1);
-        standby = LocalCluster.start(GRAPH, folder.resolve("second"), new ClusterSettings(1, null, null, 1, null, null, null, null, null), 1, new StandbyOf(cluster.folder(), cluster.clientOptions()));
-        List<URI> servers = Stream.of(cluster, standby).flatMap(one -> one.clientOptions().servers().stream()).toList();
+        cluster = LocalCluster.start(
+                GRAPH, folder.resolve("first"), new ClusterSettings(3, null, null, 1, 3, 500L, 1500L, null, null), 1);
+        standby = LocalCluster.start(
+                GRAPH,
+                folder.resolve("second"),
+                new ClusterSettings(1, null, null, 1, null, null, null, null, null),
+                1,
+                new StandbyOf(cluster.folder(), cluster.clientOptions()));
+        List<URI> servers = Stream.of(cluster, standby)
+                .flatMap(one -> one.clientOptions().servers().stream())
+                .toList();
         client = new TailwatchClient(ClientOptions.of(servers));
         for (String topic : List.of("positions", "slow", "rides")) {
             kafka.createTopic(topic, 1);
@@ -67,13 +75,34 @@ final class PipelineTest {
         changes = kafka.read("changes");
         refused = kafka.read("positions-refused");
         kafka.connect("positions", servers, Map.of());
-        kafka.connect("positions", servers, Map.of("name", "slow", "topics", "slow", "tailwatch.carry.late.ms", "30000", "tailwatch.field.device", "$key", "tailwatch.field.time", "gps.at", "value.converter", "org.apache.kafka.connect.converters.ByteArrayConverter"));
+        kafka.connect(
+                "positions",
+                servers,
+                Map.of(
+                        "name",
+                        "slow",
+                        "topics",
+                        "slow",
+                        "tailwatch.carry.late.ms",
+                        "30000",
+                        "tailwatch.field.device",
+                        "$key",
+                        "tailwatch.field.time",
+                        "gps.at",
+                        "value.converter",
+                        "org.apache.kafka.connect.converters.ByteArrayConverter"));
         kafka.connect("rides", servers, Map.of());
         kafka.connect("results", servers, Map.of("exactly.once.support", "required"));
-        kafka.connect("results", servers, Map.of("name", "changes", "tailwatch.results.topic", "changes", "tailwatch.only.changes", "true"));
+        kafka.connect(
+                "results",
+                servers,
+                Map.of("name", "changes", "tailwatch.results.topic", "changes", "tailwatch.only.changes", "true"));
         fleet = Thread.ofPlatform().daemon().start(PipelineTest::drive);
         startRide("warm-up", "");
-        kafka.await("both sources", () -> !results.valuesOf("warm-up").isEmpty() && !changes.valuesOf("warm-up").isEmpty());
+        kafka.await(
+                "both sources",
+                () -> !results.valuesOf("warm-up").isEmpty()
+                        && !changes.valuesOf("warm-up").isEmpty());
     }
 
     private static void drive() {
@@ -82,10 +111,24 @@ final class PipelineTest {
                 long now = System.currentTimeMillis();
                 String late = Instant.ofEpochMilli(now - 5000).toString();
                 var unused = List.of(
-                        kafka.send("positions", now, RIDER, "{'device':'%s','time':%d,'lat':10.001,'lon':20.001}".formatted(RIDER, now)),
-                        kafka.send("positions", now, FOLLOWER, "{'device':%s,'time':'%s','edge':3,'offset_m':90}".formatted(Json.MAPPER.valueToTree(FOLLOWER), Instant.ofEpochMilli(now))),
-                        kafka.send("positions", now, BYSTANDER, "{'device':42,'time':%d000,'edge':17,'offset_m':50}".formatted(now)),
-                        kafka.send("slow", now, "slow-cab", "{'gps':{'at':'%s'},'edge':17,'offset_m':0}".formatted(late)));
+                        kafka.send(
+                                "positions",
+                                now,
+                                RIDER,
+                                "{'device':'%s','time':%d,'lat':10.001,'lon':20.001}".formatted(RIDER, now)),
+                        kafka.send(
+                                "positions",
+                                now,
+                                FOLLOWER,
+                                "{'device':%s,'time':'%s','edge':3,'offset_m':90}"
+                                        .formatted(Json.MAPPER.valueToTree(FOLLOWER), Instant.ofEpochMilli(now))),
+                        kafka.send(
+                                "positions",
+                                now,
+                                BYSTANDER,
+                                "{'device':42,'time':%d000,'edge':17,'offset_m':50}".formatted(now)),
+                        kafka.send(
+                                "slow", now, "slow-cab", "{'gps':{'at':'%s'},'edge':17,'offset_m':0}".formatted(late)));
                 Thread.sleep(500);
             }
         } catch (InterruptedException | InterruptException over) {
@@ -132,7 +175,9 @@ final class PipelineTest {
     }
 
     private static Map<Long, JsonNode> standing() throws InterruptedException {
-        return client.request("GET", "/v1/queries", null).get("queries").valueStream()
+        return client.request("GET", "/v1/queries", null)
+                .get("queries")
+                .valueStream()
                 .collect(Collectors.toMap(query -> query.get("query").asLong(), query -> query));
     }
 
@@ -149,11 +194,15 @@ final class PipelineTest {
     void aSourceOfChangesWritesNoResultThatIsLikeTheOneBefore() throws Exception {
         startRide("quiet", ",'k':1,'exclude':[" + Json.MAPPER.valueToTree(FOLLOWER) + "]");
         kafka.await("ten ticks", () -> results.valuesOf("quiet").size() >= 10);
-        kafka.await("the bystander", () -> changes.valuesOf("quiet").stream().anyMatch(result -> result.findValuesAsText("device").equals(List.of(BYSTANDER))));
+        kafka.await(
+                "the bystander",
+                () -> changes.valuesOf("quiet").stream()
+                        .anyMatch(result -> result.findValuesAsText("device").equals(List.of(BYSTANDER))));
         List<String> written = changes.valuesOf("quiet").stream()
                 .map(result -> result.get("status") + " " + result.get("reason") + result.findValuesAsText("device"))
                 .toList();
-        assertThat(IntStream.range(1, written.size())).allMatch(i -> !written.get(i).equals(written.get(i - 1)));
+        assertThat(IntStream.range(1, written.size()))
+                .allMatch(i -> !written.get(i).equals(written.get(i - 1)));
     }
 
     @Test
@@ -202,7 +251,9 @@ final class PipelineTest {
     }
 
     private static long versionOf(String ride) throws InterruptedException {
-        return client.request("GET", "/v1/queries/" + Ids.of(ride), null).get("added_version").asLong();
+        return client.request("GET", "/v1/queries/" + Ids.of(ride), null)
+                .get("added_version")
+                .asLong();
     }
 
     @Test
@@ -215,7 +266,8 @@ final class PipelineTest {
         awaitPresent("long", 3);
 
         cluster.servers().forEach(server -> server.kill());
-        long unsettled = kafka.write("positions", "{'device':'b','time':%d,'edge':3,'offset_m':1}".formatted(System.currentTimeMillis()));
+        long unsettled = kafka.write(
+                "positions", "{'device':'b','time':%d,'edge':3,'offset_m':1}".formatted(System.currentTimeMillis()));
         Thread.sleep(3000);
         assertThat(kafka.committed("positions")).isLessThanOrEqualTo(unsettled);
         for (var server : cluster.servers()) {
@@ -227,7 +279,11 @@ final class PipelineTest {
         kafka.worker.kill();
         long then = System.currentTimeMillis() - 20_000;
         for (int i = 0; i < 50_000; i++) {
-            var unused = kafka.send("positions", then, "backlog", "{'device':%d,'time':%d,'edge':3,'offset_m':1}".formatted(1000 + i, then));
+            var unused = kafka.send(
+                    "positions",
+                    then,
+                    "backlog",
+                    "{'device':%d,'time':%d,'edge':3,'offset_m':1}".formatted(1000 + i, then));
         }
         kafka.worker.start();
         awaitPresent("long", 3);
@@ -243,11 +299,19 @@ final class PipelineTest {
         awaitCommit("rides", endRide("long", ""));
         JsonNode query = client.request("GET", "/v1/queries/" + Ids.of("long"), null);
         long last = query.get("last_tick").asLong();
-        kafka.await("the last tick", () -> results.valuesOf("long").getLast().get("tick").asLong() >= last);
+        kafka.await(
+                "the last tick",
+                () -> results.valuesOf("long").getLast().get("tick").asLong() >= last);
         assertThat(results.valuesOf("long"))
                 .extracting(result -> result.get("tick").asLong())
-                .containsExactlyElementsOf(LongStream.rangeClosed(query.get("first_tick").asLong(), last).boxed().toList());
-        assertThat(changes.valuesOf("long")).extracting(result -> result.get("tick").asLong()).isSorted().doesNotHaveDuplicates();
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(query.get("first_tick").asLong(), last)
+                                .boxed()
+                                .toList());
+        assertThat(changes.valuesOf("long"))
+                .extracting(result -> result.get("tick").asLong())
+                .isSorted()
+                .doesNotHaveDuplicates();
         assertThat(refused.refusalsOf("backlog")).hasSizeLessThan(50_000);
     }
 }

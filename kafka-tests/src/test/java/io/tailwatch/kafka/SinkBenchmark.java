@@ -30,15 +30,22 @@ final class SinkBenchmark {
         }
         ClusterSettings settings = new ClusterSettings(1, null, null, null, 3, 5000L, 60_000L, null, null);
         try (Kafka kafka = new Kafka(folder, List.of("-Xmx2g", "-XX:+UseParallelGC"));
-                LocalCluster cluster = LocalCluster.start(Path.of("../examples/corner"), folder.resolve("cluster"), settings, 1);
+                LocalCluster cluster =
+                        LocalCluster.start(Path.of("../examples/corner"), folder.resolve("cluster"), settings, 1);
                 Topic refused = kafka.read("positions-refused")) {
             kafka.createTopic("positions", PARTITIONS);
-            List<String> devices = Stream.generate(() -> UUID.randomUUID().toString()).limit(DEVICES).toList();
+            List<String> devices = Stream.generate(() -> UUID.randomUUID().toString())
+                    .limit(DEVICES)
+                    .toList();
             long first = System.currentTimeMillis() - 15_000;
             for (int tick = 0; tick < TICKS; tick++) {
                 long millis = first + tick * 5000L;
                 for (String device : devices) {
-                    var unused = kafka.send("positions", millis, device, "{'device':'" + device + "','time':" + millis + "," + place + "}");
+                    var unused = kafka.send(
+                            "positions",
+                            millis,
+                            device,
+                            "{'device':'" + device + "','time':" + millis + "," + place + "}");
                 }
             }
             kafka.connect("positions", cluster.clientOptions().servers(), changes);
@@ -49,7 +56,9 @@ final class SinkBenchmark {
             long start = System.nanoTime();
             long timed = all - kafka.committed("positions");
             kafka.await("the rest", () -> kafka.committed("positions") == all);
-            System.out.printf("%.0f positions/s, %d dead letters seen%n", timed * 1e9 / (System.nanoTime() - start), refused.soFar().size());
+            System.out.printf(
+                    "%.0f positions/s, %d dead letters seen%n",
+                    timed * 1e9 / (System.nanoTime() - start), refused.soFar().size());
         }
     }
 }

@@ -18,7 +18,18 @@ final class Topic implements AutoCloseable {
     private final List<ConsumerRecord<String, String>> records = new ArrayList<>();
 
     Topic(String broker, String name) {
-        consumer = new KafkaConsumer<>(Map.of("bootstrap.servers", broker, "isolation.level", "read_committed", "auto.offset.reset", "earliest", "max.poll.records", 100_000), new StringDeserializer(), new StringDeserializer());
+        consumer = new KafkaConsumer<>(
+                Map.of(
+                        "bootstrap.servers",
+                        broker,
+                        "isolation.level",
+                        "read_committed",
+                        "auto.offset.reset",
+                        "earliest",
+                        "max.poll.records",
+                        100_000),
+                new StringDeserializer(),
+                new StringDeserializer());
         consumer.assign(List.of(new TopicPartition(name, 0)));
     }
 
@@ -38,7 +49,11 @@ final class Topic implements AutoCloseable {
     List<String> refusalsOf(String key) {
         return soFar().stream()
                 .filter(record -> key.equals(record.key()))
-                .map(record -> new String(record.headers().lastHeader("__connect.errors.exception.message").value(), StandardCharsets.UTF_8))
+                .map(record -> new String(
+                        record.headers()
+                                .lastHeader("__connect.errors.exception.message")
+                                .value(),
+                        StandardCharsets.UTF_8))
                 .toList();
     }
 

@@ -50,7 +50,9 @@ final class Backlog implements AutoCloseable {
         Map<TopicPartition, SinkRecord> last = new HashMap<>();
         records.forEach(record -> last.put(partitionOf(record), record));
         long now = System.nanoTime();
-        last.entrySet().removeIf(entry -> !isBefore(millis, entry.getValue()) || now - askedNanos.getOrDefault(entry.getKey(), now - PERIOD.toNanos()) < PERIOD.toNanos());
+        last.entrySet()
+                .removeIf(entry -> !isBefore(millis, entry.getValue())
+                        || now - askedNanos.getOrDefault(entry.getKey(), now - PERIOD.toNanos()) < PERIOD.toNanos());
         if (last.isEmpty()) {
             return;
         }
@@ -60,7 +62,10 @@ final class Backlog implements AutoCloseable {
             Map<TopicPartition, Long> firsts = offsets(last.keySet(), OffsetSpec.forTimestamp(millis));
             last.forEach((partition, record) -> {
                 long first = firsts.getOrDefault(partition, -1L);
-                skip(partition, record.originalKafkaOffset() + 1, first < 0 ? ends.getOrDefault(partition, -1L) : first);
+                skip(
+                        partition,
+                        record.originalKafkaOffset() + 1,
+                        first < 0 ? ends.getOrDefault(partition, -1L) : first);
             });
         } catch (ExecutionException | TimeoutException e) {
             LOG.warn("Cannot find the present in {}, so their backlog is read: {}", last.keySet(), e.toString());
@@ -81,7 +86,8 @@ final class Backlog implements AutoCloseable {
         }
     }
 
-    private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) throws ExecutionException, InterruptedException, TimeoutException {
+    private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which)
+            throws ExecutionException, InterruptedException, TimeoutException {
         Map<TopicPartition, Long> offsets = new HashMap<>();
         admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> which)))
                 .all()

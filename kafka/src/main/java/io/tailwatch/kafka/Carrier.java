@@ -53,7 +53,9 @@ final class Carrier {
     /** False if the position is to be sent for its own tick, whatever becomes of it there. */
     boolean takes(Position position, Schedule schedule, long nowMillis) {
         // A time that is far ahead must not make all of a device's others look old.
-        if (limitMillis == 0 || nowMillis - position.millis() > limitMillis || schedule.tickAt(position.millis()) > schedule.tickAt(nowMillis) + 2) {
+        if (limitMillis == 0
+                || nowMillis - position.millis() > limitMillis
+                || schedule.tickAt(position.millis()) > schedule.tickAt(nowMillis) + 2) {
             return false;
         }
         if (position.millis() <= newestMillis.getOrDefault(position.vehicle(), Long.MIN_VALUE)) {

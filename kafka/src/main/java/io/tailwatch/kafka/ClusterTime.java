@@ -69,12 +69,17 @@ final class ClusterTime implements AutoCloseable {
         if (status.path("clock").asText().equals("manual")) {
             throw new ConnectException("the cluster is on the manual clock, and the connectors need the wall clock");
         }
-        Schedule schedule = new Schedule(false, status.path("tick_ms").asLong(), status.path("close_delay_ms").asLong());
-        return new Reading(schedule, status.path("window").asInt(), status.path("now_ms").asLong(), System.nanoTime());
+        Schedule schedule = new Schedule(
+                false,
+                status.path("tick_ms").asLong(),
+                status.path("close_delay_ms").asLong());
+        return new Reading(
+                schedule, status.path("window").asInt(), status.path("now_ms").asLong(), System.nanoTime());
     }
 
     /** Null until a server has answered. Throws once the cluster has refused to. */
-    @Nullable Reading latest() {
+    @Nullable
+    Reading latest() {
         RuntimeException cause = failure;
         if (cause != null) {
             throw new ConnectException(cause.getMessage(), cause);

@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param device the text of a vehicle id that is hashed
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record Entry(int format, @Nullable String device, @Nullable RideMark ride, @Nullable Lull lull) {
+record Entry(
+        int format,
+        @Nullable String device,
+        @Nullable RideMark ride,
+        @Nullable Lull lull) {
     static final int FORMAT = 1;
 
     /**

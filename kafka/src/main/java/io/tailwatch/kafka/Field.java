@@ -80,7 +80,8 @@ final class Field {
     }
 
     private BadInputException isNot(String wanted, Object value) {
-        return new BadInputException(name + " is " + BadInputException.quote(value.toString()) + ", which is not " + wanted);
+        return new BadInputException(
+                name + " is " + BadInputException.quote(value.toString()) + ", which is not " + wanted);
     }
 
     String text(Source source) {
@@ -101,7 +102,8 @@ final class Field {
         if (value instanceof byte[] bytes) {
             String decoded = new String(bytes, StandardCharsets.UTF_8);
             text = Arrays.equals(bytes, decoded.getBytes(StandardCharsets.UTF_8)) ? decoded : "";
-        } else if (value instanceof String || (value instanceof Number && !(value instanceof Double || value instanceof Float))) {
+        } else if (value instanceof String
+                || (value instanceof Number && !(value instanceof Double || value instanceof Float))) {
             text = value.toString();
         }
         if (text.isEmpty() || text.length() > Ids.MAX_CHARS || hasHalfACharacter(text)) {
@@ -146,7 +148,7 @@ final class Field {
 
     int decimetres(Source source) {
         double metres = number(source);
-        if (metres < 0 || metres >= Integer.MAX_VALUE / 10) {
+        if (metres < 0 || metres >= Integer.MAX_VALUE / 10.0) {
             throw isNot("an offset on an edge", required(source));
         }
         return (int) Metres.toDecimetres(Double.toString(metres));

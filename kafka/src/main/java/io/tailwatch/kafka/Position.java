@@ -9,7 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param coordinates null if it has an edge and an offset
  */
-record Position(SinkRecord record, String device, long vehicle, long millis, CoordinateBatch.@Nullable Fix coordinates, int edge, int offsetDm) {
+record Position(
+        SinkRecord record,
+        String device,
+        long vehicle,
+        long millis,
+        CoordinateBatch.@Nullable Fix coordinates,
+        int edge,
+        int offsetDm) {
     static final class Reader {
         private final Field device;
         private final Field time;
@@ -37,9 +44,21 @@ record Position(SinkRecord record, String device, long vehicle, long millis, Coo
             long vehicle = Ids.of(id);
             long millis = time.unixMillis(source);
             if (edge.isIn(source)) {
-                return new Position(record, id, vehicle, millis, null, edge.whole(source, 0, Integer.MAX_VALUE), offset.decimetres(source));
+                return new Position(
+                        record,
+                        id,
+                        vehicle,
+                        millis,
+                        null,
+                        edge.whole(source, 0, Integer.MAX_VALUE),
+                        offset.decimetres(source));
             }
-            CoordinateBatch.Fix fix = new CoordinateBatch.Fix(vehicle, lat.number(source), lon.number(source), bearing.numberIfAny(source), speed.numberIfAny(source));
+            CoordinateBatch.Fix fix = new CoordinateBatch.Fix(
+                    vehicle,
+                    lat.number(source),
+                    lon.number(source),
+                    bearing.numberIfAny(source),
+                    speed.numberIfAny(source));
             return new Position(record, id, vehicle, millis, fix, 0, 0);
         }
     }

@@ -143,10 +143,14 @@ final class PositionsIntake implements AutoCloseable {
             return Map.of();
         }
         Map<TopicPartition, OffsetAndMetadata> settled = new HashMap<>(read);
-        Stream<SinkRecord> open = Stream.concat(shipments.unsettled(), carrier.held().stream()).map(Position::record);
-        Stream.concat(unread.stream(), open).forEach(record -> settled.computeIfPresent(
-                Backlog.partitionOf(record),
-                (partition, next) -> record.originalKafkaOffset() < next.offset() ? new OffsetAndMetadata(record.originalKafkaOffset()) : next));
+        Stream<SinkRecord> open =
+                Stream.concat(shipments.unsettled(), carrier.held().stream()).map(Position::record);
+        Stream.concat(unread.stream(), open)
+                .forEach(record -> settled.computeIfPresent(
+                        Backlog.partitionOf(record),
+                        (partition, next) -> record.originalKafkaOffset() < next.offset()
+                                ? new OffsetAndMetadata(record.originalKafkaOffset())
+                                : next));
         return settled;
     }
 

@@ -2,10 +2,9 @@ package io.tailwatch.kafka;
 
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigDef.Range;
-import org.apache.kafka.common.config.ConfigDef.Type;
-import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
 
@@ -18,10 +17,22 @@ public final class PositionsSink extends SinkConnector {
 
     static ConfigDef definition() {
         return Settings.definition("device", "time", "lat", "lon", "bearing", "speed", "edge", "offset_m")
-                // It keeps a slow pipeline's vehicles live, but puts them behind their true places, so it is off. Turn it
+                // It keeps a slow pipeline's vehicles live, but puts them behind their true places, so it is off. Turn
+                // it
                 // on if no close delay that you can bear covers the pipeline. See journal/kafka.md.
-                .define(CARRY_MS, Type.LONG, 0L, Range.between(0, 60_000), Importance.MEDIUM, "Saves a device's newest late position in the open tick, if it is no older than this. 0 refuses it.")
-                .define(SKIP_BACKLOG, Type.BOOLEAN, true, Importance.LOW, "Whether to skip a backlog that is too old to be saved. If not, each of its records gets its outcome, and the present waits.");
+                .define(
+                        CARRY_MS,
+                        ConfigDef.Type.LONG,
+                        0L,
+                        Range.between(0, 60_000),
+                        Importance.MEDIUM,
+                        "Saves a device's newest late position in the open tick, if it is no older than this. 0 refuses it.")
+                .define(
+                        SKIP_BACKLOG,
+                        ConfigDef.Type.BOOLEAN,
+                        true,
+                        Importance.LOW,
+                        "Whether to skip a backlog that is too old to be saved. If not, each of its records gets its outcome, and the present waits.");
     }
 
     @Override

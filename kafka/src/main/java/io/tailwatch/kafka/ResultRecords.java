@@ -41,7 +41,11 @@ final class ResultRecords {
     /** A record's place in its feed, whose events have their results in order of query. */
     record Offset(long tick, long query) {
         static @Nullable Offset of(@Nullable Map<String, Object> stored) {
-            return stored == null ? null : new Offset(Long.parseLong(String.valueOf(stored.get("tick"))), Long.parseLong(String.valueOf(stored.get("query"))));
+            return stored == null
+                    ? null
+                    : new Offset(
+                            Long.parseLong(String.valueOf(stored.get("tick"))),
+                            Long.parseLong(String.valueOf(stored.get("query"))));
         }
 
         /** The query is text, as tools that show offsets would round it. */
@@ -74,7 +78,8 @@ final class ResultRecords {
     }
 
     /** That of the last record, of this task or one before it. */
-    @Nullable Offset last() {
+    @Nullable
+    Offset last() {
         return last;
     }
 
@@ -92,7 +97,14 @@ final class ResultRecords {
             if (!onlyChanges || starts || differs(result, previous.get(result.query()))) {
                 last = new Offset(result.tick(), result.query());
                 String ride = names.of(result.query());
-                records.add(new SourceRecord(partition, last.stored(), topic, Schema.STRING_SCHEMA, ride, RESULT, value(ride, result, starts, event.deadlineMillis())));
+                records.add(new SourceRecord(
+                        partition,
+                        last.stored(),
+                        topic,
+                        Schema.STRING_SCHEMA,
+                        ride,
+                        RESULT,
+                        value(ride, result, starts, event.deadlineMillis())));
             }
         }
         previous = current;
@@ -100,7 +112,9 @@ final class ResultRecords {
     }
 
     private static boolean differs(Result result, @Nullable Result before) {
-        return before == null || before.status() != result.status() || !Arrays.equals(before.vehicles(), result.vehicles());
+        return before == null
+                || before.status() != result.status()
+                || !Arrays.equals(before.vehicles(), result.vehicles());
     }
 
     private Struct value(String ride, Result result, boolean starts, long deadlineMillis) {
@@ -117,7 +131,9 @@ final class ResultRecords {
                 .put("status", status.isStale() ? "stale" : status.label())
                 .put("reason", status.isStale() ? status.label() : null)
                 .put("started", starts)
-                .put("rider_silent_ticks", result.riderSilentTicks() == Result.NOT_LIVE ? null : result.riderSilentTicks())
+                .put(
+                        "rider_silent_ticks",
+                        result.riderSilentTicks() == Result.NOT_LIVE ? null : result.riderSilentTicks())
                 .put("deadline_ms", deadlineMillis)
                 .put("matches", matches);
     }

@@ -134,7 +134,10 @@ final class ResultsOutlet implements AutoCloseable {
 
     private void warnIfPartial(FeedEvent event) {
         if (event.partial() && !wasPartial) {
-            LOG.warn("From tick {}, the feed {} may lack rides that ended so long ago that the cluster has forgotten them", event.tick(), feed);
+            LOG.warn(
+                    "From tick {}, the feed {} may lack rides that ended so long ago that the cluster has forgotten them",
+                    event.tick(),
+                    feed);
         }
         wasPartial = event.partial();
     }

@@ -2,9 +2,8 @@ package io.tailwatch.kafka;
 
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.config.ConfigDef.Importance;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
@@ -18,10 +17,22 @@ public final class ResultsSource extends SourceConnector {
 
     static ConfigDef definition() {
         return Settings.withFeed(Settings.definition())
-                .define(TOPIC, Type.STRING, ConfigDef.NO_DEFAULT_VALUE, new ConfigDef.NonEmptyString(), Importance.HIGH, "The topic to write to.")
-                // It writes far fewer records, but then silence may be a fault too, so it is off. Turn it on if something
+                .define(
+                        TOPIC,
+                        ConfigDef.Type.STRING,
+                        ConfigDef.NO_DEFAULT_VALUE,
+                        new ConfigDef.NonEmptyString(),
+                        Importance.HIGH,
+                        "The topic to write to.")
+                // It writes far fewer records, but then silence may be a fault too, so it is off. Turn it on if
+                // something
                 // else watches the connector. See journal/kafka.md.
-                .define(ONLY_CHANGES, Type.BOOLEAN, false, Importance.MEDIUM, "Writes a ride's result only if its status or its list of devices has changed.");
+                .define(
+                        ONLY_CHANGES,
+                        ConfigDef.Type.BOOLEAN,
+                        false,
+                        Importance.MEDIUM,
+                        "Writes a ride's result only if its status or its list of devices has changed.");
     }
 
     @Override

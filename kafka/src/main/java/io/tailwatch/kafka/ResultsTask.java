@@ -14,7 +14,9 @@ public final class ResultsTask extends SourceTask {
     @Override
     public void start(Map<String, String> given) {
         Settings settings = new Settings(ResultsSource.definition(), given);
-        outlet = new ResultsOutlet(settings, ResultRecords.Offset.of(context.offsetStorageReader().offset(ResultRecords.partition(settings))));
+        outlet = new ResultsOutlet(
+                settings,
+                ResultRecords.Offset.of(context.offsetStorageReader().offset(ResultRecords.partition(settings))));
     }
 
     @Override

@@ -21,7 +21,8 @@ record Ride(RideMark mark, long rider, int k, List<Long> exclude) {
         }
 
         /** Null for an event that neither starts nor ends a ride. */
-        @Nullable Ride read(SinkRecord record, long nowMillis) {
+        @Nullable
+        Ride read(SinkRecord record, long nowMillis) {
             Field.Source source = Field.Source.of(record);
             String event = settings.field("event").text(source);
             boolean ends = settings.getList(RidesSink.END_EVENTS).contains(event);
@@ -34,16 +35,30 @@ record Ride(RideMark mark, long rider, int k, List<Long> exclude) {
             if (millis > nowMillis + MOST_AHEAD.toMillis()) {
                 throw new BadInputException("its time, " + Instant.ofEpochMilli(millis) + ", is over an hour ahead");
             }
-            RideMark mark = new RideMark(settings.field("ride").text(source), ends, millis, stated, record.originalTopic(), record.originalKafkaPartition(), record.originalKafkaOffset());
+            RideMark mark = new RideMark(
+                    settings.field("ride").text(source),
+                    ends,
+                    millis,
+                    stated,
+                    record.originalTopic(),
+                    record.originalKafkaPartition(),
+                    record.originalKafkaOffset());
             if (ends) {
                 return new Ride(mark, 0, 0, List.of());
             }
-            List<Long> exclude = settings.field("exclude").texts(source).stream().map(Ids::of).distinct().toList();
+            List<Long> exclude = settings.field("exclude").texts(source).stream()
+                    .map(Ids::of)
+                    .distinct()
+                    .toList();
             if (exclude.size() > Query.MAX_EXCLUDED) {
                 throw new BadInputException("a ride can exclude at most " + Query.MAX_EXCLUDED + " devices");
             }
             Field k = settings.field("k");
-            return new Ride(mark, Ids.of(settings.field("rider").text(source)), k.isIn(source) ? k.whole(source, 1, Query.MAX_K) : settings.getInt(RidesSink.K), exclude);
+            return new Ride(
+                    mark,
+                    Ids.of(settings.field("rider").text(source)),
+                    k.isIn(source) ? k.whole(source, 1, Query.MAX_K) : settings.getInt(RidesSink.K),
+                    exclude);
         }
     }
 }

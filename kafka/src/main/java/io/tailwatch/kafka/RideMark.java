@@ -1,7 +1,5 @@
 package io.tailwatch.kafka;
 
-
-
 /**
  * Where a ride's start or end stands among that ride's records.
  *

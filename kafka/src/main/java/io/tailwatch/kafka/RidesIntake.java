@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,7 +34,8 @@ final class RidesIntake implements AutoCloseable {
     private record Change(Ride ride, SinkRecord record) {}
 
     /** @param outcome null if the change is to be made again */
-    private record Verdict(@Nullable String outcome, @Nullable String refusal) {
+    private record Verdict(
+            @Nullable String outcome, @Nullable String refusal) {
         static final Verdict AGAIN = new Verdict(null, null);
     }
 
@@ -100,18 +100,25 @@ final class RidesIntake implements AutoCloseable {
 
     /** Returns the changes that need another round. */
     private List<Change> round(List<Change> changes, ClusterTime.Reading time) throws InterruptedException {
-        long version = client.request("GET", "/v1/queries/version", null).path("version").asLong();
+        long version = client.request("GET", "/v1/queries/version", null)
+                .path("version")
+                .asLong();
         state.catchUp(entry -> {
             if (entry.ride() != null) {
                 note(entry.ride());
             }
         });
         changes.forEach(change -> note(change.ride.mark()));
-        List<Change> due = changes.stream().filter(change -> change.ride.mark().equals(latest.get(change.ride.mark().id()))).toList();
+        List<Change> due = changes.stream()
+                .filter(change ->
+                        change.ride.mark().equals(latest.get(change.ride.mark().id())))
+                .toList();
         tally.count("superseded", changes.size() - due.size());
         due.forEach(change -> state.add(Entry.of(change.ride.mark())));
         state.write();
-        List<Future<Verdict>> verdicts = due.stream().map(change -> threads.submit(() -> make(change.ride, version, time))).toList();
+        List<Future<Verdict>> verdicts = due.stream()
+                .map(change -> threads.submit(() -> make(change.ride, version, time)))
+                .toList();
 
         List<Change> again = new ArrayList<>();
         for (int i = 0; i < due.size(); i++) {
@@ -151,7 +158,14 @@ final class RidesIntake implements AutoCloseable {
             if (untilMillis <= time.nowMillis()) {
                 return new Verdict("expired", "it started over " + RidesSink.MAX_HOURS + " ago");
             }
-            start(path, new Body(ride.rider(), ride.k(), feed, ride.exclude(), time.schedule().tickAt(untilMillis)));
+            start(
+                    path,
+                    new Body(
+                            ride.rider(),
+                            ride.k(),
+                            feed,
+                            ride.exclude(),
+                            time.schedule().tickAt(untilMillis)));
             return new Verdict("started", null);
         } catch (ClientException e) {
             return switch (e.status()) {

@@ -3,10 +3,9 @@ package io.tailwatch.kafka;
 import io.tailwatch.model.Query;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigDef.Range;
-import org.apache.kafka.common.config.ConfigDef.Type;
-import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
 
@@ -21,10 +20,22 @@ public final class RidesSink extends SinkConnector {
 
     static ConfigDef definition() {
         return Settings.withFeed(Settings.definition("ride", "event", "rider", "time", "k", "exclude"))
-                .define(START_EVENTS, Type.LIST, "start", Importance.MEDIUM, "The events that start a ride.")
-                .define(END_EVENTS, Type.LIST, "end", Importance.MEDIUM, "The events that end a ride.")
-                .define(K, Type.INT, Query.DEFAULT_K, Range.between(1, Query.MAX_K), Importance.MEDIUM, "How many matches a ride has, unless its record says.")
-                .define(MAX_HOURS, Type.INT, 24, Range.between(1, StateTopic.RETENTION.minusDays(1).toHours()), Importance.LOW, "A ride ends by itself this long after its start.");
+                .define(START_EVENTS, ConfigDef.Type.LIST, "start", Importance.MEDIUM, "The events that start a ride.")
+                .define(END_EVENTS, ConfigDef.Type.LIST, "end", Importance.MEDIUM, "The events that end a ride.")
+                .define(
+                        K,
+                        ConfigDef.Type.INT,
+                        Query.DEFAULT_K,
+                        Range.between(1, Query.MAX_K),
+                        Importance.MEDIUM,
+                        "How many matches a ride has, unless its record says.")
+                .define(
+                        MAX_HOURS,
+                        ConfigDef.Type.INT,
+                        24,
+                        Range.between(1, StateTopic.RETENTION.minusDays(1).toHours()),
+                        Importance.LOW,
+                        "A ride ends by itself this long after its start.");
     }
 
     @Override

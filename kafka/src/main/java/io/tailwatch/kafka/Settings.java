@@ -14,9 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.config.AbstractConfig;
-import org.apache.kafka.common.config.ConfigDef.Importance;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 
@@ -42,19 +41,52 @@ final class Settings extends AbstractConfig {
     /** What every connector has, with a setting for the name of each of these fields. */
     static ConfigDef definition(String... fields) {
         ConfigDef definition = new ConfigDef()
-                .define(SERVERS, Type.LIST, ConfigDef.NO_DEFAULT_VALUE, Settings::checkServers, Importance.HIGH, "The URLs of the cluster's servers, and of its standby's.")
-                .define(TOKEN, Type.PASSWORD, "", Importance.HIGH, "A token, if the cluster has tokens.")
-                .define(CA_FILE, Type.STRING, "", Importance.HIGH, "The path of the cluster's ca.pem on every worker.")
-                .define(BROKERS, Type.LIST, Importance.HIGH, "The brokers of the connector's topics. Any other setting of a Kafka client can follow " + KAFKA + " too.")
-                .define(STATE_TOPIC, Type.STRING, "tailwatch-state", Importance.LOW, "Where the connectors of one fleet keep its ids and rides.");
+                .define(
+                        SERVERS,
+                        ConfigDef.Type.LIST,
+                        ConfigDef.NO_DEFAULT_VALUE,
+                        Settings::checkServers,
+                        Importance.HIGH,
+                        "The URLs of the cluster's servers, and of its standby's.")
+                .define(TOKEN, ConfigDef.Type.PASSWORD, "", Importance.HIGH, "A token, if the cluster has tokens.")
+                .define(
+                        CA_FILE,
+                        ConfigDef.Type.STRING,
+                        "",
+                        Importance.HIGH,
+                        "The path of the cluster's ca.pem on every worker.")
+                .define(
+                        BROKERS,
+                        ConfigDef.Type.LIST,
+                        Importance.HIGH,
+                        "The brokers of the connector's topics. Any other setting of a Kafka client can follow " + KAFKA
+                                + " too.")
+                .define(
+                        STATE_TOPIC,
+                        ConfigDef.Type.STRING,
+                        "tailwatch-state",
+                        Importance.LOW,
+                        "Where the connectors of one fleet keep its ids and rides.");
         for (String field : fields) {
-            definition.define(FIELD + field, Type.STRING, field, new ConfigDef.NonEmptyString(), Importance.MEDIUM, "The field with the " + field + ": a name, a path with dots, $key or $timestamp.");
+            definition.define(
+                    FIELD + field,
+                    ConfigDef.Type.STRING,
+                    field,
+                    new ConfigDef.NonEmptyString(),
+                    Importance.MEDIUM,
+                    "The field with the " + field + ": a name, a path with dots, $key or $timestamp.");
         }
         return definition;
     }
 
     static ConfigDef withFeed(ConfigDef definition) {
-        return definition.define(FEED, Type.STRING, "kafka", Settings::checkFeed, Importance.MEDIUM, "The feed that has the rides' queries.");
+        return definition.define(
+                FEED,
+                ConfigDef.Type.STRING,
+                "kafka",
+                Settings::checkFeed,
+                Importance.MEDIUM,
+                "The feed that has the rides' queries.");
     }
 
     private static void checkServers(String name, @Nullable Object urls) {
@@ -68,13 +100,16 @@ final class Settings extends AbstractConfig {
     }
 
     private static void checkFeed(String name, @Nullable Object feed) {
-        if (!(feed instanceof String text) || text.isEmpty() || text.getBytes(StandardCharsets.UTF_8).length > Query.MAX_FEED_BYTES) {
+        if (!(feed instanceof String text)
+                || text.isEmpty()
+                || text.getBytes(StandardCharsets.UTF_8).length > Query.MAX_FEED_BYTES) {
             throw new ConfigException(name, feed, "a feed's name has 1 to " + Query.MAX_FEED_BYTES + " bytes");
         }
     }
 
     private static ClientOptions options(List<?> urls) {
-        return ClientOptions.of(urls.stream().map(url -> URI.create(url.toString())).toList());
+        return ClientOptions.of(
+                urls.stream().map(url -> URI.create(url.toString())).toList());
     }
 
     static List<Map<String, String>> forTasks(Map<String, String> given, int tasks) {

@@ -35,7 +35,8 @@ final class Shipments {
     }
 
     void add(long tick, Position position, boolean carried) {
-        waiting.computeIfAbsent(new Kind(tick, position.coordinates() != null, carried), kind -> new ArrayList<>()).add(position);
+        waiting.computeIfAbsent(new Kind(tick, position.coordinates() != null, carried), kind -> new ArrayList<>())
+                .add(position);
         unsettled++;
     }
 
@@ -51,7 +52,11 @@ final class Shipments {
 
     private CompletableFuture<Receipt> send(Kind kind, List<Position> positions) {
         if (kind.coordinates) {
-            return client.send(new CoordinateBatch(kind.tick, positions.stream().map(position -> Objects.requireNonNull(position.coordinates())).toList()));
+            return client.send(new CoordinateBatch(
+                    kind.tick,
+                    positions.stream()
+                            .map(position -> Objects.requireNonNull(position.coordinates()))
+                            .toList()));
         }
         PositionBatch.Builder batch = new PositionBatch.Builder(kind.tick);
         positions.forEach(position -> batch.add(position.vehicle(), position.edge(), position.offsetDm()));
@@ -86,7 +91,8 @@ final class Shipments {
 
     void refuse(Position position, Outcome outcome) {
         String detail = switch (outcome) {
-            case INVALID -> position.coordinates() == null ? "the graph has no such edge and offset" : "no road is within 50 m";
+            case INVALID ->
+                position.coordinates() == null ? "the graph has no such edge and offset" : "no road is within 50 m";
             case EARLY -> "its time is over two ticks ahead of the cluster's";
             case EXPIRED -> "its tick has left the log";
             case CONFLICT -> "the device has another position in that tick";
@@ -101,6 +107,7 @@ final class Shipments {
     }
 
     Stream<Position> unsettled() {
-        return Stream.concat(waiting.values().stream(), sent.stream().map(Sent::positions)).flatMap(List::stream);
+        return Stream.concat(waiting.values().stream(), sent.stream().map(Sent::positions))
+                .flatMap(List::stream);
     }
 }

@@ -49,7 +49,8 @@ final class StateTopic implements AutoCloseable {
         this.settings = settings;
         partition = new TopicPartition(settings.getString(Settings.STATE_TOPIC), 0);
         NewTopic topic = new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
-                .configs(Map.of("cleanup.policy", "compact,delete", "retention.ms", Long.toString(RETENTION.toMillis())));
+                .configs(Map.of(
+                        "cleanup.policy", "compact,delete", "retention.ms", Long.toString(RETENTION.toMillis())));
         try (Admin admin = Admin.create(settings.kafka())) {
             if (!admin.listTopics().names().get().contains(topic.name())) {
                 admin.createTopics(List.of(topic)).all().get();
@@ -65,7 +66,10 @@ final class StateTopic implements AutoCloseable {
     }
 
     private ConnectException unusable(Throwable cause) {
-        return new ConnectException("cannot use the topic %s at %s: %s".formatted(partition.topic(), settings.getList(Settings.BROKERS), cause.getMessage()), cause);
+        return new ConnectException(
+                "cannot use the topic %s at %s: %s"
+                        .formatted(partition.topic(), settings.getList(Settings.BROKERS), cause.getMessage()),
+                cause);
     }
 
     private interface Step {
@@ -92,7 +96,11 @@ final class StateTopic implements AutoCloseable {
             if (!(cause instanceof RetriableException)) {
                 throw unusable(cause);
             }
-            LOG.warn("Waiting for the topic {} at {}: {}", partition.topic(), settings.getList(Settings.BROKERS), cause.toString());
+            LOG.warn(
+                    "Waiting for the topic {} at {}: {}",
+                    partition.topic(),
+                    settings.getList(Settings.BROKERS),
+                    cause.toString());
             return false;
         }
     }
@@ -125,7 +133,8 @@ final class StateTopic implements AutoCloseable {
     void catchUp(Consumer<Entry> reader) {
         KafkaConsumer<byte[], byte[]> open = consumer();
         persist(() -> {
-            long end = Objects.requireNonNull(open.endOffsets(List.of(partition), PATIENCE).get(partition));
+            long end = Objects.requireNonNull(
+                    open.endOffsets(List.of(partition), PATIENCE).get(partition));
             while (open.position(partition, PATIENCE) < end) {
                 open.poll(PAUSE).forEach(record -> reader.accept(read(record)));
             }
@@ -133,7 +142,8 @@ final class StateTopic implements AutoCloseable {
     }
 
     private Entry read(ConsumerRecord<byte[], byte[]> record) {
-        String refusal = "offset %d of %s is not an entry that this release can read".formatted(record.offset(), record.topic());
+        String refusal =
+                "offset %d of %s is not an entry that this release can read".formatted(record.offset(), record.topic());
         try {
             Entry entry = Json.read(record.key(), Entry.class);
             if (entry.format() != Entry.FORMAT) {

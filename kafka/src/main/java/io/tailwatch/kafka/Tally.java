@@ -2,8 +2,6 @@ package io.tailwatch.kafka;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,8 +42,10 @@ public final class Tally implements AutoCloseable {
     private @Nullable String unlogged;
 
     Tally(Settings settings, @Nullable ErrantRecordReporter deadLetters) {
-        if (deadLetters != null && !"all".equalsIgnoreCase(String.valueOf(settings.originals().get("errors.tolerance")))) {
-            throw new ConfigException("set errors.tolerance=all, or the first record that is refused would stop the task");
+        if (deadLetters != null
+                && !"all".equalsIgnoreCase(String.valueOf(settings.originals().get("errors.tolerance")))) {
+            throw new ConfigException(
+                    "set errors.tolerance=all, or the first record that is refused would stop the task");
         }
         this.settings = settings;
         this.deadLetters = deadLetters;
@@ -88,7 +88,8 @@ public final class Tally implements AutoCloseable {
     }
 
     private String nameOf(String outcome) {
-        return "tailwatch:type=records,connector=%s,task=%s,outcome=%s".formatted(ObjectName.quote(settings.connector()), settings.task(), outcome);
+        return "tailwatch:type=records,connector=%s,task=%s,outcome=%s"
+                .formatted(ObjectName.quote(settings.connector()), settings.task(), outcome);
     }
 
     /** A task that Connect has given up on may still run, and its successor takes its names. */

@@ -22,7 +22,17 @@ class IdsTest {
 
     @Test
     void otherSpellingsOfANumberAreOtherIdsAndComeBackAsTheyWere() {
-        List<String> texts = List.of("7", "07", "+7", "-7", "7.0", " 7", "٧", "9223372036854775807", "9223372036854775808", "18446744073709551623");
+        List<String> texts = List.of(
+                "7",
+                "07",
+                "+7",
+                "-7",
+                "7.0",
+                " 7",
+                "٧",
+                "9223372036854775807",
+                "9223372036854775808",
+                "18446744073709551623");
         Names names = new Names();
         texts.forEach(names::note);
         assertThat(texts.stream().map(Ids::of).map(names::of)).containsExactlyElementsOf(texts);

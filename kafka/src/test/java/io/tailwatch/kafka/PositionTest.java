@@ -22,13 +22,38 @@ class PositionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"1800000000.25", "1800000000250", "'1800000000250'", "1800000000250000", "1800000000250400000", "'2027-01-15T08:00:00.250Z'", "'2027-01-15 10:00:00.25+02:00'"})
+    @ValueSource(
+            strings = {
+                "1800000000.25",
+                "1800000000250",
+                "'1800000000250'",
+                "1800000000250000",
+                "1800000000250400000",
+                "'2027-01-15T08:00:00.250Z'",
+                "'2027-01-15 10:00:00.25+02:00'"
+            })
     void aTimeMayBeInAnyUsualUnit(String time) {
-        assertThat(read("{'device':1,'edge':3,'offset_m':1,'time':" + time + "}", Map.of()).millis()).isEqualTo(1_800_000_000_250L);
+        assertThat(read("{'device':1,'edge':3,'offset_m':1,'time':" + time + "}", Map.of())
+                        .millis())
+                .isEqualTo(1_800_000_000_250L);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"'device':1.5", "'device':''", "'device':{}", "'device':'\\ud800'", "'time':'2027-01-15T08:00:00'", "'time':-1", "'time':1e30", "'lat':'north'", "'lon':null", "'edge':1.5", "'edge':4294967299", "'offset_m':-1,'edge':3"})
+    @ValueSource(
+            strings = {
+                "'device':1.5",
+                "'device':''",
+                "'device':{}",
+                "'device':'\\ud800'",
+                "'time':'2027-01-15T08:00:00'",
+                "'time':-1",
+                "'time':1e30",
+                "'lat':'north'",
+                "'lon':null",
+                "'edge':1.5",
+                "'edge':4294967299",
+                "'offset_m':-1,'edge':3"
+            })
     void aBadValueIsRefusedByItsFieldsName(String field) {
         assertThatThrownBy(() -> read("{'device':1,'time':1800000000,'lat':1,'lon':2," + field + "}", Map.of()))
                 .isInstanceOf(BadInputException.class)
@@ -37,12 +62,26 @@ class PositionTest {
 
     @Test
     void fieldsMayBeRenamedAndNestedInStructs() {
-        Schema gps = SchemaBuilder.struct().field("y", Schema.FLOAT64_SCHEMA).field("x", Schema.STRING_SCHEMA).build();
-        Schema all = SchemaBuilder.struct().field("gps", gps).field("time", Timestamp.SCHEMA).build();
+        Schema gps = SchemaBuilder.struct()
+                .field("y", Schema.FLOAT64_SCHEMA)
+                .field("x", Schema.STRING_SCHEMA)
+                .build();
+        Schema all = SchemaBuilder.struct()
+                .field("gps", gps)
+                .field("time", Timestamp.SCHEMA)
+                .build();
         Struct value = new Struct(all)
                 .put("gps", new Struct(gps).put("y", 43.5).put("x", "7.25"))
                 .put("time", Date.from(Instant.ofEpochMilli(5)));
-        Position position = read(value, Map.of("tailwatch.field.device", "$key", "tailwatch.field.lat", "gps.y", "tailwatch.field.lon", "gps.x"));
+        Position position = read(
+                value,
+                Map.of(
+                        "tailwatch.field.device",
+                        "$key",
+                        "tailwatch.field.lat",
+                        "gps.y",
+                        "tailwatch.field.lon",
+                        "gps.x"));
         assertThat(position.coordinates()).isEqualTo(new CoordinateBatch.Fix(Ids.of("the-key"), 43.5, 7.25));
         assertThat(position.millis()).isEqualTo(5);
     }

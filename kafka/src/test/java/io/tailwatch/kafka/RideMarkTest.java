@@ -23,6 +23,7 @@ class RideMarkTest {
 
     @Test
     void acrossTopicsAnEndFollowsAStartOfTheSameTime() {
-        assertOrder(new RideMark("r", false, 10, false, "starts", 0, 9), new RideMark("r", true, 10, false, "ends", 0, 1));
+        assertOrder(
+                new RideMark("r", false, 10, false, "starts", 0, 9), new RideMark("r", true, 10, false, "ends", 0, 1));
     }
 }

@@ -11,7 +11,8 @@ import javax.management.ObjectName;
 import org.junit.jupiter.api.Test;
 
 class TallyTest {
-    private final Settings settings = Records.settings(PositionsSink.definition(), Map.of("name", "a, b", "tailwatch.task", "2"));
+    private final Settings settings =
+            Records.settings(PositionsSink.definition(), Map.of("name", "a, b", "tailwatch.task", "2"));
 
     @Test
     void countsShowInJmxUntilTheTaskStops() throws JMException {
@@ -19,13 +20,16 @@ class TallyTest {
         try (Tally tally = new Tally(settings, null)) {
             tally.refuse(Records.of("{}"), "late", "");
             tally.count("late", 2);
-            assertThat(ManagementFactory.getPlatformMBeanServer().getAttribute(late, "Count")).isEqualTo(3L);
+            assertThat(ManagementFactory.getPlatformMBeanServer().getAttribute(late, "Count"))
+                    .isEqualTo(3L);
         }
-        assertThat(ManagementFactory.getPlatformMBeanServer().isRegistered(late)).isFalse();
+        assertThat(ManagementFactory.getPlatformMBeanServer().isRegistered(late))
+                .isFalse();
     }
 
     @Test
     void deadLettersWithoutToleranceAreRefusedAtTheStart() {
-        assertThatThrownBy(() -> new Tally(settings, (record, error) -> CompletableFuture.completedFuture(null))).hasMessageContaining("errors.tolerance=all");
+        assertThatThrownBy(() -> new Tally(settings, (record, error) -> CompletableFuture.completedFuture(null)))
+                .hasMessageContaining("errors.tolerance=all");
     }
 }
