@@ -110,7 +110,7 @@ final class PipelineTest {
             while (true) {
                 long now = System.currentTimeMillis();
                 String late = Instant.ofEpochMilli(now - 5000).toString();
-                var unused = List.of(
+                var _ = List.of(
                         kafka.send(
                                 "positions",
                                 now,
@@ -226,6 +226,26 @@ final class PipelineTest {
     }
 
     @Test
+    void aProducersSlowClockMakesNoBacklog() throws Exception {
+        long now = System.currentTimeMillis();
+        kafka.createTopic("skewed", 1);
+        // Their own times are far ahead, so each that is read is refused, however slow this machine is.
+        for (int i = 0; i < 4000; i++) {
+            var _ = kafka.send(
+                    "skewed",
+                    now - 60_000,
+                    "slow clock",
+                    "{'device':1,'time':%d,'edge':3,'offset_m':1}".formatted(now + 3_600_000));
+        }
+        kafka.connect("positions", client.servers(), Map.of("name", "skewed", "topics", "skewed"));
+        kafka.await(
+                "every outcome",
+                () -> refused.refusalsOf("slow clock").size() >= 4000
+                        || kafka.worker.output().contains("Skipping offsets"));
+        assertThat(kafka.worker.output()).doesNotContain("Skipping offsets");
+    }
+
+    @Test
     void redeliveryRevivesNoRideAndEndsNoLaterOne() throws Exception {
         long now = System.currentTimeMillis();
         startRide("over", ",'time':" + now);
@@ -279,7 +299,7 @@ final class PipelineTest {
         kafka.worker.kill();
         long then = System.currentTimeMillis() - 20_000;
         for (int i = 0; i < 50_000; i++) {
-            var unused = kafka.send(
+            var _ = kafka.send(
                     "positions",
                     then,
                     "backlog",

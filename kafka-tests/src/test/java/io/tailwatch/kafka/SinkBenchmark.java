@@ -41,7 +41,7 @@ final class SinkBenchmark {
             for (int tick = 0; tick < TICKS; tick++) {
                 long millis = first + tick * 5000L;
                 for (String device : devices) {
-                    var unused = kafka.send(
+                    var _ = kafka.send(
                             "positions",
                             millis,
                             device,

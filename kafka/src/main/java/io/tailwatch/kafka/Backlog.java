@@ -1,5 +1,6 @@
 package io.tailwatch.kafka;
 
+import io.tailwatch.model.BadInputException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,12 +31,14 @@ final class Backlog implements AutoCloseable {
     private final Admin admin;
     private final SinkTaskContext context;
     private final Tally tally;
+    private final Field time;
     private final Map<TopicPartition, Long> askedNanos = new HashMap<>();
 
     Backlog(Settings settings, SinkTaskContext context, Tally tally) {
         admin = Admin.create(settings.kafka());
         this.context = context;
         this.tally = tally;
+        time = settings.field("time");
     }
 
     static TopicPartition partitionOf(SinkRecord record) {
@@ -52,6 +55,7 @@ final class Backlog implements AutoCloseable {
         long now = System.nanoTime();
         last.entrySet()
                 .removeIf(entry -> !isBefore(millis, entry.getValue())
+                        || statesATimeFrom(millis, entry.getValue())
                         || now - askedNanos.getOrDefault(entry.getKey(), now - PERIOD.toNanos()) < PERIOD.toNanos());
         if (last.isEmpty()) {
             return;
@@ -76,6 +80,15 @@ final class Backlog implements AutoCloseable {
     private static boolean isBefore(long millis, SinkRecord record) {
         Long timestamp = record.timestamp();
         return timestamp != null && timestamp < millis;
+    }
+
+    /** Then its timestamp is from a producer whose clock is behind, and the records after it may be timely too. */
+    private boolean statesATimeFrom(long millis, SinkRecord record) {
+        try {
+            return time.unixMillis(Field.Source.of(record)) >= millis;
+        } catch (BadInputException e) {
+            return false;
+        }
     }
 
     private void skip(TopicPartition partition, long from, long to) {
