@@ -1,0 +1,45 @@
+# Kafka in and out
+
+**Problem.** Joining a fleet's Kafka topics to Tailwatch took 114 lines of glue. Ids were UUIDs, times were milliseconds, and after an outage the consumer stayed late for another 30 s.
+Kafka Connect already does offsets, scaling, converters and dead letters, so the answer is three connectors on the Java client. The options below were reasoned out, and only the chosen ones were built.
+
+## How results get the user's own ids
+
+A match can be any vehicle of the fleet, so the source needs every device's name, and not only the riders'.
+
+| Option | Against it |
+| --- | --- |
+| Pack the text into the id | 63 bits hold no UUID. It is kept for plain numbers, such as IMEIs, which then cost nothing. |
+| Give out numbers from a table | Every task must agree on it before it saves a position, and to lose it mixes up vehicles |
+| Keep names in the servers | A new stored format, and bytes on the per-tick path, for one kind of client |
+| The source reads the positions topic | All of the fleet's records again, with the sink's converter and transforms |
+| Leave the join to the user | That is the glue |
+| **A hash, and a topic of names** | The connectors need a Kafka client's settings of their own, as Connect lends none |
+
+The way in is stateless, so losing the topic costs only names until the sinks restart. A sink writes a name before it sends the position, and the source reads to the topic's end before it writes a tick. So no name is missing.
+Hashes have 62 bits, not 63, so that none can equal a small number.
+
+## Redelivered rides
+
+The cluster forgets a query 120 ticks after its end, so it cannot tell an old start from a new one. `from_tick` can protect a later ride from an old end, but nothing there stops an old start. So each ride's latest record is marked in the same topic.
+
+The first plan wrote the mark after the change. But a task acts only on the last of a ride's records in a batch, so a replaced task that woke between another's change and its mark could have undone it. The mark now comes first, a change names the version
+from before the topic was read, and a record that equals the mark is simply made again. Each entry is its own key, so compaction cannot keep a woken task's old mark in place of a newer one. A ride has a longest life, which is what lets marks expire.
+
+## The present first
+
+Reading a backlog only to refuse it takes as long as reading it: at a third of a task's capacity, half of the outage again. So the task seeks by timestamp, and counts what it passed. Those records make no dead letters, which is the price;
+a setting reads them all. During an outage of Tailwatch a task holds 100,000 unsettled positions and then pauses, so its memory is bounded and its offsets stay behind them.
+
+Connect treats a seek as a committed offset for any partition that `preCommit` leaves out, so the task names them all.
+
+## Carrying a late position
+
+Sent at once, the first late position would take the tick from a newer or a timely one, since the first stored wins. So it is held until 300 ms before the close. It is off by default: the result says `exact` of places that are wrong.
+
+## Where the source resumes
+
+Connect keeps an offset only with a record. With no ride, or no change, the offset grows old, and a restart would write `incomplete` for ticks that had been fine. A new source that crashed before its first offset would skip ticks.
+Heartbeat records mend only the first, and need a topic that passes through the user's converter. So the source notes in the state topic that it had nothing to write from one offset to a tick, and believes the note only if that offset is the committed one.
+
+Writing only changes is off by default, because a dead source then looks like a quiet ride.
