@@ -43,3 +43,21 @@ Connect keeps an offset only with a record. With no ride, or no change, the offs
 Heartbeat records mend only the first, and need a topic that passes through the user's converter. So the source notes in the state topic that it had nothing to write from one offset to a tick, and believes the note only if that offset is the committed one.
 
 Writing only changes is off by default, because a dead source then looks like a quiet ride.
+
+## A first look at speed
+
+`SinkBenchmark` in `kafka-tests` drains 4 million JSON records of 500,000 UUIDs into one server with no queries, on a graph of two edges. The broker, worker and server shared four cores of a busy machine. Each figure is one run, timed by commits that are
+a second apart, so it may be 15% off.
+
+| Tasks | Converter | Place | Positions/s |
+| --- | --- | --- | --- |
+| 1 | JSON | Edge | 356,000 |
+| 1 | JSON | Coordinates | 369,000 |
+| 1 | Bytes | Edge | 367,000 |
+| 2 | JSON | Edge | 402,000 |
+
+Neither the converter nor the form matters, and a second task adds little. So the limit is elsewhere, perhaps the shared cores. How it grows with tasks is still to be measured, on more of them.
+
+In the test that kills the worker, a restarted task had passed 50,000 old records and was saving again 0.3 to 0.5 s after its first refusal, in two runs.
+
+The first version skipped by Kafka's timestamps alone. A busy producer whose clock is a few seconds behind would then have lost timely positions, so the last record's own time must be old too.
