@@ -108,6 +108,11 @@ final class PathReader {
                     .reduce(shards.clock().closed(), Math::min);
         }
 
+        /** A generation that has been succeeded may never return, and no line in {@code problems} would explain the wait. */
+        private boolean exportsFromLostGeneration() {
+            return question.isExport() && group != shards.generations().newestGroup(question.shard());
+        }
+
         /** The next server to ask, if one should be. Only the timer starts a new round, so refusals cannot spin. */
         private int choose(boolean mayStartOver) {
             if (result.isDone()) {
@@ -125,11 +130,14 @@ final class PathReader {
                     return replica;
                 }
             }
-            if (!waits
+            if ((!waits || exportsFromLostGeneration())
                     && absence.isAbsent(group)
                     && question.tick() <= shards.clock().closed()) {
+                long last = lastClosedOfItsGeneration();
                 result.completeExceptionally(new PositionLog.AwayException(
-                        Groups.name(group) + " has no leader", lastClosedOfItsGeneration()));
+                        "ticks %d to %d cannot be read while %s has no leader"
+                                .formatted(question.tick(), last, Groups.name(group)),
+                        last));
             } else if (mayStartOver && !declined.isEmpty()) {
                 declined.clear();
                 return choose(false);

@@ -7,8 +7,10 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.NotSentException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.Test;
 
 /** One shard, which server 0 leads in both generations. Server 2 is a gateway. */
@@ -92,6 +94,10 @@ class RenewedShardTest {
         cluster.withoutLeader.add(OLD - 1);
         cluster.advance(500);
         assertThat(gateway.isAbsent(0, LEASE_END)).as("during an election").isFalse();
+        CompletableFuture<PositionLog.TickPositions> waiting = gateway.readTick(0, LEASE_END);
+        goTo(RENEWED + 1);
+        cluster.advance(500);
+        assertThat(waiting).as("while the shard may return").isNotDone();
         renew();
         goTo(RENEWED + 2);
 
@@ -103,10 +109,15 @@ class RenewedShardTest {
                 .containsExactly(5);
         assertThatThrownBy(() -> cluster.await(gateway.readTickUnlessAway(0, LEASE_END)))
                 .hasCauseInstanceOf(PositionLog.AwayException.class);
-        CompletableFuture<PositionLog.TickPositions> waiting = gateway.readTick(0, LEASE_END);
+        assertThat(waiting)
+                .failsWithin(Duration.ZERO)
+                .withThrowableOfType(ExecutionException.class)
+                .withCauseInstanceOf(PositionLog.AwayException.class)
+                .withMessageContaining("ticks %d to %d", LEASE_END, LEASE_END);
 
         show(2, SUCCEEDED.forgettingBefore(RENEWED + 1));
-        assertThatThrownBy(() -> cluster.await(waiting)).hasCauseInstanceOf(PositionLog.ExpiredException.class);
+        assertThatThrownBy(() -> cluster.await(gateway.readTick(0, LEASE_END)))
+                .hasCauseInstanceOf(PositionLog.ExpiredException.class);
         assertThat(save(FIRST, 5)).isEqualTo(Outcome.EXPIRED);
     }
 

@@ -123,6 +123,8 @@ final class Refusal extends RuntimeException {
             case BadInputException _ -> new Refusal(400, message);
             case PositionLog.OverloadedException _ -> new Refusal(429, message);
             case PositionLog.TimeInDoubtException _ -> new Refusal(503, message);
+            case PositionLog.AwayException away ->
+                new Refusal(503, message + "; ask again later, or go on from tick " + (away.throughTick() + 1));
             case PositionLog.ExpiredException _ -> new Refusal(404, message);
             case QueryBook.ChangeException change -> of(change);
             case TimeoutException _ -> new Refusal(504, "no answer came in time; repeat the request");

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -45,6 +46,14 @@ class ExportApiTest {
             assertThat(List.of(next(in), next(in))).containsExactly("7 [2][3][40]", "7 [][][]");
             assertThat(in.read()).isEqualTo(-1);
         }
+    }
+
+    @Test
+    void theTicksOfALostGenerationAreRefusedWithTheWayOn() {
+        Refusal refusal = Refusal.of(new PositionLog.AwayException("ticks 5 to 70 cannot be read", 70));
+
+        assertThat(refusal.status()).isEqualTo(503);
+        assertThat(refusal).hasMessageContainingAll("ticks 5 to 70", "go on from tick 71");
     }
 
     @Test
