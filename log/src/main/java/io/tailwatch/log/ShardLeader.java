@@ -43,6 +43,10 @@ final class ShardLeader {
     private PendingEntry pending = new PendingEntry();
 
     private boolean leading;
+
+    /** The wall clock's tick when this lead began. */
+    private long ledSinceTick = TickClock.NEVER;
+
     private long noticedClose = -1;
     private long sealFromNanos;
 
@@ -157,6 +161,9 @@ final class ShardLeader {
                 spend(entries, offer, () -> disclosed(offer, admit(offer.sender, offer.batch, table)));
             }
         }
+        if (sealing && lease.tenure().copy() != null) {
+            sealHeldTicks(closed, lease.tenure().firstTick(), table);
+        }
         if (sealing || !pending.isEmpty()) {
             propose(sealing ? closed : sealed, table);
         }
@@ -166,6 +173,20 @@ final class ShardLeader {
                     offer,
                     () -> disclosed(
                             offer, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))));
+        }
+    }
+
+    /**
+     * A successor's first ticks close together, once the last copy is in. One seal for them all would say that the shard
+     * had not been running, and an archive could not tell that from a rollback.
+     */
+    private void sealHeldTicks(long closed, long firstTick, PositionTable table) {
+        if (ledSinceTick <= firstTick
+                && Math.max(sealed, table.sealed()) < firstTick
+                && closed - firstTick <= Lease.TICKS) {
+            for (long tick = Math.max(sealed + 1, firstTick - 1); tick < closed; tick++) {
+                propose(tick, table);
+            }
         }
     }
 
@@ -257,6 +278,7 @@ final class ShardLeader {
     private boolean owesSeal(long closed) {
         if (!leading) {
             putOffSeal(rounds.grace());
+            ledSinceTick = parts.clock().schedule().tickAt(parts.liveness().nowMillis());
         } else if (closed > noticedClose
                 && parts.clock().millisSinceClose(closed) > rounds.gathering().toMillis()) {
             putOffSeal(rounds.gathering());
