@@ -11,6 +11,7 @@ import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Handoffs;
 import io.tailwatch.simulation.faults.Injector;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,7 +62,8 @@ class KilledHandoffTest {
         SimulatedServer victim = crew.cluster.server(id);
         for (int tries = 0; victim.host.isRunning(); tries++) {
             assertThat(tries).as("tries to catch a handoff").isLessThan(MOST_TRIES);
-            assertThat(crew.world.runUntil(() -> crew.cluster.unsettled().isEmpty(), 120_000))
+            assertThat(crew.world.runUntil(
+                            () -> crew.cluster.unsettled(Set.of()).isEmpty(), 120_000))
                     .isTrue();
             force(handoffs::rotate);
             long first = force(() -> !ordersLate || isLateInTick() ? order.get() : OptionalLong.empty());

@@ -2,7 +2,6 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.consensus.Groups;
 import io.tailwatch.faults.check.Checker;
 import io.tailwatch.faults.check.Evidence;
 import io.tailwatch.faults.check.Findings;
@@ -15,7 +14,6 @@ import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.clients.Exports;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
-import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.faults.Successions;
 import io.tailwatch.simulation.world.World;
@@ -51,8 +49,10 @@ final class Simulation {
     /** Longer than a new generation takes to be whole, or an old one to be forgotten. */
     private static final double RENEWAL_MILLIS = 300_000;
 
+    private static final double SETTLING_MILLIS = 2 * RECOVERY_MILLIS;
+
     /** A server that has relapsed again and again stays drained for 160 s. */
-    private static final double SETTLING_MILLIS = 160_000 + RECOVERY_MILLIS;
+    private static final double RELAPSED_MILLIS = 160_000 + RECOVERY_MILLIS;
 
     private final Scenario scenario;
     private final World world;
@@ -62,6 +62,7 @@ final class Simulation {
     private final Evidence evidence = new Evidence();
     private final List<Event> history = new ArrayList<>();
     private final Health health = new Health();
+    private final Relapses relapses = new Relapses();
 
     private Simulation(Scenario scenario, Seams seams, Consumer<String> trace) {
         this.scenario = scenario;
@@ -111,7 +112,10 @@ final class Simulation {
         Injector injector = new Injector(crew);
         clients.start();
         exports.start();
-        world.every(500, this::observe);
+        world.every(500, () -> {
+            cluster.observe(this::record);
+            relapses.look(cluster);
+        });
         scenario.script().play(crew, injector);
         injector.heal();
         if (!world.runUntil(injector::isIdle, 2 * RECOVERY_MILLIS)) {
@@ -129,8 +133,7 @@ final class Simulation {
                         .isPresent(),
                 RECOVERY_MILLIS + 10_000);
         record(new Event.Fault("all", World.START_MILLIS, healedMillis, cluster.ids()));
-        world.runUntil(() -> cluster.unsettled().isEmpty(), SETTLING_MILLIS);
-        cluster.unsettled().ifPresent(this::complain);
+        settle();
 
         long lastTick = crew.tick();
         clients.finish();
@@ -142,15 +145,13 @@ final class Simulation {
         return Availability.check(cluster.config.schedule(), history, injector.disturbances(), lastTick);
     }
 
-    private void observe() {
-        record(new Event.Voters(cluster.consensus.votersOf(Groups.CONTROL), world.millis()));
-        for (SimulatedServer server : cluster.servers()) {
-            if (server.host.isAwake()
-                    && server.running() != null
-                    && server.running().core().ready()) {
-                record(new Event.Ready(server.host.id, world.millis()));
-            }
-        }
+    /** Only a server that has relapsed gets the longer time. */
+    private void settle() {
+        long from = world.millis();
+        world.runUntil(() -> cluster.unsettled(relapses.servers()).isEmpty(), SETTLING_MILLIS);
+        cluster.unsettled(relapses.servers()).ifPresent(this::complain);
+        world.runUntil(() -> cluster.unsettled(Set.of()).isEmpty(), RELAPSED_MILLIS - (double) (world.millis() - from));
+        cluster.unsettled(Set.of()).ifPresent(this::complain);
     }
 
     private void complain(String what) {

@@ -1,7 +1,9 @@
 package io.tailwatch.simulation.cluster;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.SimulatedConsensus;
 import io.tailwatch.control.ClusterState;
+import io.tailwatch.faults.history.Event;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
@@ -19,7 +21,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The servers that have been added and not yet taken away, and what they share. */
 public final class SimulatedCluster {
@@ -98,14 +103,44 @@ public final class SimulatedCluster {
         dead.add(id);
     }
 
-    /** Empty once every server is ready, has a region, and knows exactly these members. */
-    public Optional<String> unsettled() {
-        return ids.stream()
-                .flatMap(id -> flaw(server(id).running()).map(flaw -> "server " + id + flaw).stream())
+    /** Tells who votes in the control group, and who is ready. */
+    public void observe(Consumer<Event> history) {
+        history.accept(new Event.Voters(consensus.votersOf(Groups.CONTROL), world.millis()));
+        for (SimulatedServer server : servers()) {
+            if (server.host.isAwake()
+                    && server.running() != null
+                    && server.running().core().ready()) {
+                history.accept(new Event.Ready(server.host.id, world.millis()));
+            }
+        }
+    }
+
+    /**
+     * Empty once every server is ready, has a region, and knows exactly these members, and no seat is left free.
+     *
+     * @param resting those that may still be unready, and lack a region or a seat
+     */
+    public Optional<String> unsettled(Set<Integer> resting) {
+        List<Integer> working = ids.stream().filter(id -> !resting.contains(id)).toList();
+        return Stream.concat(
+                        working.stream()
+                                .flatMap(id ->
+                                        flaw(server(id).running(), resting)
+                                                .map(flaw -> "server " + id + flaw)
+                                                .stream()),
+                        IntStream.concat(
+                                        IntStream.of(Groups.CONTROL),
+                                        IntStream.range(0, config.shards()).map(consensus::newestOf))
+                                .filter(group -> hasFreeSeat(consensus.votersOf(group), working))
+                                .mapToObj(group -> Groups.name(group) + " has only " + consensus.votersOf(group)))
                 .findFirst();
     }
 
-    private Optional<String> flaw(SimulatedServer.Running server) {
+    private static boolean hasFreeSeat(List<Integer> voters, List<Integer> working) {
+        return voters.size() % 2 == 0 && !voters.containsAll(working);
+    }
+
+    private Optional<String> flaw(SimulatedServer.Running server, Set<Integer> resting) {
         if (server == null || !server.core().ready()) {
             return Optional.of(" is not ready");
         }
@@ -114,7 +149,9 @@ public final class SimulatedCluster {
                 .map(Member::id)
                 .filter(id -> !dead.contains(id))
                 .toList();
-        return members.equals(ids) && dead.containsAll(clusterState.withoutRegion())
+        return members.equals(ids)
+                        && clusterState.withoutRegion().stream()
+                                .allMatch(id -> dead.contains(id) || resting.contains(id))
                 ? Optional.empty()
                 : Optional.of(" has members %s, and no region on %s".formatted(members, clusterState.withoutRegion()));
     }

@@ -17,6 +17,12 @@ final class Witness {
     /** @param reached every server that it could reach at any time since */
     private record CutOff(long fromMillis, BitSet reached) {}
 
+    /** A server that has come back is known to be up by then. */
+    private static final long DROP_MILLIS = 3000;
+
+    /** For a returning or a spare server to be chosen and filled. */
+    private static final long SEAT_MILLIS = 12_000;
+
     private final Crew crew;
     private final SimulatedCluster cluster;
     private final Map<Integer, CutOff> cutOff = new TreeMap<>();
@@ -87,17 +93,25 @@ final class Witness {
         lookAtSeats();
     }
 
-    /** A voter of the control group that has lost its seat is away until that is taken again. */
+    /** A control voter that a fault has cost its seat is away until that is taken again, or should have been. */
     private void lookAtSeats() {
         List<Integer> now = cluster.consensus.votersOf(Groups.CONTROL);
-        if (now.size() % 2 == 1) {
+        if (now.size() % 2 == 1 || !hasHadAFault(SEAT_MILLIS)) {
             whenSeatsAreFull.forEach(Runnable::run);
             whenSeatsAreFull.clear();
-        } else if (now.size() < voters.size()) {
+        } else if (now.size() < voters.size() && hasHadAFault(DROP_MILLIS)) {
             whenSeatsAreFull.add(
                     outage(voters.stream().filter(id -> !now.contains(id)).toList()));
         }
         voters = now;
+    }
+
+    /** The first disturbance is the start. */
+    private boolean hasHadAFault(long withinMillis) {
+        return disturbances.stream()
+                .skip(1)
+                .filter(period -> period.concerns(Disturbance.EVERY_SERVER) && !period.isOfResultsOnly)
+                .anyMatch(period -> period.toMs + withinMillis > crew.world.millis());
     }
 
     private BitSet reachedBy(int id, List<Member> members) {
