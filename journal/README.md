@@ -127,6 +127,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [backups](backups.md) | How does a cluster come back from a backup without choosing between pasts? | As a new cluster, whose servers copy in a file of queries, and whose versions leap 400 days | Yes |
 | [dual-writing-deleted](dual-writing-deleted.md) | How does a client follow a move? | It writes once, to the cluster that it guesses to own the tick | Yes |
 | [standby](standby.md) | How does a new cluster take over with no tick owned twice? | It copies sealed ticks, and the old control log hands over at a limit beyond its lease | Yes |
+| [kafka](kafka.md) | How does a fleet in Kafka get results under its own ids? | Connect plugins, hashed ids, and one topic of names and rides' marks | Yes |
 
 ## Maps and files
 
@@ -151,6 +152,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [hard-traffic](hard-traffic.md) | Did the benchmark flatter the product? | Yes: a fixed order, small ids and no flicker | Yes |
 | [measuring](measuring.md) | How are `bench`'s figures made true? | By the cluster's clock, and samples chosen afterwards | Yes |
 | [scorecard](scorecard.md) | How are builds compared on machines that change speed? | Only in turn, minutes apart | Yes |
+| [country-traffic](country-traffic.md) | How does the simulator drive a country? | Each city that the graph holds gets a city's traffic, and the motorways their own | Yes |
 
 ## Records of runs
 

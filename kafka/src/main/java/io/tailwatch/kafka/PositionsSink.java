@@ -17,9 +17,8 @@ public final class PositionsSink extends SinkConnector {
 
     static ConfigDef definition() {
         return Settings.definition("device", "time", "lat", "lon", "bearing", "speed", "edge", "offset_m")
-                // It keeps a slow pipeline's vehicles live, but puts them behind their true places, so it is off. Turn
-                // it
-                // on if no close delay that you can bear covers the pipeline. See journal/kafka.md.
+                // It keeps a slow pipeline's vehicles live, but puts them behind their true places, so it is off.
+                // Turn it on if no close delay that you can bear covers the pipeline. See journal/kafka.md.
                 .define(
                         CARRY_MS,
                         ConfigDef.Type.LONG,

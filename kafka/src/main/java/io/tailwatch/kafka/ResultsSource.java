@@ -24,9 +24,8 @@ public final class ResultsSource extends SourceConnector {
                         new ConfigDef.NonEmptyString(),
                         Importance.HIGH,
                         "The topic to write to.")
-                // It writes far fewer records, but then silence may be a fault too, so it is off. Turn it on if
-                // something
-                // else watches the connector. See journal/kafka.md.
+                // It writes far fewer records, but then silence may be a fault too, so it is off.
+                // Turn it on if something else watches the connector. See journal/kafka.md.
                 .define(
                         ONLY_CHANGES,
                         ConfigDef.Type.BOOLEAN,
