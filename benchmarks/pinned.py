@@ -7,6 +7,7 @@
 A fault is KIND:TARGET or KIND:TARGET:SECONDS. The kinds are crash, pause, cut, stop (SIGTERM) and narrow
 (20 Mbit/s). The targets are shard and control (their leaders), five (with a shard's majority), zone and all.
 A crashed server goes silent, as if it had lost power, but the page cache survives. Needs unshare, ip, tc and taskset.
+With --standby, a second cluster follows the first, and `switch` runs in place of the faults.
 """
 import argparse
 import csv
@@ -19,6 +20,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -59,15 +61,16 @@ def lay_network(servers: int) -> None:
 
 
 class Cluster:
-    def __init__(self, options: argparse.Namespace, folder: Path) -> None:
+    def __init__(self, options: argparse.Namespace, folder: Path, servers: range, *settings: str | Path) -> None:
         self.options = options
         self.folder = folder
-        self.config = folder / "cluster"
+        self.servers = servers
+        self.config = folder / ("standby" if servers.start else "cluster")
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        hosts = ",".join(map(address, range(options.servers)))
-        init = [options.launcher, "init", "--hosts", hosts, "--out", self.config]
+        hosts = ",".join(map(address, servers))
+        init = [options.launcher, "init", "--hosts", hosts, "--out", self.config, *settings]
         if options.zones:
-            init += ["--zones", ",".join(f"zone-{server % options.zones}" for server in range(options.servers))]
+            init += ["--zones", ",".join(f"zone-{server % options.zones}" for server in servers)]
         subprocess.run(init, check=True, capture_output=True)
 
     def start(self, server: int) -> None:
@@ -91,7 +94,7 @@ class Cluster:
                     "--config",
                     self.config / "config.json",
                     "--id",
-                    str(server),
+                    str(server - self.servers.start),
                     "--graph",
                     options.graph,
                     "--data",
@@ -101,6 +104,12 @@ class Cluster:
                 stderr=log,
                 env=os.environ | {"TAILWATCH_JAVA_OPTS": flags},
             )
+
+    def start_all(self, awaited: str) -> None:
+        for server in self.servers:
+            self.start(server)
+        for server in self.servers:
+            self.get(server, awaited)
 
     def get(self, server: int, path: str) -> bytes:
         tokens = json.loads((self.config / "tokens.json").read_text())["tokens"]
@@ -162,6 +171,28 @@ class Cluster:
         return Outage(f"{fault} {victims if target != 'all' else ''}", start, time.time())
 
 
+def switch(standby: Cluster, loaded: float, start: float) -> tuple[Outage, str]:
+    """Reads the standby's lag once a second, from the end of the warm-up until it has taken over."""
+    time.sleep(max(0.0, loaded - time.time()))
+    command = [standby.options.launcher, "switch", "--to", standby.config]
+    lags = []
+    with ThreadPoolExecutor() as threads:
+        switched = None
+        while switched is None or not switched.done():
+            if switched is None and time.time() >= start:
+                switched = threads.submit(subprocess.check_output, command, text=True, timeout=standby.options.gap)
+            metrics = standby.get(random.choice(standby.servers), "/metrics").decode()
+            if reading := re.search(r"^tailwatch_standby_lag_seconds\S* (\d\S*)", metrics, re.M):
+                lags.append(1000 * float(reading[1]))
+            time.sleep(1 - time.time() % 1)
+    lags.sort()
+    lag = f"Standby's lag: p50 {lags[len(lags) // 2]:.0f} ms, max {lags[-1]:.0f} ms, in {len(lags)} readings"
+    if switched.exception():
+        return Outage(f"switch failed ({switched.exception()})", time.time(), time.time()), lag
+    tick = int(re.findall(r"Switched at tick (\d+)", switched.result())[0])
+    return Outage(f"switch at tick {tick}, {tick - start:.0f} s after the command", tick, time.time()), lag
+
+
 def describe(outage: Outage, until: float, ticks: list[dict[str, str]]) -> str:
     """A tick's deadline is 2.5 s after its start, so the ticks that began before the fault count too."""
     own = [row for row in ticks if outage.start - 2.5 <= int(row["tick"]) < until - 2.5]
@@ -177,11 +208,11 @@ def describe(outage: Outage, until: float, ticks: list[dict[str, str]]) -> str:
     return f"{outage.name}: stale {shortfall('on_time', 'due')}; refused {shortfall('accepted', 'offered')}"
 
 
-def run(options: argparse.Namespace, cluster: Cluster) -> int:
-    for server in range(options.servers):
-        cluster.start(server)
-    for server in range(options.servers):
-        cluster.get(server, "/readyz")
+def run(options: argparse.Namespace, cluster: Cluster, standby: Cluster | None) -> int:
+    clusters = [cluster, standby] if standby else [cluster]
+    cluster.start_all("/readyz")
+    if standby:
+        standby.start_all("/v1/status")
     faults = options.faults.split(",") if options.faults else []
     first_core = -options.load_cores
     cores = sorted(os.sched_getaffinity(0))[first_core:]
@@ -197,12 +228,14 @@ def run(options: argparse.Namespace, cluster: Cluster) -> int:
             options.graph,
             "--cluster",
             cluster.config,
+            "--url",
+            ",".join(f"https://{address(server)}:7400" for each in clusters for server in each.servers),
             "--csv",
             rows,
             "--warmup",
             str(options.warmup),
             "--ticks",
-            str(options.ticks + len(faults) * options.gap),
+            str(options.ticks + (1 if standby else len(faults)) * options.gap),
             *options.bench,
         ],
         stderr=subprocess.PIPE,
@@ -215,6 +248,11 @@ def run(options: argparse.Namespace, cluster: Cluster) -> int:
         print(line, end="", file=sys.stderr)
     first = time.time() - int(progress[1]) + options.warmup + options.ticks
     outages = []
+    notes = []
+    if standby:
+        outage, lag = switch(standby, first - options.ticks, first)
+        outages += [Outage("following", first - options.ticks + 2.5, outage.start), outage]
+        notes.append(lag)
     for number, fault in enumerate(faults):
         time.sleep(max(0.0, first + number * options.gap + random.random() - time.time()))
         outages.append(cluster.inflict(fault))
@@ -224,9 +262,12 @@ def run(options: argparse.Namespace, cluster: Cluster) -> int:
         ticks = list(csv.DictReader(file))
     for outage, until in zip(outages, [outage.start for outage in outages[1:]] + [float("inf")]):
         print(describe(outage, until, ticks))
-    for server, process in cluster.processes.items():
-        if process.poll() is not None:
-            print(f"Server {server} died:", (cluster.folder / f"server-{server}.log").read_text()[-600:])
+    for each in clusters:
+        for server, process in each.processes.items():
+            if process.poll() is not None:
+                notes.append(f"Server {server} died: " + (each.folder / f"server-{server}.log").read_text()[-600:])
+    for note in notes:
+        print(note)
     return bench.returncode
 
 
@@ -235,11 +276,14 @@ def main() -> int:
     parser.add_argument("--servers", type=int, default=5)
     parser.add_argument("--cores", type=int, default=4, help="for each server; they are shared if there are too few")
     parser.add_argument("--zones", type=int, help="server i is in zone i mod this")
+    parser.add_argument("--init", action="append", default=[], help="an option for init, such as --init=--window=10")
     parser.add_argument("--load-cores", type=int, default=8)
     parser.add_argument("--graph", required=True)
     parser.add_argument("--warmup", type=int, default=60)
     parser.add_argument("--ticks", type=int, default=180, help="measured before the first fault")
-    parser.add_argument("--faults", help="KIND:TARGET,...")
+    events = parser.add_mutually_exclusive_group()
+    events.add_argument("--faults", help="KIND:TARGET,...")
+    events.add_argument("--standby", type=int, default=0, help="servers of a standby, which has two shards for each")
     parser.add_argument("--gap", type=int, default=30, help="seconds from one fault's start to the next")
     parser.add_argument("--launcher", default=str(Path(__file__).parent.parent / "tailwatch"), help="for the servers")
     parser.add_argument("--out", type=Path, help="a new folder for the data, the logs and each tick's figures")
@@ -261,13 +305,18 @@ def main() -> int:
                 *sys.argv,
             ],
         )
-    lay_network(options.servers)
+    lay_network(options.servers + options.standby)
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
-        cluster = Cluster(options, options.out or Path(scratch))
+        cluster = Cluster(options, options.out or Path(scratch), range(options.servers), *options.init)
+        standby = None
+        if options.standby:
+            servers = range(options.servers, options.servers + options.standby)
+            shards = f"--shards={2 * options.standby}"
+            standby = Cluster(options, cluster.folder, servers, "--standby-of", cluster.config, shards)
         try:
-            return run(options, cluster)
+            return run(options, cluster, standby)
         finally:
-            for process in cluster.processes.values():
+            for process in (cluster.processes | (standby.processes if standby else {})).values():
                 process.kill()
                 process.wait()
 
