@@ -46,4 +46,7 @@ cause given below. Both clusters there have one map, window and close delay, and
 - **A change in the past** (seed 255). After an outage of the old cluster, the change that happened to fix T − 1 took effect there, two ticks before it was made. It is now refused, and goes to the successor.
 - **An event before its close** (seed 499). It needs no standby: after a clock had leapt by under a second, a feed without queries got its event 312 ms early. No event is begun while the clock may be ahead.
 - **The simulated load balancer** passed a request on after its client had hung up (seed 78), which revived a query. That was the model's fault.
-- I expected the successor to keep promise 3 for the last 60 ticks. It has only the results that it computed itself, so that holds only on the same map and window, and for the ticks since it became whole. The two-cluster simulation does not check that rule.
+- I expected the successor to keep promise 3 for the last 60 ticks. It has only the results that it computed itself, so that holds only on the same map and window, and for the ticks since it became whole.
+- **`incident` refused rides across a takeover that was 2 s late**, and across any to a much shorter close delay. The held ticks were sealed at once, which marks them as leapt over. Excusing every leap from a first tick
+  would hide a rollback to before the takeover, so a leader that has led since then seals them one by one.
+- **[Two owners after force](bug-two-owners-after-force.md).**

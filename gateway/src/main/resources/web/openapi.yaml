@@ -432,6 +432,7 @@ paths:
                 successor: {type: string, description: The standby's id.}
                 urls: {type: array, items: {type: string}, description: The standby's servers.}
                 confirms: {type: [integer, 'null'], format: int64, description: The limit's tick.}
+                forced: {type: [integer, 'null'], format: int64, description: The tick at which the standby has taken over by force. This cluster then stands down for good.}
       responses:
         '200':
           description: The first tick that is to be the standby's.
@@ -799,7 +800,7 @@ components:
         survives_zone_loss: {type: boolean, description: Whether every group would now keep a majority without any one zone.}
         cluster_id: {type: string}
         history: {type: [string, 'null'], description: 'Names the founding of the cluster, and never changes.'}
-        restored_ms: {type: integer, format: int64, description: 'When an earlier release last restored the cluster in place, or 0.'}
+        restored_ms: {type: integer, format: int64, description: 'When an earlier release last restored the cluster in place, or 0. A cluster that `--restore` founded has 0, and its `tenure` gives the tick.'}
         graph: {type: string, description: The fingerprint of the graph's files.}
         tenure: {$ref: '#/components/schemas/Tenure'}
         standby:

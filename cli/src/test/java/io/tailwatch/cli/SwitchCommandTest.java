@@ -54,6 +54,10 @@ class SwitchCommandTest {
     private Server start(String name, RoadGraph graph, String options) {
         Run.succeeding(folder, init(name, options));
         GraphFolder.write(graph, folder.resolve(name + "-graph"));
+        return start(name);
+    }
+
+    private Server start(String name) {
         Server server = Server.start(new ServerOptions(
                 cluster(name).configFile(),
                 0,
@@ -132,6 +136,17 @@ class SwitchCommandTest {
                 .isFalse();
         load.await(event -> event.tick() > tickIn(forced) && SwitchLoad.isComputed(event));
         load.assertOneEventForEachTick();
+
+        start("old");
+        TailwatchClient returned = connect(options);
+        while (returned.request("GET", "/v1/status", null)
+                        .at("/tenure/limit/tick")
+                        .asLong()
+                != tickIn(forced)) {
+            Thread.sleep(50);
+        }
+        assertThat(client.isReady(urlOf("old"))).isFalse();
+        assertRefused("switch --to @/old", "replaced by force");
     }
 
     @Test

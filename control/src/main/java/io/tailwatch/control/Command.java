@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Renew.class),
     @JsonSubTypes.Type(Command.Limit.class),
     @JsonSubTypes.Type(Command.Confirm.class),
+    @JsonSubTypes.Type(Command.Yield.class),
     @JsonSubTypes.Type(Command.Follow.class),
     @JsonSubTypes.Type(Command.Copied.class),
     @JsonSubTypes.Type(Command.TakeOver.class)
@@ -180,6 +181,9 @@ public sealed interface Command {
 
     /** The standby is whole, and the limit is near. */
     record Confirm(long tick, String successor) implements Command {}
+
+    /** The successor has taken over by force at that tick, which may be long past. */
+    record Yield(long tick, String successor, List<String> urls) implements Command {}
 
     /** Makes a cluster that has handed over at that tick its successor's standby. The successor must have taken over. */
     record Follow(long tick, String successor) implements Command {}

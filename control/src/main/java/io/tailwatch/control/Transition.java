@@ -117,6 +117,8 @@ final class Transition {
             case Command.Limit(long tick, String successor, var urls) ->
                 change(tenure().limiting(tick, successor, urls, clusterState.fixedThrough()));
             case Command.Confirm(long tick, String successor) -> change(tenure().confirming(tick, successor));
+            case Command.Yield(long tick, String successor, var urls) ->
+                change(tenure().yielding(tick, successor, urls));
             case Command.Follow(long tick, String successor) -> follow(tenure().following(successor, tick));
             case Command.Copied ticks -> note(ticks);
             case Command.CopyQueries part -> copy(part);

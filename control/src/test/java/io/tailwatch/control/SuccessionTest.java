@@ -97,6 +97,25 @@ class SuccessionTest {
     }
 
     @Test
+    void aClusterThatWasReplacedByForceOwnsNothingFromThatTickAndNeverFollows() {
+        old.apply(new Command.Yield(990, "new", URLS));
+        old.apply(new Command.Confirm(990, "new"));
+        old.apply(new Command.Follow(990, "new"));
+
+        assertThat(tenure(old.restored()).role()).isEqualTo(Role.HANDED_OVER);
+        assertThat(old.state.clusterState().lease().lastTick(Groups.of(0, 0))).isEqualTo(989);
+        assertThat(old.add(1000, Query.of(1, 2, 3)).refusal()).isEqualTo(Kind.NOT_OWNER);
+    }
+
+    @Test
+    void newsOfForceEndsNoLaterTenure() {
+        standby.apply(new Command.TakeOver(T, 0, 0, 0, false));
+        standby.apply(new Command.Yield(T - 100, "old", URLS));
+
+        assertThat(tenure(standby).role()).isEqualTo(Role.OWNING);
+    }
+
+    @Test
     void aStandbyClosesOnlyWhatItHasCopied() {
         standby.apply(new Command.Copied("old", 999, 1000, true, 0));
         standby.apply(new Command.Copied("old", 1005, 0, true, 0));

@@ -137,7 +137,8 @@ public interface PositionLog {
 
     /**
      * Exactly the saved positions that a shard has for a tick. It waits and fails like {@link #readPaths}, but needs only
-     * that tick to be in the log, and yields to live work.
+     * that tick to be in the log, and yields to live work. It fails with {@link AwayException} rather than wait for a
+     * generation that has been succeeded.
      */
     CompletableFuture<TickPositions> readTick(int shard, long tick);
 

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * FOLLOWING   -> OWNING        it has read that its predecessor has handed over, or is told that none is left
  * OWNING      -> HANDED_OVER   it comes to its limit, and the successor has confirmed that; else the limit is dropped
- * HANDED_OVER -> FOLLOWING     it is told to become its successor's standby
+ * OWNING      -> HANDED_OVER   it hears that a successor has taken over by force; that limit is never confirmed
+ * HANDED_OVER -> FOLLOWING     it is told to become its successor's standby, and the limit was confirmed
  * </pre>
  *
  * @param firstTick the first that it owns, or {@link TickClock#NEVER} while it follows
@@ -82,6 +83,11 @@ public record Tenure(
         return copy != null && copy.through() < firstTick - 1;
     }
 
+    /** Whether it took over from a cluster that never handed over, and so may have accepted positions for its first ticks. */
+    public boolean wasForced() {
+        return copy != null && knownFrom > firstTick;
+    }
+
     /** No later tick closes, whatever the time. Until a standby's first copy it has no lease to seal by. */
     public long lastToClose() {
         return copy != null && copy.through() >= 0 && copies() ? copy.through() : lastTick();
@@ -108,7 +114,10 @@ public record Tenure(
     }
 
     public Tenure confirming(long tick, String successor) {
-        return limit != null && limit.tick() == tick && limit.successor().equals(successor)
+        return role == Role.OWNING
+                        && limit != null
+                        && limit.tick() == tick
+                        && limit.successor().equals(successor)
                 ? with(role, new Limit(tick, successor, limit.urls(), true))
                 : this;
     }
@@ -123,10 +132,18 @@ public record Tenure(
                 : with(role, null);
     }
 
+    /** What it has taken from that tick on is in no successor's log, so it can never follow. */
+    public Tenure yielding(long tick, String successor, List<String> urls) {
+        return role == Role.OWNING && firstTick < tick
+                ? with(Role.HANDED_OVER, new Limit(tick, successor, urls, false))
+                : this;
+    }
+
     /** Its own ticks end where the copies begin, so it stays whole if it misses none. */
     public Tenure following(String successor, long tick) {
         return role == Role.HANDED_OVER
                         && limit != null
+                        && limit.confirmed()
                         && limit.tick() == tick
                         && limit.successor().equals(successor)
                 ? new Tenure(

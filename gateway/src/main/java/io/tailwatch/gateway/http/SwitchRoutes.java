@@ -8,6 +8,7 @@ import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Takes an operator's order to a standby, and a standby's claim to the cluster that it follows. */
 final class SwitchRoutes {
@@ -46,10 +47,13 @@ final class SwitchRoutes {
             if (urls.isEmpty()) {
                 throw new Refusal(400, "urls must list the successor's servers");
             }
-            Long confirms =
-                    body.hasNonNull("confirms") ? Numbers.tick("confirms", Numbers.text(body.path("confirms"))) : null;
             return parts.admin()
-                    .answer(new Switch.Claim(id(body, "cluster"), id(body, "successor"), urls, confirms))
+                    .answer(new Switch.Claim(
+                            id(body, "cluster"),
+                            id(body, "successor"),
+                            urls,
+                            tick(body, "confirms"),
+                            tick(body, "forced")))
                     .thenApply(Switch.Limit::new);
         });
     }
@@ -60,6 +64,10 @@ final class SwitchRoutes {
             throw new Refusal(400, field + " must be a cluster's id");
         }
         return id.textValue();
+    }
+
+    private static @Nullable Long tick(JsonNode body, String field) {
+        return body.hasNonNull(field) ? Numbers.tick(field, Numbers.text(body.path(field))) : null;
     }
 
     private static boolean flag(JsonNode body, String field) {

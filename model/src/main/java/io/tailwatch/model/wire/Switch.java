@@ -49,12 +49,14 @@ public final class Switch {
      *
      * @param urls of the successor's servers
      * @param confirms the limit's tick, when that is near and the successor is whole; null asks for a limit
+     * @param forced the tick at which the successor has taken over by force, if it has
      */
     public record Claim(
             String cluster,
             String successor,
             List<String> urls,
-            @Nullable Long confirms) {}
+            @Nullable Long confirms,
+            @Nullable Long forced) {}
 
     /**
      * The answer to a claim.

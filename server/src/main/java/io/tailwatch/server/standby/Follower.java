@@ -22,6 +22,7 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,13 @@ public final class Follower {
             Abroad abroad) {
         Tenure tenure() {
             return control.view().clusterState().tenure();
+        }
+
+        /** Of this cluster's servers. */
+        List<String> urls() {
+            return liveness.members().stream()
+                    .map(member -> member.url(abroad.tls()))
+                    .toList();
         }
     }
 
@@ -130,7 +138,13 @@ public final class Follower {
     }
 
     public void start() {
-        parts.control.view().onChange(() -> loop.execute(this::step));
+        Fence fence = new Fence(parts, loop);
+        parts.control
+                .view()
+                .onChange(() -> loop.execute(() -> {
+                    step();
+                    fence.review();
+                }));
     }
 
     public Switchover switchover() {

@@ -12,7 +12,6 @@ import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -41,9 +40,15 @@ public final class Switchover {
         this.loop = loop;
     }
 
-    /** The owner's side: sets a limit for a standby, or notes that it has confirmed that one. Gives the limit's tick. */
+    /** The owner's side: sets a limit for a standby, notes that it has confirmed that one, or yields to its force. Gives the limit's tick. */
     public CompletableFuture<Long> answer(Switch.Claim claim) {
         requireSelf(claim.cluster());
+        Long forced = claim.forced();
+        if (forced != null) {
+            return parts.control()
+                    .submit(new Command.Yield(forced, claim.successor(), claim.urls()))
+                    .thenApply(_ -> forced);
+        }
         Long confirmed = claim.confirms();
         CompletableFuture<Void> committed = confirmed != null
                 ? parts.control().submit(new Command.Confirm(confirmed, claim.successor()))
@@ -110,6 +115,10 @@ public final class Switchover {
 
     /** Until the successor has read of the handover, this cluster must go on showing it. */
     private CompletableFuture<Switch.Report> follow(Tenure.Limit limit, boolean force) {
+        if (!limit.confirmed()) {
+            throw new BadInputException(
+                    "this cluster was replaced by force, and its log differs from its successor's: found a new standby");
+        }
         OtherCluster successor = parts.abroad().others().at(limit.successor(), limit.urls());
         return Futures.after(inTime(successor.describe()), (_, _) -> successor.close())
                 .handle((other, failure) -> {
@@ -143,13 +152,10 @@ public final class Switchover {
                             ? "it needs %d more ticks to be whole".formatted(status.ticksToWhole())
                             : "it is %d ms behind, or status shows a problem".formatted(status.lagMs())));
         }
-        List<String> urls = parts.liveness().members().stream()
-                .map(member -> member.url(parts.abroad().tls()))
-                .toList();
         String offMap = status.offMapPercent() == 0
                 ? ""
                 : ", and its map has no place for %d%% of the positions".formatted(status.offMapPercent());
-        var claim = new Switch.Claim(source.id(), parts.config().clusterId(), urls, null);
+        var claim = new Switch.Claim(source.id(), parts.config().clusterId(), parts.urls(), null, null);
         return inTime(source.calls().ask(source.description(), claim))
                 .handle((tick, failure) -> failure == null
                         ? new Switch.Report(Stage.HANDING_OVER, tick, "it is to take over at tick " + tick + offMap)
@@ -180,7 +186,7 @@ public final class Switchover {
                         Stage.FORCED,
                         first,
                         ("The positions and changes of queries that cluster %s took after tick %d may be lost. %s"
-                                        + " Stop that cluster's servers for good: nothing else keeps clients from using them.")
+                                        + " Take its addresses from clients and the load balancer, and disable its servers: they stand down only once this cluster reaches them.")
                                 .formatted(copy.source(), copy.through(), gapOf(parts.tenure()))));
     }
 

@@ -1,0 +1,53 @@
+package io.tailwatch.server.standby;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.log.Tenure;
+import io.tailwatch.model.wire.Switch;
+import io.tailwatch.runtime.Loop;
+import java.time.Duration;
+
+/**
+ * After a takeover by force, has the old cluster give up its ticks as soon as it answers. A site that gets its power
+ * back starts its servers by itself, and clients that know both would spread their positions over two owners. On its loop.
+ */
+final class Fence {
+    private static final Duration PAUSE = Duration.ofMillis(250);
+
+    private final Follower.Parts parts;
+    private final Loop loop;
+
+    /** The first tick of the newest tenure that this has begun to tell of. */
+    private long toldOf = -1;
+
+    Fence(Follower.Parts parts, Loop loop) {
+        this.parts = parts;
+        this.loop = loop;
+    }
+
+    /** At each change of the view. */
+    void review() {
+        Tenure tenure = parts.tenure();
+        Tenure.Copy copy = tenure.copy();
+        if (copy != null && tenure.wasForced() && toldOf != tenure.firstTick()) {
+            toldOf = tenure.firstTick();
+            var claim = new Switch.Claim(copy.source(), parts.config().clusterId(), parts.urls(), null, toldOf);
+            tell(parts.abroad().others().at(copy.source(), copy.urls()), claim);
+        }
+    }
+
+    private void tell(OtherCluster old, Switch.Claim claim) {
+        Runnable again = () -> loop.after(PAUSE, () -> tell(old, claim));
+        if (!parts.groups().leads(Groups.CONTROL)) {
+            again.run();
+            return;
+        }
+        // Whatever role it shows, since a server that is starting shows an old one.
+        loop.when(old.describe().thenCompose(cluster -> old.ask(cluster, claim)), (_, failure) -> {
+            if (failure == null) {
+                old.close();
+            } else {
+                again.run();
+            }
+        });
+    }
+}
