@@ -68,6 +68,7 @@ final class PositionCheck {
     private final RoadGraph graph;
     private final Findings findings;
     private final Schedule schedule;
+    private final List<Event.TookOver> takeovers;
     private final Map<Long, Long> publishedMs = new HashMap<>();
 
     PositionCheck(Evidence evidence, RoadGraph graph, Findings findings) {
@@ -75,6 +76,7 @@ final class PositionCheck {
         this.graph = graph;
         this.findings = findings;
         schedule = evidence.schedule();
+        takeovers = evidence.all(Event.TookOver.class);
         for (Evidence.Connection connection : evidence.connections.values()) {
             for (Evidence.Delivery delivery : connection.deliveries) {
                 if (delivery.event().results().stream().anyMatch(result -> result.status() != Status.INCOMPLETE)) {
@@ -136,10 +138,20 @@ final class PositionCheck {
         return switch (outcome) {
             case INVALID -> !valid;
             case EARLY -> valid && tick > earliest + MAX_TICKS_AHEAD;
-            case EXPIRED -> valid && latest - tick > 2L * evidence.setup().window();
+            case EXPIRED ->
+                (valid && latest - tick > 2L * evidence.setup().window()) || cannotTell(tick, valid, exchange);
             case LATE -> valid && exchange.repliedMs() + Findings.SLACK_MS >= schedule.closeMillis(tick);
             case ACCEPTED, CONFLICT, UNKNOWN, UNAVAILABLE -> valid && tick <= latest + MAX_TICKS_AHEAD;
         };
+    }
+
+    /** A successor leaves open what became of a position in a tick that it lacks, and an unlike one of any that it refuses. */
+    private boolean cannotTell(long tick, boolean valid, Exchange exchange) {
+        return takeovers.stream()
+                .anyMatch(takeover -> takeover.servers().contains(exchange.server())
+                        && exchange.repliedMs() + Findings.SLACK_MS >= takeover.atMs()
+                        && tick < takeover.firstTick()
+                        && (!takeover.alike() || (valid && tick < takeover.knownFrom())));
     }
 
     private static void add(Story story, Outcome outcome, Exchange exchange) {
@@ -175,6 +187,8 @@ final class PositionCheck {
                 doubtful.add(position.vehicle());
                 if (wasWaitedOut(tick, position.vehicle(), story)) {
                     findings.count("positions in doubt that expired with their lost generation", 1);
+                } else if (story.expired != null && cannotTell(tick, true, story.expired)) {
+                    findings.count("positions in doubt of which a successor could not tell", 1);
                 } else {
                     findings.breach(Rule.NO_OUTCOME, "tick %d %s: %s", tick, position, String.valueOf(story.unknown));
                 }

@@ -117,6 +117,14 @@ public sealed interface Event {
         }
     }
 
+    /**
+     * These servers' cluster took over from another.
+     *
+     * @param knownFrom it lacks the ticks before this one
+     * @param alike whether both have one graph and one window
+     */
+    record TookOver(List<Integer> servers, long atMs, long firstTick, long knownFrom, boolean alike) implements Event {}
+
     /** What these servers must do again by themselves, whichever others stay away. */
     record Goal(long fromMs, List<Integer> servers, Limits limits) implements Event {
         /** Until results have matches, if only as a best effort; until every shard saves; until results are exact. */

@@ -37,6 +37,8 @@ public final class Crew {
 
     public static final double TIMEOUT_MILLIS = 3000;
 
+    private static final int NAMES_PER_CLUSTER = 1000;
+
     public final SimulatedCluster cluster;
     public final World world;
     final Schedule schedule;
@@ -62,6 +64,20 @@ public final class Crew {
         world = cluster.world;
         schedule = cluster.config.schedule();
         firstTick = tick() + 1;
+    }
+
+    /** What a history calls a server of one of the clusters. */
+    public static int name(int cluster, int server) {
+        return cluster * NAMES_PER_CLUSTER + server;
+    }
+
+    public static List<Integer> names(int cluster, List<Integer> servers) {
+        return servers.stream().map(server -> name(cluster, server)).toList();
+    }
+
+    /** The one that was asked last. */
+    public static int clusterOf(Exchange exchange) {
+        return exchange.server() / NAMES_PER_CLUSTER;
     }
 
     /** On the manual clock too: a client closes each tick when the wall clock would, or as soon after as it can. */
@@ -104,8 +120,9 @@ public final class Crew {
 
     private void send(Call call, List<SimulatedCluster> order, double timeoutMillis, Request request) {
         SimulatedCluster to = order.getFirst();
-        SimulatedServer target =
-                to.server(to == cluster ? call.server : call.server % to.ids().size());
+        int id = to == cluster ? call.server : call.server % to.ids().size();
+        call.asked = name(clusters.indexOf(to), id);
+        SimulatedServer target = to.server(id);
         SimulatedServer.Running running = target == null ? null : target.running();
         if (running == null) {
             boolean silent = target != null && !target.host.powered;
@@ -152,6 +169,7 @@ public final class Crew {
         private final long sentMillis = world.millis();
         private final Job job;
         private Consumer<Exchange> then;
+        private int asked;
 
         Call(int server, Consumer<Exchange> then) {
             this.server = server;
@@ -173,7 +191,7 @@ public final class Crew {
             if (waiting != null) {
                 then = null;
                 job.end();
-                waiting.accept(new Exchange(server, sentMillis, world.millis(), status, body));
+                waiting.accept(new Exchange(asked, sentMillis, world.millis(), status, body));
             }
         }
     }

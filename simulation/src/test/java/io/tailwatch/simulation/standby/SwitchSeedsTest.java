@@ -6,6 +6,7 @@ import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.simulation.standby.TwoClusters.Outcome;
+import io.tailwatch.simulation.standby.TwoClusters.Plan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -26,11 +27,11 @@ class SwitchSeedsTest {
     @Test
     void withoutAFaultASwitchCostsNoResult() {
         LongStream.range(0, 6).parallel().forEach(seed -> {
-            Outcome outcome = TwoClusters.run(seed, 0, UnaryOperator.identity());
+            Outcome outcome = TwoClusters.run(seed, Plan.plain(0), UnaryOperator.identity());
             assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
             assertThat(outcome.gap()).isFalse();
             assertThat(outcome.dropped()).isZero();
-            long from = outcome.switches().getFirst() - 5;
+            long from = outcome.switches().getFirst() - 25;
             assertThat(outcome.history().stream()
                             .filter(event -> event instanceof Event.Received received && received.id() >= from)
                             .map(event -> ((Event.Received) event).data()))
@@ -42,14 +43,18 @@ class SwitchSeedsTest {
     @Test
     void copiesThatAreLostUnnoticedAreCaught() {
         Outcome outcome = TwoClusters.run(
-                0, 0, read -> read.tick() % 2 == 0 ? new ShardTick(read.tick(), read.mark(), List.of()) : read);
+                0,
+                Plan.plain(0),
+                read -> read.tick() % 2 == 0 ? new ShardTick(read.tick(), read.mark(), List.of()) : read);
 
         assertThat(outcome.broken()).containsAnyOf(Rule.WRONG_RESULT, Rule.LOST_POSITION);
     }
 
     @Test
     void aClockThatLeapsSendsNoEmptyEventEarlyInSeed499() {
-        assertThat(sweep("499")).isEmpty();
+        Outcome outcome = TwoClusters.run(499, Plan.plain(FAULT_CHANCE), UnaryOperator.identity());
+
+        assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
     }
 
     public static void main(String[] arguments) {
@@ -58,11 +63,11 @@ class SwitchSeedsTest {
 
     private static List<Long> sweep(String seeds) {
         long[] ends = Arrays.stream(seeds.split("-")).mapToLong(Long::parseLong).toArray();
-        record Tally(long seed, boolean failed, int switches, int faults, boolean gap, int dropped) {}
+        record Tally(long seed, boolean failed, int switches, int faults, boolean gap, int dropped, boolean forced) {}
         List<Tally> all = LongStream.rangeClosed(ends[0], ends[ends.length - 1])
                 .parallel()
                 .mapToObj(seed -> {
-                    Outcome run = TwoClusters.run(seed, FAULT_CHANCE, UnaryOperator.identity());
+                    Outcome run = TwoClusters.run(seed, Plan.drawn(seed, FAULT_CHANCE), UnaryOperator.identity());
                     if (!run.broken().isEmpty()) {
                         System.out.println(run);
                     }
@@ -72,13 +77,15 @@ class SwitchSeedsTest {
                             run.switches().size(),
                             run.faults(),
                             run.gap(),
-                            run.dropped());
+                            run.dropped(),
+                            run.forced());
                 })
                 .toList();
         System.out.printf(
-                "%d switches under %d faults; %d lacked a tick, and %d limits were dropped%n",
+                "%d switches under %d faults; %d were forced, %d lacked a tick, and %d limits were dropped%n",
                 all.stream().mapToInt(Tally::switches).sum(),
                 all.stream().mapToInt(Tally::faults).sum(),
+                all.stream().filter(Tally::forced).count(),
                 all.stream().filter(Tally::gap).count(),
                 all.stream().mapToInt(Tally::dropped).sum());
         return all.stream().filter(Tally::failed).map(Tally::seed).toList();

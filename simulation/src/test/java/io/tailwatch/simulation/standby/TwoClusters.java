@@ -2,12 +2,9 @@ package io.tailwatch.simulation.standby;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
-import io.tailwatch.faults.check.Checker;
-import io.tailwatch.faults.check.Evidence;
 import io.tailwatch.faults.check.Findings;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
-import io.tailwatch.faults.history.History;
 import io.tailwatch.log.Tenure;
 import io.tailwatch.log.Tenure.Role;
 import io.tailwatch.model.Schedule;
@@ -35,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -55,10 +53,27 @@ final class TwoClusters {
             List<Long> switches,
             int faults,
             boolean gap,
-            int dropped) {
+            int dropped,
+            boolean forced) {
         @Override
         public String toString() {
             return "Seed %d broke %s, with switches at %s\n%s".formatted(seed, broken, switches, report);
+        }
+    }
+
+    /**
+     * @param faultChance at each step
+     * @param losesSite whether the old site fails or is cut off, and the operator then uses force
+     * @param viewsLag whether some of a successor's servers are slow to learn what became of the last copies
+     */
+    record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag) {
+        static Plan plain(double faultChance) {
+            return new Plan(faultChance, false, false, false);
+        }
+
+        static Plan drawn(long seed, double faultChance) {
+            var random = new SplittableRandom(seed);
+            return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0);
         }
     }
 
@@ -72,11 +87,7 @@ final class TwoClusters {
         ALL_COPIED
     }
 
-    /** Their excuses go by one cluster's servers, and a successor has only the results that it has computed itself. */
-    private static final Set<Rule> OF_ONE_CLUSTER = EnumSet.of(Rule.INCOMPLETE_RESUME, Rule.HELD_UP);
-
-    /** A successor says {@code expired} for the ticks that it lacks, which these allow only after two windows. */
-    private static final Set<Rule> OF_EXPIRY = EnumSet.of(Rule.WRONG_REASON, Rule.NO_OUTCOME);
+    private static final List<Integer> WINDOWS = List.of(1, 2, 3, 6, 12);
 
     private static final List<Fault> FAULTS = Arrays.stream(Fault.values())
             .filter(fault -> fault != Fault.ADD_SERVER && fault != Fault.RETIRE_SERVER)
@@ -85,16 +96,18 @@ final class TwoClusters {
     /** For a renewal, two windows, a limit that is dropped and another. */
     private static final double SWITCH_MILLIS = 400_000;
 
+    /** For a cluster that was replaced to stand down, once all faults have ended. */
+    private static final double YIELD_MILLIS = 15_000;
+
     private static final Schedule SCHEDULE = Schedule.WALL;
 
     private final World world;
-    private final double faultChance;
-    private final int window;
+    private final Plan plan;
     private final List<SimulatedCluster> clusters;
     private final SimulatedOther.Link link = new SimulatedOther.Link();
     private final Crew crew;
     private final List<Injector> injectors;
-    private final Evidence evidence = new Evidence();
+    private final Accounts accounts;
     private final List<Event> history = new ArrayList<>();
     private final Map<Long, SimulatedCluster> owners = new HashMap<>();
     private final Set<Step> reached = EnumSet.noneOf(Step.class);
@@ -103,26 +116,34 @@ final class TwoClusters {
     private long operatorBackMillis;
     private int faults;
     private boolean lacksRecentTicks;
+    private final Set<Tenure> takeovers = new HashSet<>();
+    private boolean mayForce;
+    private boolean forced;
+    private long lastCopied;
 
-    private TwoClusters(long seed, double faultChance, UnaryOperator<ShardTick> plantedBug, Consumer<String> trace) {
-        this.faultChance = faultChance;
+    private TwoClusters(long seed, Plan plan, UnaryOperator<ShardTick> plantedBug, Consumer<String> trace) {
+        this.plan = plan;
         world = new World(seed, trace);
-        window = world.any(List.of(1, 2, 3, 6, 12));
+        int window = world.any(WINDOWS);
+        int newWindow = plan.otherWindow
+                ? world.any(WINDOWS.stream().filter(other -> other != window).toList())
+                : window;
         link.plantedBug = plantedBug;
         link.oneWayMillis = world.chance(0.5) ? 15 : 0;
         clusters = List.of(
-                new SimulatedCluster(world, config("old", null), Seams.PLAIN),
+                new SimulatedCluster(world, config("old", window, null), Seams.PLAIN),
                 new SimulatedCluster(
-                        world, config("new", new Origin("old", "old", List.of("http://old"))), Seams.PLAIN));
+                        world, config("new", newWindow, new Origin("old", "old", List.of("http://old"))), Seams.PLAIN));
         clusters.forEach(cluster -> cluster.abroad = _ ->
                 new Follower.Abroad(SimulatedOther.GRAPH, false, (_, _) -> new SimulatedOther(other(cluster), link)));
         crew = new Crew(clusters, this::record);
+        accounts = new Accounts(clusters);
         injectors = clusters.stream()
-                .map(cluster -> new Injector(new Crew(cluster, this::recordIfOfBoth)))
+                .map(cluster -> new Injector(new Crew(cluster, event -> recordOf(cluster, event))))
                 .toList();
     }
 
-    private ClusterConfig config(String id, Origin origin) {
+    private ClusterConfig config(String id, int window, Origin origin) {
         return new ClusterConfig(
                 ClusterConfig.FORMAT,
                 id,
@@ -140,18 +161,22 @@ final class TwoClusters {
         return clusters.get(1 - clusters.indexOf(cluster));
     }
 
-    /** @param faultChance at each step */
-    static Outcome run(long seed, double faultChance, UnaryOperator<ShardTick> plantedBug) {
+    static Outcome run(long seed, Plan plan, UnaryOperator<ShardTick> plantedBug) {
         var run = new TwoClusters(
-                seed, faultChance, plantedBug, System.getProperty("trace") == null ? null : System.out::println);
+                seed, plan, plantedBug, System.getProperty("trace") == null ? null : System.out::println);
         try {
             run.play();
-            Findings findings = Checker.check(run.evidence, SimulatedCluster.ROADS.graph());
+            List<Event> owed = run.forced
+                    ? Forfeit.from(run.history, run.switches.getFirst(), run.lastCopied * SCHEDULE.tickMillis())
+                    : run.history;
             Set<Rule> broken = EnumSet.noneOf(Rule.class);
-            broken.addAll(findings.broken());
-            broken.removeAll(OF_ONE_CLUSTER);
-            broken.removeAll(run.lacksRecentTicks ? OF_EXPIRY : Set.of());
-            return run.outcome(seed, broken, findings.report());
+            var report = new StringBuilder(plan.toString());
+            for (int cluster = 0; cluster < run.clusters.size(); cluster++) {
+                Findings findings = run.accounts.check(cluster, owed, run.switches);
+                broken.addAll(findings.broken());
+                report.append("\nCluster ").append(cluster).append(findings.report());
+            }
+            return run.outcome(seed, broken, report.toString());
         } catch (World.Broken | RuntimeException | AssertionError failure) {
             StringWriter report = new StringWriter();
             failure.printStackTrace(new PrintWriter(report));
@@ -161,15 +186,23 @@ final class TwoClusters {
 
     private Outcome outcome(long seed, Set<Rule> broken, String report) {
         return new Outcome(
-                seed, broken, report, history, switches, faults, lacksRecentTicks, limits.size() - switches.size());
+                seed,
+                broken,
+                report,
+                history,
+                switches,
+                faults,
+                lacksRecentTicks,
+                (int) limits.stream().filter(tick -> !switches.contains(tick)).count(),
+                forced);
     }
 
     private void play() {
-        record(new Event.Setup(History.FORMAT, SCHEDULE, window, true));
         Clients clients = new Clients(crew, world.random().nextInt(8, 20));
         clients.start();
         world.every(10, this::look);
-        for (int left = world.chance(0.3) ? 2 : 1; left > 0; left--) {
+        world.every(500, () -> clusters.forEach(cluster -> cluster.observe(event -> recordOf(cluster, event))));
+        for (int left = !plan.losesSite && world.chance(0.3) ? 2 : 1; left > 0; left--) {
             SimulatedCluster to = target();
             order(to);
             int before = switches.size();
@@ -180,6 +213,14 @@ final class TwoClusters {
         }
         injectors.forEach(Injector::heal);
         long healedMillis = Math.max(world.millis(), link.cutUntilMillis);
+        if (lacksRecentTicks && faults == 0) {
+            record(new Event.Trouble(world.millis(), "a successor lacked ticks without a fault"));
+        }
+        if (forced
+                && !world.runUntil(
+                        this::oldClusterHasYielded, (double) (healedMillis - world.millis()) + YIELD_MILLIS)) {
+            record(new Event.Trouble(world.millis(), "the old cluster never stood down: " + tenures()));
+        }
         if (!world.runUntil(() -> hasResultsSince(healedMillis), SWITCH_MILLIS)) {
             record(new Event.Trouble(world.millis(), "results never became exact: " + tenures()));
         }
@@ -187,6 +228,14 @@ final class TwoClusters {
         if (!world.runUntil(() -> crew.unfinished().isEmpty(), SWITCH_MILLIS)) {
             clients.giveUp();
         }
+    }
+
+    private boolean oldClusterHasYielded() {
+        SimulatedCluster old = clusters.getFirst();
+        return views(old)
+                        .filter(view -> view.tenure().role() == Role.HANDED_OVER)
+                        .count()
+                == old.ids().size();
     }
 
     private SimulatedCluster target() {
@@ -204,7 +253,7 @@ final class TwoClusters {
     /** As the command does. A pause stands for its death and its repetition. */
     private void order(SimulatedCluster to) {
         var _ = new SimulatedOther(to, new SimulatedOther.Link())
-                .call(10_000, server -> server.core().advance(new Switch.Order(to.config.clusterId(), false, false)))
+                .call(10_000, server -> server.core().advance(new Switch.Order(to.config.clusterId(), mayForce, false)))
                 .whenComplete((report, _) -> {
                     world.trace(report);
                     if (report != null && report.stage() == Switch.Stage.DONE) {
@@ -232,17 +281,71 @@ final class TwoClusters {
     private void look() {
         for (SimulatedCluster cluster : clusters) {
             views(cluster).forEach(view -> {
-                noteLease(cluster, view);
-                Tenure tenure = view.tenure();
-                lacksRecentTicks |= tenure.role() == Role.OWNING
-                        && tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * window);
+                noteCopies(cluster, view.tenure());
+                if (!forced) {
+                    noteLease(cluster, view);
+                }
                 Step step = cluster == target() ? stepOfSuccessor(view.tenure()) : stepOfOwner(view.tenure());
                 if (step != null && reached.add(step)) {
                     world.trace("STEP " + step + " " + view.tenure());
                     strike();
+                    if (step == Step.FOLLOWING && plan.losesSite && switches.isEmpty()) {
+                        world.after(world.between(0, 40_000), this::loseSite);
+                    } else if (step == Step.TAKEN_OVER && plan.viewsLag) {
+                        freezeViews(cluster);
+                    }
                 }
             });
         }
+    }
+
+    private void noteCopies(SimulatedCluster cluster, Tenure tenure) {
+        Tenure.Copy copy = tenure.copy();
+        if (copy != null && tenure.role() == Role.FOLLOWING) {
+            lastCopied = Math.max(lastCopied, copy.through());
+        } else if (copy != null && tenure.role() == Role.OWNING && takeovers.add(tenure)) {
+            forced |= mayForce && tenure.wasForced();
+            lacksRecentTicks |= tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * cluster.config.window() + 2);
+            record(new Event.TookOver(
+                    Crew.names(clusters.indexOf(cluster), cluster.ids()),
+                    world.millis(),
+                    tenure.firstTick(),
+                    tenure.knownFrom(),
+                    !plan.otherWindow));
+        }
+    }
+
+    /** It comes back by itself, as a site does. */
+    private void loseSite() {
+        faults++;
+        double lasts = world.between(6000, 40_000);
+        if (world.chance(0.3)) {
+            cutSitesApart(lasts);
+        } else {
+            Fault fault = world.any(List.of(Fault.CRASH, Fault.POWER_CUT));
+            clusters.getFirst().servers().forEach(server -> injectors.getFirst().inject(fault, server, lasts));
+        }
+        mayForce = true;
+    }
+
+    /** Mostly the last copies never come, and are given up while those servers still await them. */
+    private void freezeViews(SimulatedCluster successor) {
+        faults++;
+        if (world.chance(0.7)) {
+            cutSitesApart(world.between(8000, 12_000));
+        }
+        Injector injector = injectors.get(clusters.indexOf(successor));
+        for (SimulatedServer server : successor.servers()) {
+            if (server.host.id != successor.consensus.leaderOf(Groups.CONTROL) && world.chance(0.5)) {
+                double from = world.between(0, 6500);
+                world.after(from, () -> injector.inject(Fault.STALE_VIEW, server, world.between(7000, 10_000) - from));
+            }
+        }
+    }
+
+    private void cutSitesApart(double millis) {
+        world.trace("FAULT between the sites for " + millis);
+        link.cutUntilMillis = Math.max(link.cutUntilMillis, world.millis() + (long) millis);
     }
 
     /** Only the end of a lease moves. */
@@ -257,7 +360,7 @@ final class TwoClusters {
     }
 
     private Step stepOfOwner(Tenure tenure) {
-        if (tenure.limit() == null || switches.contains(tenure.limit().tick())) {
+        if (forced || tenure.limit() == null || switches.contains(tenure.limit().tick())) {
             return null;
         }
         limits.add(tenure.limit().tick());
@@ -277,15 +380,14 @@ final class TwoClusters {
 
     /** At once, just after, or at any time before the next step. */
     private void strike() {
-        while (world.chance(faultChance)) {
+        while (world.chance(plan.faultChance)) {
             faults++;
             double lasts = world.spread(100, world.chance(0.1) ? 40_000 : 8000);
             world.after(
                     world.chance(0.4) ? 0 : world.spread(1, reached.contains(Step.CONFIRMED) ? 3000 : 32_000), () -> {
                         double kind = world.between(0, 1);
                         if (kind < 0.15) {
-                            world.trace("FAULT between the sites for " + lasts);
-                            link.cutUntilMillis = world.millis() + (long) lasts;
+                            cutSitesApart(lasts);
                         } else if (kind < 0.2) {
                             operatorBackMillis = world.millis() + (long) (5 * lasts);
                         } else {
@@ -297,16 +399,16 @@ final class TwoClusters {
         }
     }
 
-    /** What a fault excuses is told by server, and the clients cannot tell two clusters' servers apart. */
-    private void recordIfOfBoth(Event event) {
+    private void recordOf(SimulatedCluster cluster, Event event) {
         if (event instanceof Event.WaitedOut || event instanceof Event.Trouble) {
             record(event);
+        } else {
+            accounts.note(clusters.indexOf(cluster), event);
         }
     }
 
     private void record(Event event) {
         world.trace(event);
         history.add(event);
-        evidence.accept(event);
     }
 }
