@@ -13,6 +13,6 @@ Clients that had both addresses spread their positions, and 236 `exact` results 
 | Ending the old servers' processes | Each restart would serve again until it was told. |
 | Asking only a cluster that describes itself as the owner | A server that is starting shows an old role. |
 
-**What is left.** A site that clients reach and the successor does not goes on. Only a third party could prevent that, so the manual has its addresses taken away first.
+**What is left.** In the check, a returning site accepted 5 or 6 positions, and once a query, before it was told. A site that clients reach and the successor does not goes on. Only a third party could prevent that, so the manual has its addresses taken away first.
 
 **Tests.** `SwitchCommandTest`, `SuccessionTest`, and the seeds of `SwitchSeedsTest` that lose a site.
