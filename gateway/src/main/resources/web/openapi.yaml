@@ -245,6 +245,7 @@ paths:
             Tailwatch-Rider: {description: The query's rider., schema: {$ref: '#/components/schemas/Whole'}}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
+            application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
         '204': {description: The query has no tick left to send.}
@@ -292,6 +293,7 @@ paths:
             Tailwatch-First-Tick: {$ref: '#/components/headers/FirstTick'}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/FeedEvent'}}
+            application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
         default: {$ref: '#/components/responses/Error'}
@@ -637,6 +639,7 @@ components:
         query: {$ref: '#/components/schemas/Id'}
         rider: {$ref: '#/components/schemas/Id'}
         k: {type: integer, minimum: 1, maximum: 100, default: 10}
+        measure: {enum: [same_tick, trail], default: same_tick, description: 'With trail, vehicles are ranked by how closely they kept to where the rider has just been.'}
         feed: {type: string, minLength: 1, maxLength: 128, default: default}
         exclude: {type: array, maxItems: 16, items: {$ref: '#/components/schemas/Id'}}
         query_text: {type: string, description: 'The same id as query, or in its place.'}
@@ -664,6 +667,7 @@ components:
         rider: {$ref: '#/components/schemas/Whole'}
         rider_text: {$ref: '#/components/schemas/IdText'}
         k: {type: integer}
+        measure: {enum: [trail], description: Left out for same_tick.}
         feed: {type: string}
         exclude: {type: array, items: {$ref: '#/components/schemas/Whole'}}
         exclude_text: {type: array, items: {$ref: '#/components/schemas/IdText'}}
@@ -697,6 +701,7 @@ components:
               vehicle_text: {$ref: '#/components/schemas/IdText'}
               score_m: {type: number, minimum: 0}
               silent_ticks: {type: integer, minimum: 0, description: Ticks since this vehicle's latest position.}
+              lag_ticks: {type: integer, minimum: 0, description: 'Only for a trail query: how many ticks ago the rider was nearest to where this vehicle is.'}
     Started:
       description: The queries whose first tick this is, if there are any. An earlier result with such an id was another query's.
       type: array

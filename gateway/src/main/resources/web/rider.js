@@ -198,7 +198,7 @@ export class RiderView {
   /** A query of the page's own has no past, but another for the same rider may. */
   async #likeQuery(rider) {
     const queries = await Promise.race([this.#standing, pause(STATUS_MS)]) ?? [];
-    return queries.find((other) => other.rider === rider && other.k >= OWN_K && !other.exclude?.length);
+    return queries.find((other) => other.rider === rider && !other.measure && other.k >= OWN_K && !other.exclude?.length);
   }
 
   #show() {

@@ -4,6 +4,7 @@ import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.faults.stress.PlainSender;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.server.memory.FirstTouch;
@@ -51,6 +52,13 @@ final class BenchCommand implements Callable<Integer> {
 
     @Mixin
     private TrafficOptions traffic;
+
+    @Option(
+            names = "--measure",
+            paramLabel = "M",
+            defaultValue = "same_tick",
+            description = "Of every query: " + Measure.CHOICES + " (default: ${DEFAULT-VALUE}).")
+    private String measure;
 
     @Option(
             names = "--ticks",
@@ -224,7 +232,9 @@ final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(surgeCity, Workload.ANY_CITY),
                 mobileDelay,
                 Objects.requireNonNullElse(samples, affordable),
-                Part.parse(part, start));
+                Part.parse(part, start),
+                Measure.named(measure)
+                        .orElseThrow(() -> new BadInputException("--measure must be " + Measure.CHOICES)));
     }
 
     private Bench drive(RoadGraph graph, Workload workload, ClusterSettings settings)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
@@ -12,6 +13,7 @@ import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.Ports;
 import io.tailwatch.tools.Stint;
+import io.tailwatch.tools.recording.QueriesFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +53,25 @@ class EndToEndTest {
             assertThat(tick.path("lookups").asLong()).isPositive();
             assertThat(tick.path("match_cpu_ms")).hasSize(3);
         });
+    }
+
+    @Test
+    void replayAndCheckTakeTrailQueries() throws IOException {
+        Run.succeeding(
+                folder, "record --graph @/g --scenario dirty --vehicles 400 --queries 20 --ticks 70 --out @/trail");
+        Path queries = folder.resolve("trail/queries.csv");
+        QueriesFile.write(
+                QueriesFile.read(queries).stream()
+                        .map(query -> query.id() % 4 == 0 ? query : query.by(Measure.TRAIL))
+                        .toList(),
+                queries);
+        String recording = " --graph @/g --window 12 --positions @/trail/positions.bin --queries @/trail/queries.csv";
+
+        Run.succeeding(folder, "replay" + recording + " --servers 3 --out @/trail/results.jsonl");
+
+        assertThat(folder.resolve("trail/results.jsonl")).content().contains("\"lag_ticks\":");
+        assertThat(Run.succeeding(folder, "check" + recording + " --results @/trail/results.jsonl"))
+                .contains("1,400 results", "no fault");
     }
 
     @Test

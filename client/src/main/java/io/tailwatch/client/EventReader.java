@@ -18,7 +18,7 @@ abstract class EventReader {
     abstract FeedEvent decode(byte[] bytes);
 
     static String mediaType(boolean json) {
-        return json ? "text/event-stream" : FeedCodec.MEDIA_TYPE;
+        return json ? "text/event-stream" : FeedCodec.MEDIA_TYPE + ", " + FeedCodec.MEDIA_TYPE_V2;
     }
 
     static EventReader of(InputStream stream, boolean json) {

@@ -8,6 +8,7 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,9 @@ final class StreamConnection implements AutoCloseable {
             throw e;
         }
         String type = connection.getContentType();
-        if (status == HttpURLConnection.HTTP_OK && type != null && !type.startsWith(accept)) {
+        if (status == HttpURLConnection.HTTP_OK
+                && type != null
+                && Stream.of(accept.split(", ", -1)).noneMatch(type::startsWith)) {
             connection.disconnect();
             throw new ClientException(
                     status,

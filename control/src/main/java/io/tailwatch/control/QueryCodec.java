@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ByteReader;
@@ -15,6 +16,11 @@ import java.util.Map;
  * difference from the one before, and a feed's name only once. One instance writes or reads one run.
  */
 final class QueryCodec {
+    /** The measure is written in the bits above those of k. */
+    private static final int K_BITS = 7;
+
+    private static final Measure[] MEASURES = Measure.values();
+
     private final Map<String, Integer> feedNumbers = new HashMap<>();
     private final List<String> feeds = new ArrayList<>();
     private long id;
@@ -37,8 +43,11 @@ final class QueryCodec {
         return queries;
     }
 
+    @SuppressWarnings("EnumOrdinal")
     void write(Query query, ByteWriter out) {
-        out.signed(query.id() - id).unsigned(query.rider()).unsigned(query.k());
+        out.signed(query.id() - id)
+                .unsigned(query.rider())
+                .unsigned(query.measure().ordinal() << K_BITS | query.k());
         int known = feedNumbers.size();
         int number = feedNumbers.computeIfAbsent(query.feed(), _ -> known);
         out.unsigned(number);
@@ -56,7 +65,8 @@ final class QueryCodec {
     Query read(ByteReader in) {
         id += in.signed();
         long rider = in.unsigned();
-        int k = in.unsignedInt();
+        int measureAndK = in.unsignedInt();
+        int k = measureAndK & ((1 << K_BITS) - 1);
         int number = in.unsignedInt();
         if (number == feeds.size()) {
             feeds.add(in.text().intern());
@@ -65,7 +75,15 @@ final class QueryCodec {
         Arrays.setAll(exclude, _ -> in.unsigned());
         fromTick += in.signed();
         untilTick += in.signed();
-        return new Query(id, rider, k, feeds.get(number), List.of(exclude), fromTick, untilTick);
+        return new Query(
+                id,
+                rider,
+                k,
+                feeds.get(number),
+                List.of(exclude),
+                fromTick,
+                untilTick,
+                MEASURES[measureAndK >> K_BITS]);
     }
 
     void write(QueryFile.Life life, ByteWriter out) {

@@ -9,6 +9,7 @@ import io.tailwatch.control.QueryFile.Header;
 import io.tailwatch.control.QueryFile.Life;
 import io.tailwatch.control.QueryFile.Line;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
 import java.io.CharConversionException;
@@ -165,7 +166,8 @@ public final class QueryFileReader implements Closeable {
                 feed,
                 exclude,
                 tickOr("from_tick", line.fromTick(), Query.AT_ONCE),
-                tickOr("until_tick", line.untilTick(), Query.FOREVER));
+                tickOr("until_tick", line.untilTick(), Query.FOREVER),
+                Measure.named(line.measure()).orElseThrow(() -> damaged("measure must be " + Measure.CHOICES)));
         return new Life(
                 query,
                 within("added_version", line.addedVersion(), 0, header.version()),

@@ -265,7 +265,7 @@ final class QueryTable {
         next.fixedThrough = tick;
         byEnd.forEachIn(
                 query -> placeIn(fixedThrough + 1, tick, query.lastTick()),
-                query -> next.load = next.load.plus(new QueryLoad(0, -1, -query.k())));
+                query -> next.load = next.load.plus(query.ending()));
         return next;
     }
 

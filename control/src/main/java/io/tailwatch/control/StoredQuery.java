@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ record StoredQuery(
         long addedVersion,
         long rider,
         byte k,
+        Measure measure,
         String feed,
         long[] exclude,
         long fromTick,
@@ -34,6 +36,7 @@ record StoredQuery(
                 addedVersion,
                 query.rider(),
                 (byte) query.k(),
+                query.measure(),
                 query.feed(),
                 query.exclude().isEmpty()
                         ? NOBODY
@@ -56,7 +59,17 @@ record StoredQuery(
     /** What it adds to a table, or with a sign of -1 what it takes away. */
     QueryLoad load(long fixedThrough, int sign) {
         int standing = lastTick > fixedThrough ? sign : 0;
-        return new QueryLoad(sign, standing, (long) standing * k, sign * QueryLoad.extraBytesOf(feed, exclude.length));
+        return new QueryLoad(
+                sign,
+                standing,
+                (long) standing * QueryLoad.chargedK(k, measure),
+                sign * QueryLoad.extraBytesOf(feed, exclude.length),
+                measure == Measure.TRAIL ? standing : 0);
+    }
+
+    /** What a table loses when it stops standing. */
+    QueryLoad ending() {
+        return new QueryLoad(0, -1, -QueryLoad.chargedK(k, measure), 0, measure == Measure.TRAIL ? -1 : 0);
     }
 
     StoredQuery deletedAfter(long tick) {
@@ -66,6 +79,7 @@ record StoredQuery(
                 addedVersion,
                 rider,
                 k,
+                measure,
                 feed,
                 exclude,
                 fromTick,
@@ -78,7 +92,7 @@ record StoredQuery(
     Query query() {
         List<Long> excluded =
                 exclude.length == 0 ? List.of() : Arrays.stream(exclude).boxed().toList();
-        return new Query(id, rider, k, feed, excluded, fromTick, untilTick);
+        return new Query(id, rider, k, feed, excluded, fromTick, untilTick, measure);
     }
 
     StandingQuery standing() {

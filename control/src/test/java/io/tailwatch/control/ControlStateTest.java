@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
@@ -77,7 +78,7 @@ class ControlStateTest {
                 .mapToObj(i -> {
                     long far = i % 2 == 0 ? huge - i : i;
                     String feed = ("%0" + Query.MAX_FEED_BYTES + "d").formatted(i);
-                    return new Query(far, huge, Query.MAX_K, feed, exclude, far, far);
+                    return new Query(far, huge, Query.MAX_K, feed, exclude, far, far).by(Measure.TRAIL);
                 })
                 .toList();
         assertThat(Json.write(new Command.AddQueries(

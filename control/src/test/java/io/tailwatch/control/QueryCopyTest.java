@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
@@ -98,7 +99,11 @@ class QueryCopyTest {
                 switch (random.nextInt(8)) {
                     case 0 -> old.apply(old.endingFeed(tick, feed));
                     case 1, 2, 3 -> old.end(tick, id);
-                    default -> old.add(tick, new Query(id, tick, 3, feed, List.of(id), Query.AT_ONCE, until));
+                    default ->
+                        old.add(
+                                tick,
+                                new Query(id, tick, 3, feed, List.of(id), Query.AT_ONCE, until)
+                                        .by(id % 2 == 0 ? Measure.TRAIL : Measure.SAME_TICK));
                 }
             }
             // Long enough for ended queries to be forgotten.

@@ -3,6 +3,7 @@ package io.tailwatch.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
@@ -35,7 +36,8 @@ class QueryTableTest {
                 long from = random.nextBoolean() ? Query.AT_ONCE : tick + random.nextInt(5);
                 long until = random.nextBoolean() ? Query.FOREVER : tick + 4 + random.nextInt(5);
                 Query query = new Query(
-                        id, random.nextInt(40), 1 + random.nextInt(100), "f" + id % 3, List.of(), from, until);
+                                id, random.nextInt(40), 1 + random.nextInt(100), "f" + id % 3, List.of(), from, until)
+                        .by(id % 4 == 0 ? Measure.TRAIL : Measure.SAME_TICK);
                 log.apply(
                         random.nextInt(50) == 0
                                 ? log.endingFeed(tick, query.feed())
@@ -66,8 +68,13 @@ class QueryTableTest {
             assertThat(table.load().standing()).isEqualTo(standing.size());
             assertThat(table.load().sumOfK())
                     .isEqualTo(standing.stream()
-                            .mapToLong(life -> life.query().k())
+                            .map(StandingQuery::query)
+                            .mapToLong(query -> query.measure() == Measure.TRAIL ? 2L * query.k() + 20 : query.k())
                             .sum());
+            assertThat(table.load().trails())
+                    .isEqualTo(standing.stream()
+                            .filter(life -> life.query().measure() == Measure.TRAIL)
+                            .count());
             QuerySet set = new QuerySet(table, tick);
             for (long each = 0; each < 40; each++) {
                 long rider = each;
@@ -146,6 +153,8 @@ class QueryTableTest {
         assertThat(log.add(100, many(200, 5, 100, Query.FOREVER)).refusal()).isEqualTo(Kind.TOO_MANY);
         Query[] excluding = many(200, 40, 10, Query.FOREVER);
         excluding[0] = new Query(200, 1, 10, "app", List.of(9L), Query.AT_ONCE, Query.FOREVER);
+        assertThat(log.add(100, excluding).refusal()).isEqualTo(Kind.TOO_MANY);
+        excluding[0] = Query.of(200, 1, 10).by(Measure.TRAIL);
         assertThat(log.add(100, excluding).refusal()).isEqualTo(Kind.TOO_MANY);
         assertThat(log.add(100, many(200, 40, 10, Query.FOREVER)).refusal()).isNull();
         assertThat(log.add(110, many(300, 58, 10, Query.FOREVER)).refusal())

@@ -27,6 +27,13 @@ class ReleasedFormatsTest {
         return new String(read(name), UTF_8).lines().toList();
     }
 
+    /** Those releases had only the default measure. Any other is left in, and fails the comparison. */
+    private static String asReleased(Object value) {
+        return new String(Json.write(value), UTF_8)
+                .replace(",\"measure\":\"SAME_TICK\"", "")
+                .replace(",\"trails\":0", "");
+    }
+
     /** Written by c7d8627. */
     @ParameterizedTest
     @ValueSource(ints = {0, 80, 160})
@@ -56,8 +63,7 @@ class ReleasedFormatsTest {
                     .isEqualTo(released.queries().load());
             assertThat(LongStream.of(fixed - 30, fixed - 10, fixed + 1)
                             .boxed()
-                            .flatMap(tick -> either.at(tick).stream()
-                                    .map(query -> tick + "\t" + new String(Json.write(query), UTF_8))))
+                            .flatMap(tick -> either.at(tick).stream().map(query -> tick + "\t" + asReleased(query))))
                     .containsExactlyElementsOf(lines("queries-after-160.tsv"));
         }
     }
@@ -101,7 +107,7 @@ class ReleasedFormatsTest {
                             either.at(fixed - 60),
                             either.at(fixed - 20),
                             either.at(fixed + 1)))
-                    .map(part -> "stood " + new String(Json.write(part), UTF_8))
+                    .map(part -> "stood " + asReleased(part))
                     .containsExactlyElementsOf(lines.subList(lines.size() - 5, lines.size()));
         }
     }

@@ -33,6 +33,14 @@ public interface Engine extends PathSink {
     /** A new watch, whose results leave out the given vehicles: the rider, and at most a query's excluded ids. */
     Watch watch(int k, long[] leftOut);
 
+    /**
+     * The same for a trail query. It is searched only by {@link Watch#search(long[], long)}, with the rider's places in the
+     * last 2W ticks.
+     */
+    default Watch watchTrail(int k, long[] leftOut) {
+        throw new UnsupportedOperationException("this engine has no trail measure");
+    }
+
     /** Says that the caller is about to search these watches, on this thread, so that their work can overlap. */
     default void expect(List<Watch> watches) {}
 

@@ -4,12 +4,26 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.Arrays;
 
-/** Vehicles in order of (score, id), each with the ticks since its latest position. */
-public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
-    public static final Matches NONE = ofSize(0);
+/**
+ * Vehicles in order of (score, id), each with the ticks since its latest position.
+ *
+ * @param lagTicks empty unless they are a trail query's
+ */
+public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks, int[] lagTicks) {
+    private static final int[] NO_LAGS = {};
 
-    static Matches ofSize(int size) {
-        return new Matches(new long[size], new long[size], new int[size]);
+    public static final Matches NONE = ofSize(0, false);
+
+    public Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
+        this(vehicles, scoresDm, silentTicks, NO_LAGS);
+    }
+
+    static Matches ofSize(int size, boolean withLags) {
+        return new Matches(new long[size], new long[size], new int[size], withLags ? new int[size] : NO_LAGS);
+    }
+
+    private boolean hasLags() {
+        return lagTicks.length > 0;
     }
 
     /** Those that score at most the limit. */
@@ -27,7 +41,8 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
                 : new Matches(
                         Arrays.copyOf(vehicles, count),
                         Arrays.copyOf(scoresDm, count),
-                        Arrays.copyOf(silentTicks, count));
+                        Arrays.copyOf(silentTicks, count),
+                        hasLags() ? Arrays.copyOf(lagTicks, count) : NO_LAGS);
     }
 
     public int size() {
@@ -44,7 +59,7 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
         if (other.size() == 0) {
             return this;
         }
-        Matches best = ofSize(Math.min(k, size() + other.size()));
+        Matches best = ofSize(Math.min(k, size() + other.size()), other.hasLags());
         int count = 0;
         for (int mine = 0, theirs = 0; count < best.size() && (mine < size() || theirs < other.size()); ) {
             boolean keep = theirs == other.size() || (mine < size() && precedes(mine, other, theirs));
@@ -54,6 +69,9 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
             if (count == 0 || best.vehicles[count - 1] != source.vehicles[at]) {
                 best.vehicles[count] = source.vehicles[at];
                 best.scoresDm[count] = source.scoresDm[at];
+                if (best.hasLags()) {
+                    best.lagTicks[count] = source.lagTicks[at];
+                }
                 best.silentTicks[count++] = source.silentTicks[at];
             }
         }
@@ -66,18 +84,25 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks) {
     }
 
     public void write(ByteWriter out) {
-        out.unsigned(size());
+        out.unsigned(2L * size() + (hasLags() ? 1 : 0));
         for (int i = 0; i < size(); i++) {
             out.unsigned(vehicles[i]).unsigned(scoresDm[i]).unsigned(silentTicks[i]);
+        }
+        for (int lag : lagTicks) {
+            out.unsigned(lag);
         }
     }
 
     public static Matches read(ByteReader in) {
-        Matches read = ofSize(in.unsignedInt());
+        int head = in.unsignedInt();
+        Matches read = ofSize(head / 2, head % 2 == 1);
         for (int i = 0; i < read.size(); i++) {
             read.vehicles[i] = in.unsigned();
             read.scoresDm[i] = in.unsigned();
             read.silentTicks[i] = in.unsignedInt();
+        }
+        for (int i = 0; i < read.lagTicks.length; i++) {
+            read.lagTicks[i] = in.unsignedInt();
         }
         return read;
     }

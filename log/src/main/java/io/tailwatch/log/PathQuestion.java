@@ -21,7 +21,8 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         FIRST_NOT_SILENT,
         POSITIONS,
         CENSUS,
-        NEWEST_POSITIONS
+        NEWEST_POSITIONS,
+        TRAILS
     }
 
     static PathQuestion firstNotSilent(int shard, long from, long closed) {
@@ -127,6 +128,7 @@ record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     private byte[] body(ShardMachine machine) {
         return switch (kind) {
             case PATHS -> machine.paths().answer(request);
+            case TRAILS -> machine.paths().trails(tick, request);
             case CENSUS -> machine.paths().census(tick);
             case FIRST_NOT_SILENT ->
                 new ByteWriter(1)

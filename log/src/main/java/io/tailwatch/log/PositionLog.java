@@ -129,6 +129,9 @@ public interface PositionLog {
      */
     CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request);
 
+    /** Answers a region's request for some of a shard's riders' trails. It waits and fails like {@link #readPaths}. */
+    CompletableFuture<byte[]> readTrails(int shard, long tick, byte[] request);
+
     /**
      * The first tick, from the given one on, for which a shard has or may have a position. Like {@link #readPaths}, it
      * waits for a replica that has sealed the closed tick.

@@ -35,7 +35,7 @@ public final class Retention {
     /** At most how many ticks a shard keeps before the current one, with some for its lag. An outage counts as one. */
     public static int ticksKept(Schedule schedule, int window) {
         long open = schedule.manual() ? 0 : schedule.closeDelayMillis() / schedule.tickMillis();
-        int closed = ticksOfWindows(window) + Math.max(Schedule.KEPT_TICKS, sealsRemembered(schedule));
+        int closed = ticksOfWindows(schedule, window) + Math.max(Schedule.KEPT_TICKS, sealsRemembered(schedule));
         return Math.clamp(open + closed + TickSpans.TICKS, 0, Integer.MAX_VALUE);
     }
 
@@ -43,14 +43,19 @@ public final class Retention {
     static long secondsKept(ClusterConfig config) {
         long tickMillis = (config.schedule().manual() ? Schedule.WALL : config.schedule()).tickMillis();
         long afterTheWindows = Math.max(Schedule.KEPT_TICKS * tickMillis, OUTCOME_MILLIS);
-        return ((ticksOfWindows(config.window()) + 2L * TickSpans.TICKS) * tickMillis
+        return ((ticksOfWindows(config.schedule(), config.window()) + 2L * TickSpans.TICKS) * tickMillis
                         + afterTheWindows
                         + config.schedule().closeDelayMillis())
                 / 1000;
     }
 
-    private static int ticksOfWindows(int window) {
-        return 2 * Math.max(window, LEAST_WINDOW);
+    /**
+     * What is kept before the oldest result that is. A trail takes three windows. Only the manual clock computes old results
+     * again, so on the wall clock part of the third can be the ticks that are kept for those.
+     */
+    private static int ticksOfWindows(Schedule schedule, int window) {
+        int forTrails = 3 * window - (schedule.manual() ? 0 : Schedule.RECOMPUTABLE_TICKS);
+        return Math.max(forTrails, 2 * Math.max(window, LEAST_WINDOW));
     }
 
     long keepFrom() {
@@ -69,7 +74,7 @@ public final class Retention {
             }
         }
         long forOutcomes = recentSeals.getFirst() - 2L * window;
-        keepFrom = Math.max(keepFrom, Math.min(forResults(published, ticksOfWindows(window)), forOutcomes));
+        keepFrom = Math.max(keepFrom, Math.min(forResults(published, ticksOfWindows(schedule, window)), forOutcomes));
     }
 
     /**

@@ -203,6 +203,11 @@ public final class ShardedLog implements PositionLog {
     }
 
     @Override
+    public CompletableFuture<byte[]> readTrails(int shard, long tick, byte[] request) {
+        return reader.read(new PathQuestion(shard, tick, PathQuestion.Kind.TRAILS, request));
+    }
+
+    @Override
     public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
         return ask(PathQuestion.firstNotSilent(shard, from, closed), reader::read, PathQuestion::tickIn);
     }

@@ -1,6 +1,7 @@
 package io.tailwatch.model;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A standing query as its client states it.
@@ -9,7 +10,8 @@ import java.util.List;
  * @param fromTick the first tick wanted, or {@link #AT_ONCE}
  * @param untilTick the last tick wanted, or {@link #FOREVER}
  */
-public record Query(long id, long rider, int k, String feed, List<Long> exclude, long fromTick, long untilTick) {
+public record Query(
+        long id, long rider, int k, String feed, List<Long> exclude, long fromTick, long untilTick, Measure measure) {
     public static final long AT_ONCE = -1;
     public static final long FOREVER = Long.MAX_VALUE;
     public static final String DEFAULT_FEED = "default";
@@ -22,7 +24,21 @@ public record Query(long id, long rider, int k, String feed, List<Long> exclude,
     public static final int MAX_EXCLUDED = 16;
     public static final int MAX_PER_REQUEST = 10_000;
 
+    /** A query that an earlier release wrote as JSON has no measure. */
+    public Query {
+        measure = Objects.requireNonNullElse(measure, Measure.SAME_TICK);
+    }
+
+    /** With the default measure. */
+    public Query(long id, long rider, int k, String feed, List<Long> exclude, long fromTick, long untilTick) {
+        this(id, rider, k, feed, exclude, fromTick, untilTick, Measure.SAME_TICK);
+    }
+
     public static Query of(long id, long rider, int k) {
         return new Query(id, rider, k, DEFAULT_FEED, List.of(), AT_ONCE, FOREVER);
+    }
+
+    public Query by(Measure other) {
+        return new Query(id, rider, k, feed, exclude, fromTick, untilTick, other);
     }
 }

@@ -9,6 +9,8 @@ import java.util.Arrays;
  *     window or that is unknown
  * @param silentTicks for each match, the ticks since its latest position; {@link #NOT_LIVE} if read from a file that
  *     does not say
+ * @param lagTicks for each match of a trail query, how many ticks ago the rider was nearest to where that vehicle is;
+ *     empty for any other query
  */
 public record Result(
         long query,
@@ -17,24 +19,41 @@ public record Result(
         int riderSilentTicks,
         long[] vehicles,
         long[] scoresDm,
-        int[] silentTicks) {
+        int[] silentTicks,
+        int[] lagTicks) {
     public static final int NOT_LIVE = -1;
     private static final long[] NONE = {};
-    private static final int[] NO_SILENCES = {};
+    private static final int[] NO_TICKS = {};
+
+    /** Without lags. */
+    public Result(
+            long query,
+            long tick,
+            Status status,
+            int riderSilentTicks,
+            long[] vehicles,
+            long[] scoresDm,
+            int[] silentTicks) {
+        this(query, tick, status, riderSilentTicks, vehicles, scoresDm, silentTicks, NO_TICKS);
+    }
 
     public static Result noPath(long query, long tick) {
-        return new Result(query, tick, Status.NO_PATH, NOT_LIVE, NONE, NONE, NO_SILENCES);
+        return new Result(query, tick, Status.NO_PATH, NOT_LIVE, NONE, NONE, NO_TICKS);
     }
 
     public static Result incomplete(long query, long tick) {
-        return new Result(query, tick, Status.INCOMPLETE, NOT_LIVE, NONE, NONE, NO_SILENCES);
+        return new Result(query, tick, Status.INCOMPLETE, NOT_LIVE, NONE, NONE, NO_TICKS);
     }
 
     /** This result as it reads after its deadline. */
     public Result late() {
         return status == Status.INCOMPLETE
                 ? this
-                : new Result(query, tick, Status.LATE, riderSilentTicks, vehicles, scoresDm, silentTicks);
+                : new Result(query, tick, Status.LATE, riderSilentTicks, vehicles, scoresDm, silentTicks, lagTicks);
+    }
+
+    public boolean hasLags() {
+        return lagTicks.length > 0;
     }
 
     /** Whether both say the same of the rider and the matches, whatever their status. */
@@ -42,12 +61,13 @@ public record Result(
         return riderSilentTicks == other.riderSilentTicks
                 && Arrays.equals(vehicles, other.vehicles)
                 && Arrays.equals(scoresDm, other.scoresDm)
-                && Arrays.equals(silentTicks, other.silentTicks);
+                && Arrays.equals(silentTicks, other.silentTicks)
+                && Arrays.equals(lagTicks, other.lagTicks);
     }
 
     @Override
     public String toString() {
-        return "query %d tick %d %s silent %d vehicles %s scores %s silent %s"
+        return "query %d tick %d %s silent %d vehicles %s scores %s silent %s%s"
                 .formatted(
                         query,
                         tick,
@@ -55,6 +75,7 @@ public record Result(
                         riderSilentTicks,
                         Arrays.toString(vehicles),
                         Arrays.toString(scoresDm),
-                        Arrays.toString(silentTicks));
+                        Arrays.toString(silentTicks),
+                        hasLags() ? " lags " + Arrays.toString(lagTicks) : "");
     }
 }

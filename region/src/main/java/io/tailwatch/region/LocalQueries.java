@@ -85,7 +85,7 @@ final class LocalQueries implements PathSink {
         long movedOrStarted = ridersMoved ? Long.MIN_VALUE : tick;
         for (Long rider = arrivedRiders.poll(); rider != null; rider = arrivedRiders.poll()) {
             // It may be on a new trip, with a new centre.
-            adopt(rider, movedOrStarted, local -> local.centres.forget());
+            adopt(rider, movedOrStarted, LocalQuery::forgetTrip);
         }
         long started = byQuery.isEmpty() ? Long.MIN_VALUE : tick;
         changed.forEach(rider -> adopt(rider, started, _ -> {}));

@@ -3,6 +3,7 @@ package io.tailwatch.region;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.Plane;
@@ -33,6 +34,9 @@ final class LocalQuery {
     /** A new query looks this far first, as does one whose guess was too low. A region with few paths near the rider would give it no useful limit. */
     private static final long FIRST_MEAN_DM = 8000;
 
+    /** What a trail query takes in its rider's region, even with no vehicle near. */
+    private static final int TRAIL_NANOS = 8000;
+
     final Query query;
     final long[] leftOut;
 
@@ -42,6 +46,9 @@ final class LocalQuery {
     private final long startedTick;
 
     final RiderCentres centres = new RiderCentres();
+
+    /** Null unless it is a trail query. */
+    final @Nullable RiderTrail trail;
 
     /** What its last search took beyond an ordinary one's, in all regions. */
     long extraNanos;
@@ -63,15 +70,23 @@ final class LocalQuery {
         this.startedTick = startedTick;
         this.query = query;
         this.slot = slot;
+        trail = query.measure() == Measure.TRAIL ? new RiderTrail() : null;
         leftOut = LongStream.concat(
                         LongStream.of(query.rider()), query.exclude().stream().mapToLong(Long::longValue))
                 .toArray();
     }
 
-    /** The watch that it used last. */
+    void forgetTrip() {
+        centres.forget();
+        if (trail != null) {
+            trail.forget();
+        }
+    }
+
+    /** The watch that it used last, unless it is a trail query. */
     @Nullable
     Watch watch() {
-        return entry == null ? null : entry.watch;
+        return entry == null || trail != null ? null : entry.watch;
     }
 
     boolean coldAt(long tick) {
@@ -85,13 +100,15 @@ final class LocalQuery {
     float unforeseenNanos(long tick, int period) {
         boolean unsearched = entry == null || !entry.usedSince(tick - 1);
         float successor = startedTick > tick - period ? UPKEEP_NANOS + (float) COLD_NANOS / period : 0;
-        return query.k() * successor + (unsearched ? (float) query.k() * UPKEEP_NANOS + (float) extraNanos : 0);
+        return (trail == null ? 0 : TRAIL_NANOS)
+                + query.k() * successor
+                + (unsearched ? (float) query.k() * UPKEEP_NANOS + (float) extraNanos : 0);
     }
 
     /** On an {@link Agenda}. */
     int rankAt(Watches watches, long tick) {
         if (extraNanos == 0) {
-            return coldAt(tick) ? 1 : 0;
+            return (coldAt(tick) ? 1 : 0) + (trail == null ? 0 : 1);
         }
         return Agenda.costlyRank(extraNanos, watches.nanosOf(query.id()));
     }
@@ -139,7 +156,7 @@ final class LocalQuery {
 
     /** A costly one that the tick had no time for starts again between ticks, as it may never fit after a close without a shortlist. */
     boolean needsWarmUp(long tick) {
-        return entry == null || (extraNanos == 0 ? coldAt(tick) : !entry.usedSince(tick));
+        return trail == null && (entry == null || (extraNanos == 0 ? coldAt(tick) : !entry.usedSince(tick)));
     }
 
     /** It becomes this region's in the next tick. The last owner's probe or notice has a better limit than a search here alone gave. */
@@ -200,9 +217,13 @@ final class LocalQuery {
         return matches;
     }
 
+    Matches searchTrail(Watches watches, long tick, long[] places) {
+        return entry(watches, tick).at(tick).search(places, Watch.NO_LIMIT);
+    }
+
     private Watches.Entry entry(Watches watches, long tick) {
         if (entry == null || entry.idleAt(tick)) {
-            entry = watches.of(query.id(), query.k(), leftOut, tick);
+            entry = watches.of(query.id(), query.measure(), query.k(), leftOut, tick);
         }
         return entry;
     }

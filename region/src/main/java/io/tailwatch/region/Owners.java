@@ -10,6 +10,11 @@ record Owners(Cover cover, RegionMap queryOwners, long epoch) {
         return queryOwners.owner(local.centres.key(epoch), local.query.rider());
     }
 
+    /** The same as {@link #reached(LocalQuery, long)} for a trail that ends with that tick. */
+    int[] reached(long[] trail, long tick, long limitDm) {
+        return cover.reached(trail, tick, epoch, limitDm);
+    }
+
     /** Every server that may own a match within the limit, in ascending order. */
     int[] reached(LocalQuery local, long limitDm) {
         return cover.reached(local.centres.centre(epoch), limitDm);

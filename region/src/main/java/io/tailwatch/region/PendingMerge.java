@@ -2,6 +2,7 @@ package io.tailwatch.region;
 
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
+import io.tailwatch.model.Measure;
 
 /** A query that waits for several regions' matches within a limit, and the best so far. Thread-safe. */
 public final class PendingMerge {
@@ -11,6 +12,9 @@ public final class PendingMerge {
     final byte[] probe;
     final long limitDm;
     private final int k;
+
+    /** Whether nothing that scores above the limit can be listed, however few are found. */
+    private final boolean limitIsFinal;
 
     // To be read once the last merge is done: the best matches, and what the other regions' searches took beyond an
     // ordinary one's.
@@ -30,6 +34,7 @@ public final class PendingMerge {
         this.probe = probe.encode();
         k = probe.k();
         limitDm = probe.limitDm();
+        limitIsFinal = limitDm == Watch.NO_LIMIT || probe.measure() == Measure.TRAIL;
         awaited = servers.length + 1;
     }
 
@@ -47,6 +52,6 @@ public final class PendingMerge {
      * displace any of k matches within it.
      */
     synchronized boolean settled() {
-        return best.size() == k || limitDm == Watch.NO_LIMIT;
+        return best.size() == k || limitIsFinal;
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.region;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.handoff.WindowCodec;
@@ -9,12 +10,17 @@ import java.util.Arrays;
  * Asks another region for its k best matches that score at most the limit. It needs nothing from earlier ticks.
  *
  * @param extraNanos what the query last took in all regions, beyond an ordinary one
+ * @param riderPoints its path, or for a trail query its trail
  */
-record Probe(long query, long extraNanos, int k, long[] leftOut, long limitDm, long[] riderPoints) {
+record Probe(long query, long extraNanos, Measure measure, int k, long[] leftOut, long limitDm, long[] riderPoints) {
+    private static final Measure[] MEASURES = Measure.values();
+
+    @SuppressWarnings("EnumOrdinal")
     byte[] encode() {
         ByteWriter out = new ByteWriter(32 + 4 * riderPoints.length)
                 .unsigned(query)
                 .unsigned(extraNanos)
+                .unsigned(measure.ordinal())
                 .unsigned(k)
                 .unsigned(limitDm);
         out.unsigned(leftOut.length);
@@ -32,12 +38,13 @@ record Probe(long query, long extraNanos, int k, long[] leftOut, long limitDm, l
 
     static Probe read(ByteReader in) {
         Head head = Head.read(in);
+        Measure measure = MEASURES[in.unsignedInt()];
         int k = in.unsignedInt();
         long limitDm = in.unsigned();
         long[] leftOut = new long[in.unsignedInt()];
         Arrays.setAll(leftOut, _ -> in.unsigned());
         long[] riderPoints = new long[in.unsignedInt()];
         WindowCodec.read(in, riderPoints);
-        return new Probe(head.query, head.extraNanos, k, leftOut, limitDm, riderPoints);
+        return new Probe(head.query, head.extraNanos, measure, k, leftOut, limitDm, riderPoints);
     }
 }

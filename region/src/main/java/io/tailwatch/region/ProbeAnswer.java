@@ -70,7 +70,7 @@ public final class ProbeAnswer {
         ByteWriter out = new ByteWriter(8 * places.size());
         for (int i = 0; i < places.size() && !reply.isDone(); i++) {
             Probe probe = Probe.read(new ByteReader(request, starts.getInt(places.getInt(i))));
-            Watches.Entry entry = watches.of(probe.query(), probe.k(), probe.leftOut(), tick);
+            Watches.Entry entry = watches.of(probe.query(), probe.measure(), probe.k(), probe.leftOut(), tick);
             synchronized (entry) {
                 Matches matches = entry.answer(probe, tick);
                 matches.write(out.unsigned(places.getInt(i)).unsigned(entry.lastNanos()));

@@ -5,6 +5,7 @@ import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.partition.Cadence;
 import io.tailwatch.engine.partition.CostProfile;
 import io.tailwatch.engine.search.PredictingEngine;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
@@ -27,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -163,15 +165,16 @@ public final class Region {
 
     /** Puts its own queries on the agenda, for a log that has lost nothing. */
     public TickSearch search(QuerySet wanted, List<Result> known, Agenda agenda, Workers workers) {
-        return search(wanted, known, true, agenda, workers);
+        return search(wanted, known, _ -> true, agenda, workers);
     }
 
     /**
      * Puts its own queries on the agenda, but for those whose results for this tick are known from an earlier search.
      *
-     * @param logIsWhole whether the shards have every position that the tick needs. That is the same for each region that has read them.
+     * @param logIsWhole whether the shards have every position that the tick needs by a measure. That is the same for each region that has read them.
      */
-    public TickSearch search(QuerySet wanted, List<Result> known, boolean logIsWhole, Agenda agenda, Workers workers) {
+    public TickSearch search(
+            QuerySet wanted, List<Result> known, Predicate<Measure> logIsWhole, Agenda agenda, Workers workers) {
         RegionView now = Objects.requireNonNull(held);
         queries.update(wanted, now.tick());
         RegionView next = coming != null && coming.tick() == now.tick() + 1 ? coming : null;
@@ -186,8 +189,10 @@ public final class Region {
                 Objects.requireNonNull(owners),
                 next == null ? null : comingOwners,
                 server,
+                window.size(),
                 now.tick(),
-                logIsWhole && roster.hasEveryShard());
+                logIsWhole.test(Measure.SAME_TICK) && roster.hasEveryShard(),
+                logIsWhole.test(Measure.TRAIL));
         TickSearch search =
                 new TickSearch(here, agenda, queries.ownedUnder(Objects.requireNonNull(owners), now.tick(), workers));
         search.begin(known);
@@ -253,7 +258,7 @@ public final class Region {
     /** A query whose rider is about to be this region's is warmed with the others, by its slot. */
     private void heed(Probe notice) {
         long tick = Objects.requireNonNull(held).tick();
-        Watches.Entry entry = watches.of(notice.query(), notice.k(), notice.leftOut(), tick);
+        Watches.Entry entry = watches.of(notice.query(), notice.measure(), notice.k(), notice.leftOut(), tick);
         synchronized (entry) {
             if (queries.has(notice.query())) {
                 entry.probedBy(notice);

@@ -3,10 +3,12 @@ package io.tailwatch.region;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.handoff.RiderTrails;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -19,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +35,15 @@ public final class TickSearch {
     /** A small region's searches are spread over at least this many steps. */
     private static final int LEAST_STEPS = 32;
 
+    /** Bounds a message, and what a shard does before its next reader's turn. */
+    private static final int PLACES_A_REQUEST = 1 << 15;
+
     /**
      * The region's parts, which hold one tick.
      *
      * @param next the next tick's owners, if they are others
      * @param whole whether the region has every position that the tick needs
+     * @param trailsWhole whether the log also has the older ones that a trail needs
      */
     record Scope(
             Engine engine,
@@ -45,8 +52,10 @@ public final class TickSearch {
             Owners owners,
             @Nullable Owners next,
             int server,
+            int window,
             long tick,
-            boolean whole) {}
+            boolean whole,
+            boolean trailsWhole) {}
 
     /** A message costs as much as twenty probes, so a region gets few. But ordinary queries never wait for costly ones. */
     private record Destination(int server, boolean costly) {}
@@ -57,6 +66,9 @@ public final class TickSearch {
     private final int[] ranks;
     private final AtomicReferenceArray<Result> results;
     private final Queue<PendingMerge> unsent = new ConcurrentLinkedQueue<>();
+    /** The indexes of the queries whose riders' trails have yet to be asked for. */
+    private final Queue<Integer> trailless = new ConcurrentLinkedQueue<>();
+
     private final Map<Integer, ByteWriter> notices = new TreeMap<>();
     private final AtomicInteger openSteps = new AtomicInteger();
 
@@ -78,10 +90,21 @@ public final class TickSearch {
         for (int index = 0; index < ranks.length && !known.isEmpty(); index++) {
             results.set(index, byQuery.get(queries.get(index).query.id()));
         }
-        Map<Integer, List<Integer>> byRank = IntStream.range(0, ranks.length)
+        Map<Boolean, List<Integer>> waiting = IntStream.range(0, ranks.length)
                 .filter(index -> results.get(index) == null)
                 .boxed()
-                .collect(Collectors.groupingBy(index -> ranks[index]));
+                .collect(Collectors.partitioningBy(this::lacksTrail));
+        trailless.addAll(Objects.requireNonNull(waiting.get(true)));
+        schedule(Objects.requireNonNull(waiting.get(false)));
+    }
+
+    private boolean lacksTrail(int index) {
+        RiderTrail trail = queries.get(index).trail;
+        return trail != null && !trail.reaches(here.tick);
+    }
+
+    private void schedule(List<Integer> ready) {
+        Map<Integer, List<Integer>> byRank = ready.stream().collect(Collectors.groupingBy(index -> ranks[index]));
         byRank.forEach((rank, due) -> {
             int run = Math.clamp(due.size() / LEAST_STEPS, 1, Agenda.runLength(rank));
             for (int from = 0; from < due.size(); from += run) {
@@ -89,6 +112,54 @@ public final class TickSearch {
                 agenda.addSearch(rank, step(() -> searchAll(indexes)));
             }
         });
+    }
+
+    /** What must be read from the shards before some queries can be searched. It is all there once the search has begun. */
+    public List<TrailRequest> takeTrailRequests(LongToIntFunction shardOf) {
+        Map<Integer, List<Integer>> byShard = new TreeMap<>();
+        for (Integer index = trailless.poll(); index != null; index = trailless.poll()) {
+            byShard.computeIfAbsent(shardOf.applyAsInt(riderOf(index)), _ -> new ArrayList<>())
+                    .add(index);
+        }
+        List<TrailRequest> requests = new ArrayList<>();
+        int most = Math.ceilDiv(PLACES_A_REQUEST, 2 * here.window);
+        byShard.forEach((shard, all) -> {
+            for (int from = 0; from < all.size(); from += most) {
+                int[] indexes = all.subList(from, Math.min(all.size(), from + most)).stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray();
+                requests.add(new TrailRequest(
+                        shard, Arrays.stream(indexes).mapToLong(this::riderOf).toArray(), indexes));
+            }
+        });
+        return requests;
+    }
+
+    private long riderOf(int index) {
+        return queries.get(index).query.rider();
+    }
+
+    /** For a request that the shard could not answer, as its ticks have left the log. */
+    public void goWithout(TrailRequest request) {
+        agenda.addMerge(step(
+                () -> Arrays.stream(request.indexes()).forEach(index -> finish(index, Matches.NONE, false))));
+    }
+
+    public void acceptTrails(TrailRequest request, byte[] reply) {
+        agenda.addMerge(step(() -> {
+            long[][] trails = RiderTrails.read(reply);
+            List<Integer> ready = new ArrayList<>();
+            for (int i = 0; i < trails.length; i++) {
+                LocalQuery local = queries.get(request.indexes()[i]);
+                if (Objects.requireNonNull(local.trail)
+                        .begin(trails[i], here.engine.path(local.slot).points(), here.tick)) {
+                    ready.add(request.indexes()[i]);
+                } else {
+                    finish(request.indexes()[i], Matches.NONE, false);
+                }
+            }
+            schedule(ready);
+        }));
     }
 
     /** The probes that steps have made since the last call. Give each one's answer to {@link #accept}. */
@@ -128,9 +199,9 @@ public final class TickSearch {
         }));
     }
 
-    /** Whether it has steps to take or probes to give out. If not, any result that is missing waits for another region. */
+    /** Whether it has steps to take or probes to give out. If not, any result that is missing waits for another server. */
     public boolean hasWork() {
-        return openSteps.get() > 0 || !unsent.isEmpty();
+        return openSteps.get() > 0 || !unsent.isEmpty() || !trailless.isEmpty();
     }
 
     /** Whether every query has its result. */
@@ -190,6 +261,10 @@ public final class TickSearch {
 
     private void search(int index) {
         LocalQuery local = queries.get(index);
+        if (local.trail != null) {
+            searchTrail(index, local.trail);
+            return;
+        }
         if (local.extraNanos > 0) {
             local.follow(here.engine.path(local.slot).points(), here.distance);
         }
@@ -211,10 +286,27 @@ public final class TickSearch {
         }
     }
 
+    /** It needs no guess, since the measure's own limit keeps it near the trail. */
+    private void searchTrail(int index, RiderTrail trail) {
+        LocalQuery local = queries.get(index);
+        trail.moveOn(here.engine.path(local.slot).points(), here.tick);
+        Matches foundHere = local.searchTrail(here.watches, here.tick, trail.places());
+        boolean whole = here.whole && here.trailsWhole;
+        PendingMerge pending = probe(index, foundHere.bar(local.query.k(), Measure.trailLimitDm(here.window)));
+        if (pending != null) {
+            merge(pending, foundHere, 0, whole);
+        } else {
+            local.found(Watch.NO_LIMIT, 0);
+            finish(index, foundHere, whole);
+        }
+    }
+
     /** Null if the limit reaches no other region. */
     private @Nullable PendingMerge probe(int index, long limitDm) {
         LocalQuery local = queries.get(index);
-        int[] reached = here.owners.reached(local, limitDm);
+        int[] reached = local.trail == null
+                ? here.owners.reached(local, limitDm)
+                : here.owners.reached(local.trail.places(), here.tick, limitDm);
         if (reached.length == 0 || (reached.length == 1 && reached[0] == here.server)) {
             return null;
         }
@@ -231,10 +323,11 @@ public final class TickSearch {
         return new Probe(
                 local.query.id(),
                 local.extraNanos,
+                local.query.measure(),
                 local.query.k(),
                 local.leftOut,
                 limitDm,
-                here.engine.path(local.slot).points());
+                local.trail == null ? here.engine.path(local.slot).points() : local.trail.places());
     }
 
     /** The regions that will be new to a costly query get a notice, and so does its next owner, which needs its limit. */
@@ -271,7 +364,7 @@ public final class TickSearch {
 
     private void finish(int index, Matches best, boolean whole) {
         LocalQuery local = queries.get(index);
-        if (here.next != null && local.extraNanos > 0) {
+        if (here.next != null && local.extraNanos > 0 && local.trail == null) {
             giveNotice(local, here.next, best.bar(local.query.k(), Watch.NO_LIMIT));
         }
         int silentTicks = here.engine.silentTicks(local.slot);
@@ -284,6 +377,7 @@ public final class TickSearch {
                         silentTicks,
                         best.vehicles(),
                         best.scoresDm(),
-                        best.silentTicks()));
+                        best.silentTicks(),
+                        best.lagTicks()));
     }
 }

@@ -3,6 +3,7 @@ package io.tailwatch.region;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
+import io.tailwatch.model.Measure;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,7 @@ final class Watches {
     /** Lock it while searching: a repeated probe may overlap the first. */
     static final class Entry {
         final Watch watch;
+        private final Measure measure;
         private final int k;
         private final long[] leftOut;
         private long usedTick;
@@ -38,15 +40,16 @@ final class Watches {
         /** The watch's {@link Watch#extraNanos} after that probe. Asking the watch takes several cache misses. */
         private int lastNanos;
 
-        private Entry(Watch watch, int k, long[] leftOut, long tick) {
+        private Entry(Watch watch, Measure measure, int k, long[] leftOut, long tick) {
             this.watch = watch;
+            this.measure = measure;
             this.k = k;
             this.leftOut = leftOut;
             this.usedTick = tick;
         }
 
-        private boolean isFor(int otherK, long[] otherLeftOut) {
-            return k == otherK && Arrays.equals(leftOut, otherLeftOut);
+        private boolean isFor(Measure otherMeasure, int otherK, long[] otherLeftOut) {
+            return measure == otherMeasure && k == otherK && Arrays.equals(leftOut, otherLeftOut);
         }
 
         Watch at(long tick) {
@@ -99,19 +102,20 @@ final class Watches {
     }
 
     /** An id may be used again by a different query, which then gets a watch of its own. */
-    Entry of(long query, int k, long[] leftOut, long tick) {
+    Entry of(long query, Measure measure, int k, long[] leftOut, long tick) {
         Entry found = byQuery.get(query);
-        if (found != null && found.isFor(k, leftOut)) {
+        if (found != null && found.isFor(measure, k, leftOut)) {
             return found;
         }
         return Objects.requireNonNull(byQuery.compute(query, (_, known) -> {
-            if (known != null && known.isFor(k, leftOut)) {
+            if (known != null && known.isFor(measure, k, leftOut)) {
                 return known;
             }
             if (known != null) {
                 known.watch.close();
             }
-            return new Entry(engine.watch(k, leftOut), k, leftOut, tick);
+            Watch watch = measure == Measure.TRAIL ? engine.watchTrail(k, leftOut) : engine.watch(k, leftOut);
+            return new Entry(watch, measure, k, leftOut, tick);
         }));
     }
 

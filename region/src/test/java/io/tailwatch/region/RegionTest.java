@@ -3,6 +3,7 @@ package io.tailwatch.region;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QuerySet;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,25 @@ class RegionTest {
     @ParameterizedTest
     @MethodSource("cases")
     void equalsTheOracle(int seed, Scenario scenario, int windowSize, int regionCount) {
+        compare(seed, scenario, windowSize, regionCount, 2, UnaryOperator.identity());
+    }
+
+    /** An id passes from one measure to the other, too. */
+    @ParameterizedTest
+    @MethodSource("cases")
+    void trailQueriesEqualTheOracle(int seed, Scenario scenario, int windowSize, int regionCount) {
+        SplittableRandom random = new SplittableRandom(seed);
+        compare(
+                seed,
+                scenario,
+                windowSize,
+                regionCount,
+                4,
+                query -> random.nextInt(4) == 0 ? query : query.by(Measure.TRAIL));
+    }
+
+    private static void compare(
+            int seed, Scenario scenario, int windowSize, int regionCount, long windows, UnaryOperator<Query> measured) {
         SplittableRandom random = new SplittableRandom(seed);
         RoadGraph graph = seed % 3 == 0 ? OddGraphs.random(seed, 80) : CityGenerator.generate(1000, seed);
         RoadIndex roads = RoadIndexes.build(graph);
@@ -67,7 +88,7 @@ class RegionTest {
         QuerySet set = QuerySet.EMPTY;
         RegionView planned = null;
         long start = seed % 2 == 0 ? 0 : 1_800_000_003L;
-        for (long tick = start; tick < start + 2L * windowSize + 25; tick++) {
+        for (long tick = start; tick < start + windows * windowSize + 25; tick++) {
             PositionBatch batch = withSilences(traffic.next(tick), windowSize);
             oracle.add(batch);
             cluster.storeAndSeal(batch);
@@ -105,7 +126,7 @@ class RegionTest {
                 assertExact(cluster.search(set), queries, oracle, tick);
             }
             if (tick == start || random.nextInt(12) == 0) {
-                queries = changed(queries, traffic.riders(), batch, random);
+                queries = changed(queries, traffic.riders(), batch, measured, random);
                 set = new QuerySet(queries);
             }
             if (random.nextInt(6) > 0) {
@@ -194,14 +215,19 @@ class RegionTest {
     }
 
     /** Replaces about half of the queries, under the same ids. */
-    private static List<Query> changed(List<Query> old, long[] riders, PositionBatch batch, SplittableRandom random) {
+    private static List<Query> changed(
+            List<Query> old,
+            long[] riders,
+            PositionBatch batch,
+            UnaryOperator<Query> measured,
+            SplittableRandom random) {
         List<Query> queries = new ArrayList<>();
         for (int id = 0; id <= riders.length; id++) {
             int k = new int[] {1, 3, 10, 100}[random.nextInt(4)];
             List<Long> exclude = List.of(batch.vehicles()[random.nextInt(batch.size())]);
             Query fresh = new Query(
                     id, riders[random.nextInt(riders.length)], k, "feed", exclude, Query.AT_ONCE, Query.FOREVER);
-            queries.add(old.isEmpty() || random.nextBoolean() ? fresh : old.get(id));
+            queries.add(old.isEmpty() || random.nextBoolean() ? measured.apply(fresh) : old.get(id));
         }
         return queries;
     }

@@ -104,6 +104,11 @@ final class SteppedCluster {
         for (int server : regions.keySet()) {
             Agenda agenda = new Agenda();
             TickSearch search = regions.get(server).search(queries, List.of(), agenda, Workers.INLINE);
+            long heldTick = Objects.requireNonNull(regions.get(server).held()).tick();
+            for (TrailRequest asked : search.takeTrailRequests(SteppedCluster::shardOf)) {
+
+                search.acceptTrails(asked, shards.get(asked.shard()).trails(heldTick, asked.request()));
+            }
             boolean inTime = true;
             while (inTime && (agenda.size() > 0 || search.hasWork())) {
                 for (ProbeBatch batch : search.takeProbes()) {
@@ -119,10 +124,10 @@ final class SteppedCluster {
                 }
             }
             assertThat(search.complete()).isEqualTo(inTime);
-            long tick = Objects.requireNonNull(regions.get(server).held()).tick();
+
             search.takeNotices().forEach((other, notices) -> {
                 if (regions.containsKey(other)) {
-                    regions.get(other).notice(tick, notices);
+                    regions.get(other).notice(heldTick, notices);
                 }
             });
             search.giveUp()

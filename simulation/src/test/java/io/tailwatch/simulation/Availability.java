@@ -3,6 +3,7 @@ package io.tailwatch.simulation;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.TrailQueries;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -35,6 +36,7 @@ final class Availability {
     private final Schedule schedule;
     private final List<Disturbance> disturbances;
     private final long lastTick;
+    private final TrailQueries trails = new TrailQueries();
     private final List<String> lapses = new ArrayList<>();
 
     private Availability(Schedule schedule, List<Disturbance> disturbances, long lastTick) {
@@ -48,6 +50,7 @@ final class Availability {
         var check = new Availability(schedule, disturbances, lastTick);
         Map<Long, Feed> feeds = new TreeMap<>();
         for (Event event : history) {
+            check.trails.accept(event);
             switch (event) {
                 case Event.Sent sent -> check.checkPositions(sent);
                 case Event.Put put -> check.checkAnswered("a query", put.exchange());
@@ -111,11 +114,15 @@ final class Availability {
     }
 
     private boolean isStale(Event.Received event) {
-        boolean lacksPast = disturbances.stream()
-                .anyMatch(period -> period.isOfResultsOnly
+        List<Disturbance> lacking = disturbances.stream()
+                .filter(period -> period.isOfResultsOnly
                         && schedule.tickAt(period.fromMs) <= event.id()
-                        && event.id() < schedule.tickAt(period.toMs));
-        return event.data().contains(lacksPast ? "\"late\"" : "\"stale\"");
+                        && event.id() < schedule.tickAt(period.toMs))
+                .toList();
+        if (!lacking.isEmpty() && lacking.stream().allMatch(period -> period.isOfTrailsOnly)) {
+            return event.data().contains("\"stale\"") && !trails.areAllThatIsStaleIn(event);
+        }
+        return event.data().contains(!lacking.isEmpty() ? "\"late\"" : "\"stale\"");
     }
 
     /** A connection to a server that has lost power stays open, and silent. */

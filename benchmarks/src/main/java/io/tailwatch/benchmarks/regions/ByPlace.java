@@ -158,6 +158,10 @@ final class ByPlace implements Design {
                 tally.urgentNanos,
                 server ->
                         searches[server] = regions[server].search(queries, List.of(), agendas[server], Workers.INLINE));
+        for (TickSearch search : searches) {
+            search.takeTrailRequests(shards::shardOf)
+                    .forEach(asked -> search.acceptTrails(asked, shards.trails(asked.shard(), tick, asked.request())));
+        }
         while (Stream.of(searches).anyMatch(TickSearch::hasWork)) {
             Cpu.charge(tally.urgentNanos, server -> agendas[server].finish(Workers.INLINE));
             for (TickSearch search : searches) {

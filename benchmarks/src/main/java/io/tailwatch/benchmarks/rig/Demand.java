@@ -1,5 +1,6 @@
 package io.tailwatch.benchmarks.rig;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.simulator.Ride;
 import io.tailwatch.simulator.Traffic;
@@ -17,6 +18,10 @@ public record Demand(List<Query> queries) {
                     return new Query(id, ride.rider(), k, "default", List.of(), ride.from(), ride.until());
                 })
                 .toList());
+    }
+
+    public Demand by(Measure measure) {
+        return new Demand(queries.stream().map(query -> query.by(measure)).toList());
     }
 
     public List<Query> at(long tick) {

@@ -1,5 +1,6 @@
 package io.tailwatch.benchmarks.rig;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.PathRoster;
@@ -27,6 +28,7 @@ public final class ShardSet {
     private final Window window;
     private final PositionTable[] tables;
     private final PathServer[] servers;
+    private Measure measure = Measure.SAME_TICK;
 
     public final LongAdder storeNanos = new LongAdder();
     public final LongAdder serveNanos = new LongAdder();
@@ -45,6 +47,11 @@ public final class ShardSet {
         servers = new PathServer[count];
         Arrays.setAll(tables, shard -> new PositionTable(window, scratchOfShard.apply(shard)));
         forgetCaches();
+    }
+
+    /** Keeps as many ticks as queries with that measure need. */
+    public void keepFor(Measure longest) {
+        measure = longest;
     }
 
     public int count() {
@@ -90,13 +97,20 @@ public final class ShardSet {
                                 outcomes);
                     }
                     table.seal(batch.tick());
-                    table.dropBefore(batch.tick() - 2L * window.size() - window.period());
+                    table.dropBefore(measure.oldestNeededBy(batch.tick(), window.size()) - 2 - window.period());
                 })));
     }
 
     public byte[] answer(int shard, byte[] request) {
         byte[][] reply = new byte[1][];
         serveNanos.add(Cpu.nanos(() -> reply[0] = servers[shard].answer(request)));
+        bytes.add((long) request.length + reply[0].length);
+        return reply[0];
+    }
+
+    public byte[] trails(int shard, long tick, byte[] request) {
+        byte[][] reply = new byte[1][];
+        serveNanos.add(Cpu.nanos(() -> reply[0] = servers[shard].trails(tick, request)));
         bytes.add((long) request.length + reply[0].length);
         return reply[0];
     }

@@ -9,13 +9,16 @@ import io.tailwatch.engine.prediction.Horizon;
 import io.tailwatch.engine.prediction.Indexes;
 import io.tailwatch.engine.prediction.Predictor;
 import io.tailwatch.engine.store.Crowds;
+import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Rider;
+import io.tailwatch.engine.trail.Trails;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,6 +48,7 @@ public final class PredictingEngine implements Engine {
     private final Indexes indexes;
     private final Forest forest;
     private final Planner planner;
+    private final Trails trails;
     private final MemoryBudget budget;
     private final long farthestDm;
 
@@ -67,6 +71,7 @@ public final class PredictingEngine implements Engine {
         forest = new Forest(roads, paths, indexes.horizon.period());
         planner = new Planner(paths, indexes, forest, this::ownSearcher);
         budget = new MemoryBudget(keptBytes);
+        trails = new Trails(roads, paths, budget);
     }
 
     /** The heap that a path takes if it leaps. One that does not takes about 280 + 8 W. */
@@ -127,13 +132,16 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public void endLoad(Workers workers) {
-        indexes.update(paths.endLoad(), workers);
+        IntArrayList added = paths.endLoad();
+        trails.loaded(added, workers);
+        indexes.update(added, workers);
         forest.loaded();
     }
 
     @Override
     public void plan(Workers workers, BooleanSupplier hurry) {
         planner.plan(takeSearched(), workers, hurry);
+        trails.plan(workers, hurry);
     }
 
     @Override
@@ -152,6 +160,11 @@ public final class PredictingEngine implements Engine {
             tracker.watches++;
             return tracker;
         })));
+    }
+
+    @Override
+    public Watch watchTrail(int k, long[] leftOut) {
+        return trails.watch(k, leftOut);
     }
 
     @Override
@@ -189,7 +202,9 @@ public final class PredictingEngine implements Engine {
 
     @Override
     public float[] predictedCosts() {
-        return Costs.predict(paths, indexes.horizon, trackers.values().toArray(new Tracker[0]), forest);
+        float[] costs = Costs.predict(paths, indexes.horizon, trackers.values().toArray(new Tracker[0]), forest);
+        trails.charge(costs);
+        return costs;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tailwatch.engine.Watch;
 import io.tailwatch.engine.forest.ForestCursor;
 import io.tailwatch.engine.prediction.Forecast;
 import io.tailwatch.engine.prediction.Indexes;
+import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Question;
 import io.tailwatch.engine.store.Rider;

@@ -44,6 +44,16 @@ public final class Ranking {
         bar = size == k ? scores[k - 1] : bar;
     }
 
+    /** Whether the vehicle could enter with this score. */
+    public boolean admits(long vehicle, long score) {
+        return score < bar || (score == bar && (size < k || vehicle < vehicles[k - 1]));
+    }
+
+    /** Of the match at that place, the best being 0. */
+    public int slotAt(int place) {
+        return slots[place];
+    }
+
     public int vacancies() {
         return k - size;
     }

@@ -9,6 +9,7 @@ import io.tailwatch.engine.forest.Forest;
 import io.tailwatch.engine.prediction.Horizon;
 import io.tailwatch.engine.prediction.Indexes;
 import io.tailwatch.engine.prediction.Predictor;
+import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Rider;
 import io.tailwatch.model.PositionBatch;

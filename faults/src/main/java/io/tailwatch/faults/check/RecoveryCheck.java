@@ -5,6 +5,7 @@ import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Fault;
 import io.tailwatch.faults.history.Replies;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -112,6 +113,8 @@ final class RecoveryCheck {
                 .forEach(delivery -> delivery.event().results().stream()
                         .filter(result ->
                                 result.status().isStale() || delivery.event().isLateAt(delivery.atMs()))
+                        .filter(result ->
+                                result.status() != Status.INCOMPLETE || !evidence.health.awaitsWholeTrail(result))
                         .forEach(result -> staleByQuery.merge(result.query(), 1, Integer::sum)));
         return staleByQuery.values().stream().max(Integer::compare).orElse(0);
     }

@@ -4,6 +4,7 @@ import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Health;
 import io.tailwatch.faults.history.Replies;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -30,6 +31,12 @@ final class RenewalCheck {
 
     void run() {
         evidence.all(Event.Renewed.class).forEach(this::checkUncertain);
+        deliveries()
+                .flatMap(delivery -> delivery.event().results().stream())
+                .filter(result -> result.status() != Status.INCOMPLETE && result.riderSilentTicks() != Result.NOT_LIVE)
+                .filter(evidence.health::awaitsWholeTrail)
+                .forEach(result ->
+                        findings.breach(Rule.CERTAIN_TOO_SOON, "a trail that a new generation cut: %s", result));
         evidence.all(Event.Goal.class).forEach(this::checkReached);
     }
 

@@ -2,6 +2,7 @@ package io.tailwatch.faults.check;
 
 import io.tailwatch.faults.check.Evidence.Connection;
 import io.tailwatch.faults.check.Evidence.Delivery;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
@@ -60,7 +61,7 @@ final class ResultCheck {
             long tick = entry.getKey();
             positions.subMap(added, false, tick, true).values().forEach(known -> oracle.add(known.saved()));
             added = tick;
-            oracle.forgetBefore(tick - 2L * window);
+            oracle.forgetBefore(Measure.TRAIL.oldestNeededBy(tick, window));
             entry.getValue().stream()
                     .collect(Collectors.groupingBy(copy -> copy.result().query()))
                     .values()
@@ -77,6 +78,9 @@ final class ResultCheck {
         findings.count("answers of the oracle", 1);
         if (Arrays.stream(truth.scoresDm()).distinct().count() < truth.scoresDm().length) {
             findings.count("answers of the oracle with a tie", 1);
+        }
+        if (truth.hasLags()) {
+            findings.count("answers of the oracle with matches on a trail", 1);
         }
         for (Copy copy : copies) {
             Result result = copy.result();
@@ -98,7 +102,10 @@ final class ResultCheck {
                 .flatMapToLong(Arrays::stream)
                 .boxed()
                 .toList();
-        return positions.subMap(result.tick() - 2L * window, true, result.tick(), true).values().stream()
+        return positions
+                .subMap(query.measure().oldestNeededBy(result.tick(), window) - 2, true, result.tick(), true)
+                .values()
+                .stream()
                 .anyMatch(tick -> involved.stream().anyMatch(tick.doubtful()::contains));
     }
 }

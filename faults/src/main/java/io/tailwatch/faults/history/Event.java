@@ -115,6 +115,11 @@ public sealed interface Event {
         public long wholeFrom(int window) {
             return firstTick + 2L * window - 2;
         }
+
+        /** Whether a trail at that tick, which is in this generation, can need anything from before. */
+        public boolean cutsTrailsAt(long tick, int window) {
+            return tick >= firstTick && tick < firstTick + 3L * window - 2;
+        }
     }
 
     /**

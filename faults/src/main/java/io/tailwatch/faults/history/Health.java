@@ -1,6 +1,7 @@
 package io.tailwatch.faults.history;
 
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.time.Duration;
@@ -30,14 +31,19 @@ public final class Health implements Consumer<Event> {
     private final Set<Turn> saved = new HashSet<>();
     private final Set<Turn> fresh = new HashSet<>();
 
+    private final Set<Turn> freshButForTrails = new HashSet<>();
+    private final TrailQueries trails = new TrailQueries();
+    private volatile int setupWindow;
     private final List<Event.Renewed> renewals = new CopyOnWriteArrayList<>();
 
     @Override
     public void accept(Event event) {
+        trails.accept(event);
         switch (event) {
+            case Event.Setup setup -> setupWindow = setup.window();
             case Event.Opened opened
             when opened.topic().wholeFeed() && opened.exchange().isOk() -> note(opened);
-            case Event.Received received when !received.data().contains("\"stale\"") -> note(received);
+            case Event.Received received -> note(received);
             case Event.Sent sent
             when sent.purpose() == Event.Purpose.PROBE && Replies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED ->
                 note(sent);
@@ -52,8 +58,10 @@ public final class Health implements Consumer<Event> {
 
     private synchronized void note(Event.Received received) {
         Integer server = serverOfFeedStream.get(received.stream());
-        if (server != null) {
+        if (server != null && !received.data().contains("\"stale\"")) {
             fresh.add(new Turn(server, received.id()));
+        } else if (server != null && trails.areAllThatIsStaleIn(received)) {
+            freshButForTrails.add(new Turn(server, received.id()));
         }
     }
 
@@ -83,7 +91,23 @@ public final class Health implements Consumer<Event> {
 
     public synchronized List<Integer> unwell(long tick, List<Integer> servers) {
         return servers.stream()
-                .filter(server -> !saved.contains(new Turn(server, tick)) || !fresh.contains(new Turn(server, tick)))
+                .filter(server -> !saved.contains(new Turn(server, tick)) || !wasFresh(new Turn(server, tick)))
                 .toList();
+    }
+
+    private boolean wasFresh(Turn turn) {
+        return fresh.contains(turn) || (freshButForTrails.contains(turn) && lacksTrails(turn.tick));
+    }
+
+    private boolean lacksTrails(long tick) {
+        return renewals.stream().anyMatch(renewed -> renewed.cutsTrailsAt(tick, setupWindow));
+    }
+
+    /** Whether it is a trail query's, from the ticks in which a new generation has a window for the others but none for trails. */
+    public boolean awaitsWholeTrail(Result result) {
+        return trails.has(result.query())
+                && renewals.stream()
+                        .anyMatch(renewed -> result.tick() >= renewed.wholeFrom(setupWindow)
+                                && renewed.cutsTrailsAt(result.tick(), setupWindow));
     }
 }

@@ -4,6 +4,7 @@ import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
 import io.tailwatch.faults.history.Replies;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +59,14 @@ final class Askers {
                         .toList()
                 : List.of();
         return new Query(
-                id, rider, KS[(int) (id % KS.length)], feeds.get((int) (id % 2)), exclude, Query.AT_ONCE, untilTick);
+                id,
+                rider,
+                KS[(int) (id % KS.length)],
+                feeds.get((int) (id % 2)),
+                exclude,
+                Query.AT_ONCE,
+                untilTick,
+                id % 5 < 2 ? Measure.TRAIL : Measure.SAME_TICK);
     }
 
     /** Repeats a query until it is acknowledged, and returns its first tick. */
@@ -145,6 +153,9 @@ final class Askers {
     static Map<String, Object> body(Query query) {
         Map<String, Object> body = new HashMap<>(
                 Map.of("rider", query.rider(), "k", query.k(), "feed", query.feed(), "exclude", query.exclude()));
+        if (query.measure() != Measure.SAME_TICK) {
+            body.put("measure", query.measure().label());
+        }
         if (query.untilTick() != Query.FOREVER) {
             body.put("until_tick", query.untilTick());
         }

@@ -6,11 +6,13 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.LargeIds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads queries token by token and stops at the first mistake, so that no body costs more than its valid part. */
@@ -83,6 +85,7 @@ final class QueryParser {
         String id = null;
         String rider = null;
         int k = Query.DEFAULT_K;
+        Measure measure = Measure.SAME_TICK;
         String feed = Query.DEFAULT_FEED;
         List<@Nullable String> exclude = List.of();
         String idText = null;
@@ -96,6 +99,7 @@ final class QueryParser {
                 case "query" -> id = scalar(name);
                 case "rider" -> rider = scalar(name);
                 case "k" -> k = (int) whole(name, 1, Query.MAX_K, k);
+                case "measure" -> measure = measure();
                 case "feed" -> feed = feed();
                 case "exclude" -> exclude = exclude();
                 case "query_text" -> idText = scalar(name);
@@ -109,7 +113,7 @@ final class QueryParser {
                     throw new Refusal(
                             400,
                             "a query has no field " + Numbers.quote(name)
-                                    + "; it takes query, rider, k, feed, exclude, from_tick and until_tick");
+                                    + "; it takes query, rider, k, measure, feed, exclude, from_tick and until_tick");
             }
         }
         id = either("query", id, idText);
@@ -122,7 +126,7 @@ final class QueryParser {
         if (untilTick < fromTick) {
             throw new Refusal(400, "until_tick %d is before from_tick %d".formatted(untilTick, fromTick));
         }
-        return new Query(stated, Numbers.id("rider", rider), k, feed, excluded, fromTick, untilTick);
+        return new Query(stated, Numbers.id("rider", rider), k, feed, excluded, fromTick, untilTick, measure);
     }
 
     /** A reply repeats large ids as text, and JavaScript that posts one back has rounded the number beside it. */
@@ -164,6 +168,12 @@ final class QueryParser {
     private long whole(String name, long min, long max, long otherwise) throws IOException {
         String text = scalar(name);
         return text == null ? otherwise : Numbers.whole(name, text, min, max);
+    }
+
+    private Measure measure() throws IOException {
+        Optional<Measure> named =
+                json.currentToken().isScalarValue() ? Measure.named(scalar("measure")) : Optional.empty();
+        return named.orElseThrow(() -> new Refusal(400, "measure must be " + Measure.CHOICES));
     }
 
     private String feed() throws IOException {

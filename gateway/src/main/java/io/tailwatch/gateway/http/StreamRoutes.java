@@ -7,7 +7,6 @@ import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.gateway.streams.Subject;
 import io.tailwatch.gateway.streams.Subscription;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.wire.FeedCodec;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -121,9 +120,10 @@ final class StreamRoutes {
     private void open(RoutingContext context, Format textFormat, boolean sync, Supplier<Subject> subject) {
         HttpServerRequest request = context.request();
         String accept = String.join(",", request.headers().getAll("Accept"));
-        Format format = accept.contains(FeedCodec.MEDIA_TYPE)
-                ? Format.BINARY
-                : accept.contains(FeedCodec.MEDIA_TYPE_V1) ? Format.BINARY_V1 : textFormat;
+        Format format = Stream.of(Format.BINARY, Format.BINARY_V2, Format.BINARY_V1)
+                .filter(binary -> accept.contains(binary.mediaType()))
+                .findFirst()
+                .orElse(textFormat);
         OptionalLong fromTick = fromTick(request);
         fromTick.ifPresent(tick -> AuditedRequest.actsOn(context, "from", tick));
         String keepAlive = request.getParam("keepalive_ms", Long.toString(DEFAULT_KEEP_ALIVE_MILLIS));

@@ -13,6 +13,7 @@ public enum Format {
     QUERY_EVENTS,
     FEED_EVENTS,
     BINARY,
+    BINARY_V2,
     BINARY_V1;
 
     private static final int JSON_BYTES_PER_MATCH = 104;
@@ -23,6 +24,7 @@ public enum Format {
         return switch (this) {
             case QUERY_EVENTS, FEED_EVENTS -> "text/event-stream";
             case BINARY -> FeedCodec.MEDIA_TYPE;
+            case BINARY_V2 -> FeedCodec.MEDIA_TYPE_V2;
             case BINARY_V1 -> FeedCodec.MEDIA_TYPE_V1;
         };
     }
@@ -37,6 +39,7 @@ public enum Format {
             case QUERY_EVENTS -> serverSent(event, out, ResultJsonWriter::queryEvent);
             case FEED_EVENTS -> serverSent(event, out, ResultJsonWriter::feedEvent);
             case BINARY -> FeedCodec.write(event, out);
+            case BINARY_V2 -> FeedCodec.writeV2(event, out);
             case BINARY_V1 -> FeedCodec.writeV1(event, out);
         }
     }
@@ -53,6 +56,6 @@ public enum Format {
     }
 
     public boolean isBinary() {
-        return this == BINARY || this == BINARY_V1;
+        return this == BINARY || this == BINARY_V2 || this == BINARY_V1;
     }
 }

@@ -190,6 +190,11 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
+    public CompletableFuture<byte[]> readTrails(int shard, long tick, byte[] request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request) {
         throw new AssertionError("a gateway reads no paths");
     }

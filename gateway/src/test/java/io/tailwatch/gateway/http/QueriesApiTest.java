@@ -43,6 +43,19 @@ class QueriesApiTest {
     }
 
     @Test
+    void aMeasureIsShownUnlessItIsTheDefault() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'measure':'trail'}");
+        api.send("PUT", "/v1/queries/8", "{'rider':5,'measure':'same_tick'}");
+        assertThat(api.get("/v1/queries/7").json().path("measure").asText()).isEqualTo("trail");
+        assertThat(api.get("/v1/queries").json().findValuesAsText("measure")).containsExactly("trail");
+        api.send("PUT", "/v1/queries/7", "{'rider':5}").assertRefused(409, "7");
+        for (String wrong : List.of("'Trail'", "1", "['trail']")) {
+            api.send("PUT", "/v1/queries/9", "{'rider':5,'measure':" + wrong + "}")
+                    .assertRefused(400, "same_tick or trail");
+        }
+    }
+
+    @Test
     void aFeedsListingHasAQueryThatIsYetToStart() {
         api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':14}");
         assertThat(api.get("/v1/feeds/default/queries").body()).contains("\"first_tick\":14");

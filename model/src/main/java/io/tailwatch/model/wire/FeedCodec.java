@@ -14,9 +14,12 @@ import java.util.List;
  * of length zero is a keep-alive.
  */
 public final class FeedCodec {
-    public static final String MEDIA_TYPE = "application/vnd.tailwatch.feed.v2";
+    public static final String MEDIA_TYPE = "application/vnd.tailwatch.feed.v3";
 
-    /** The same without each match's silent ticks and the queries that started. */
+    /** The same without lags, so that {@link #decode} reads it too. */
+    public static final String MEDIA_TYPE_V2 = "application/vnd.tailwatch.feed.v2";
+
+    /** Also without each match's silent ticks and the queries that started. */
     public static final String MEDIA_TYPE_V1 = "application/vnd.tailwatch.feed";
 
     public static final int LENGTH_BYTES = 4;
@@ -33,8 +36,22 @@ public final class FeedCodec {
     /** Adds a frame. The records are copied as they are. */
     public static void write(PackedEvent event, ByteWriter out) {
         int start = begin(event, out);
-        out.raw(event.records(), 0, event.records().length)
-                .unsigned(event.started().size());
+        out.raw(event.records(), 0, event.records().length);
+        endWithMarks(event, start, out);
+    }
+
+    public static void writeV2(PackedEvent event, ByteWriter out) {
+        if (!event.hasLags()) {
+            write(event, out);
+            return;
+        }
+        int start = begin(event, out);
+        event.decoded().results().forEach(result -> ResultCodec.write(result, true, false, out));
+        endWithMarks(event, start, out);
+    }
+
+    private static void endWithMarks(PackedEvent event, int start, ByteWriter out) {
+        out.unsigned(event.started().size());
         event.started().forEach(out::unsigned);
         if (event.partial()) {
             out.unsigned(1);
@@ -44,7 +61,7 @@ public final class FeedCodec {
 
     public static void writeV1(PackedEvent event, ByteWriter out) {
         int start = begin(event, out);
-        event.decoded().results().forEach(result -> ResultCodec.write(result, false, out));
+        event.decoded().results().forEach(result -> ResultCodec.write(result, false, false, out));
         end(start, out);
     }
 

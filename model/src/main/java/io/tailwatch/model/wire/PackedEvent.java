@@ -38,6 +38,15 @@ public record PackedEvent(
         return ResultCodec.statusOf(records, starts[result]);
     }
 
+    boolean hasLags() {
+        for (int start : starts) {
+            if (ResultCodec.hasLags(records, start)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean isLateAt(long millis) {
         return deadlineMillis != FeedEvent.NO_DEADLINE && millis > deadlineMillis;
     }

@@ -6,23 +6,27 @@ import io.tailwatch.model.Status;
 /**
  * A result without its tick, in {@link ByteWriter} integers: query, status (0 exact, 1 no path, 2 late, 3
  * incomplete), silent ticks + 1, match count, then for each match its vehicle, its score minus the one before, and its
- * silent ticks.
+ * silent ticks. If the status has 4 added, each match ends with its lag.
  */
 public final class ResultCodec {
     private static final Status[] STATUSES = Status.values();
+    private static final int[] NO_LAGS = {};
+
+    /** Added to the status. */
+    static final int LAGS = 4;
 
     private ResultCodec() {}
 
     public static void write(Result result, ByteWriter out) {
-        write(result, true, out);
+        write(result, true, result.hasLags(), out);
     }
 
     @SuppressWarnings("EnumOrdinal")
-    static void write(Result result, boolean withSilences, ByteWriter out) {
+    static void write(Result result, boolean withSilences, boolean withLags, ByteWriter out) {
         long[] vehicles = result.vehicles();
         long[] scores = result.scoresDm();
         out.unsigned(result.query())
-                .unsigned(result.status().ordinal())
+                .unsigned(result.status().ordinal() | (withLags ? LAGS : 0))
                 .unsigned(result.riderSilentTicks() + 1L)
                 .unsigned(vehicles.length);
         long previous = 0;
@@ -30,6 +34,9 @@ public final class ResultCodec {
             out.unsigned(vehicles[i]).unsigned(scores[i] - previous);
             if (withSilences) {
                 out.unsigned(result.silentTicks()[i]);
+            }
+            if (withLags) {
+                out.unsigned(result.lagTicks()[i]);
             }
             previous = scores[i];
         }
@@ -48,11 +55,18 @@ public final class ResultCodec {
                     + ByteWriter.unsignedBytes(scores[i] - (i == 0 ? 0 : scores[i - 1]))
                     + ByteWriter.unsignedBytes(result.silentTicks()[i]);
         }
+        for (int lag : result.lagTicks()) {
+            size += ByteWriter.unsignedBytes(lag);
+        }
         return size;
     }
 
     public static Status statusOf(byte[] records, int start) {
-        return STATUSES[records[statusAt(records, start)]];
+        return STATUSES[records[statusAt(records, start)] & ~LAGS];
+    }
+
+    static boolean hasLags(byte[] records, int start) {
+        return (records[statusAt(records, start)] & LAGS) != 0;
     }
 
     /** Whether the record comes from a search, and so knows its rider. */
@@ -64,8 +78,8 @@ public final class ResultCodec {
     @SuppressWarnings("EnumOrdinal")
     static void markLate(byte[] records, int start) {
         int at = statusAt(records, start);
-        if (records[at] != Status.INCOMPLETE.ordinal()) {
-            records[at] = (byte) Status.LATE.ordinal();
+        if ((records[at] & ~LAGS) != Status.INCOMPLETE.ordinal()) {
+            records[at] = (byte) (Status.LATE.ordinal() | (records[at] & LAGS));
         }
     }
 
@@ -79,18 +93,23 @@ public final class ResultCodec {
 
     public static Result read(long tick, ByteReader in) {
         long query = in.unsigned();
-        Status status = STATUSES[in.unsignedInt()];
+        int code = in.unsignedInt();
+        Status status = STATUSES[code & ~LAGS];
         int riderSilentTicks = in.unsignedInt() - 1;
         long[] vehicles = new long[in.unsignedInt()];
         long[] scores = new long[vehicles.length];
         int[] silentTicks = new int[vehicles.length];
+        int[] lagTicks = (code & LAGS) == 0 ? NO_LAGS : new int[vehicles.length];
         long score = 0;
         for (int i = 0; i < vehicles.length; i++) {
             vehicles[i] = in.unsigned();
             score += in.unsigned();
             scores[i] = score;
             silentTicks[i] = in.unsignedInt();
+            if (lagTicks.length > 0) {
+                lagTicks[i] = in.unsignedInt();
+            }
         }
-        return new Result(query, tick, status, riderSilentTicks, vehicles, scores, silentTicks);
+        return new Result(query, tick, status, riderSilentTicks, vehicles, scores, silentTicks, lagTicks);
     }
 }

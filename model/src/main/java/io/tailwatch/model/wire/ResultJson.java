@@ -65,6 +65,7 @@ public final class ResultJson {
         private long[] vehicles = new long[Query.DEFAULT_K];
         private long[] scoresDm = new long[Query.DEFAULT_K];
         private int[] silentTicks = new int[Query.DEFAULT_K];
+        private int[] lagTicks = {};
         private int matches;
         private final List<Long> started = new ArrayList<>(0);
         private boolean partial;
@@ -119,6 +120,10 @@ public final class ResultJson {
                     switch (name) {
                         case "vehicle" -> vehicles[matches] = in.getLongValue();
                         case "silent_ticks" -> silentTicks[matches] = in.getIntValue();
+                        case "lag_ticks" -> {
+                            lagTicks = lagTicks.length > matches ? lagTicks : Arrays.copyOf(lagTicks, vehicles.length);
+                            lagTicks[matches] = in.getIntValue();
+                        }
                         case "score_m" ->
                             scoresDm[matches] =
                                     in.getDecimalValue().movePointRight(1).longValueExact();
@@ -146,7 +151,8 @@ public final class ResultJson {
                     riderSilentTicks,
                     Arrays.copyOf(vehicles, matches),
                     Arrays.copyOf(scoresDm, matches),
-                    Arrays.copyOf(silentTicks, matches));
+                    Arrays.copyOf(silentTicks, matches),
+                    lagTicks.length == 0 ? lagTicks : Arrays.copyOf(lagTicks, matches));
         }
     }
 }

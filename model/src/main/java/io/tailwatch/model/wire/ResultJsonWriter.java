@@ -23,6 +23,7 @@ public final class ResultJsonWriter {
     private static final byte[] VEHICLE_TEXT = ascii(",'vehicle_text':'");
     private static final byte[] SCORE = ascii(",'score_m':");
     private static final byte[] SILENT_TICKS = ascii(",'silent_ticks':");
+    private static final byte[] LAG_TICKS = ascii(",'lag_ticks':");
     private static final byte[] FEED_TICK = ascii("{'tick':");
     private static final byte[] DEADLINE = ascii(",'deadline_ms':");
     private static final byte[] RESULTS = ascii(",'results':[");
@@ -34,8 +35,8 @@ public final class ResultJsonWriter {
             .map(words -> ascii(",'status':'" + words + "','rider_silent_ticks':"))
             .toArray(byte[][]::new);
 
-    /** Of a match: 59 bytes of names and marks, and four numbers of up to 20. The rest of a result takes under twice that. */
-    private static final int MOST_BYTES = 144;
+    /** Of a match: 72 bytes of names and marks, three numbers of up to 20 and two of up to 10. The rest of a result takes under twice that. */
+    private static final int MOST_BYTES = 152;
 
     /** So many times the size of its records. A large feed would otherwise be copied as it grows. */
     private static final int USUAL_GROWTH = 9;
@@ -101,7 +102,8 @@ public final class ResultJsonWriter {
     /** Room is made once, and the place is kept in a local. */
     private void nextResultUnclosed() {
         long query = in.unsigned();
-        byte[] status = STATUSES[in.unsignedInt()];
+        int code = in.unsignedInt();
+        byte[] status = STATUSES[code & ~ResultCodec.LAGS];
         long riderSilentTicks = in.unsigned() - 1;
         int matches = in.unsignedInt();
         int at = out.extend(MOST_BYTES * (2 + matches));
@@ -125,6 +127,9 @@ public final class ResultJsonWriter {
             json[at++] = '.';
             json[at++] = (byte) ('0' + scoreDm % 10);
             at = NumberOutput.outputLong(in.unsigned(), json, put(SILENT_TICKS, json, at));
+            if ((code & ResultCodec.LAGS) != 0) {
+                at = NumberOutput.outputLong(in.unsigned(), json, put(LAG_TICKS, json, at));
+            }
             json[at++] = '}';
         }
         json[at++] = ']';

@@ -40,6 +40,28 @@ class ResultFormatsTest {
     }
 
     @Test
+    void lagsAreOnlyInJsonAndTheThirdBinaryForm() {
+        Result trail =
+                new Result(7, 12, Status.EXACT, 0, new long[] {5}, new long[] {1234}, new int[] {3}, new int[] {25});
+        assertThat(new String(ResultJson.writeResult(trail), UTF_8)).contains("\"silent_ticks\":3,\"lag_ticks\":25}");
+        PackedEvent event = PackedEvent.of(new FeedEvent(12, 0, List.of(trail), List.of(7L)));
+        assertThat(event.late().decoded().results().getFirst())
+                .hasToString(trail.late().toString());
+        assertThat(event.late().status(0)).isEqualTo(Status.LATE);
+        assertThat(ResultCodec.sizeOf(trail)).isEqualTo(event.records().length);
+
+        ByteWriter frames = new ByteWriter(0);
+        FeedCodec.write(event, frames);
+        assertThat(frames.toArray()).containsExactly(14, 0, 0, 0, 12, 0, 1, 7, 4, 1, 1, 5, 0xd2, 9, 3, 25, 1, 7);
+        frames.truncate(0);
+        FeedCodec.writeV2(event, frames);
+        assertThat(frames.toArray()).containsExactly(13, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9, 3, 1, 7);
+        frames.truncate(0);
+        FeedCodec.writeV1(event, frames);
+        assertThat(frames.toArray()).containsExactly(10, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9);
+    }
+
+    @Test
     void everyFormSurvivesARoundTripWithExtremeValues() {
         SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < 200; round++) {
@@ -91,6 +113,7 @@ class ResultFormatsTest {
                         .map(v -> v >> random.nextInt(64))
                         .sorted()
                         .toArray(),
-                random.ints(k, 0, 600).toArray());
+                random.ints(k, 0, 600).toArray(),
+                random.ints(random.nextBoolean() ? k : 0, 0, 3601).toArray());
     }
 }

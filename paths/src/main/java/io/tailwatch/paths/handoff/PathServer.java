@@ -81,6 +81,15 @@ public final class PathServer {
     }
 
     /**
+     * Answers a {@link RiderTrails#request} for a sealed tick.
+     *
+     * @throws PositionTable.ExpiredException unless that has its 3W - 1 ticks
+     */
+    public byte[] trails(long tick, byte[] request) {
+        return RiderTrails.answer(table, window, tick, request);
+    }
+
+    /**
      * This shard's part of a sealed tick's {@link Census}.
      *
      * @throws PositionTable.ExpiredException as {@link #answer} does

@@ -34,6 +34,8 @@ public final class Cover {
 
     private static final int[] NOBODY = {};
 
+    private final Window window;
+    private final Plane plane;
     private final int keyTicks;
     private final int side;
     private final int sideBits;
@@ -41,6 +43,8 @@ public final class Cover {
     private final Square root;
 
     public Cover(Window window, Plane plane, RegionMap map) {
+        this.window = window;
+        this.plane = plane;
         keyTicks = window.keyTicks();
         side = plane.side();
         sideBits = Integer.numberOfTrailingZeros(side);
@@ -58,11 +62,48 @@ public final class Cover {
      * @param riderCentre for the same epoch as the paths' keys
      */
     public int[] reached(long riderCentre, long limitDm) {
-        // With no key ticks there is no floor.
-        long radius = keyTicks == 0 ? side : Math.clamp(limitDm / keyTicks, 0, side) + PathKeys.ROUNDING_DM;
         int x = Plane.x(riderCentre);
         int y = Plane.y(riderCentre);
-        Box box = new Box(cell(x - radius), cell(x + radius), cell(y - radius), cell(y + radius));
+        return reached(x, x, y, y, limitDm);
+    }
+
+    /**
+     * The same for a trail query. In each period of the key ticks, a path's point lies no further outside the box round the places
+     * that it is compared with than its term. So its true mean lies within L / keyTicks of the mean box. Rounding that box's sides
+     * and the radius down loses less than two decimetres, and the centre's own rounding only lowers it.
+     *
+     * @param trail the rider's places in the 2W ticks that end with {@code tick}
+     */
+    public int[] reached(long[] trail, long tick, long epoch, long limitDm) {
+        int periods = keyTicks / window.period();
+        long[] places = new long[trail.length];
+        plane.locate(trail, trail.length, places);
+        long[] sums = new long[4];
+        int first = window.size() - (int) (tick - window.lastKeyTick(epoch)) - keyTicks;
+        for (int from = first; from < first + keyTicks; from += window.period()) {
+            int west = side;
+            int east = 0;
+            int south = side;
+            int north = 0;
+            for (int u = from; u < from + window.period() + window.size(); u++) {
+                west = Math.min(west, Plane.x(places[u]));
+                east = Math.max(east, Plane.x(places[u]));
+                south = Math.min(south, Plane.y(places[u]));
+                north = Math.max(north, Plane.y(places[u]));
+            }
+            sums[0] += west;
+            sums[1] += east;
+            sums[2] += south;
+            sums[3] += north;
+        }
+        Arrays.setAll(sums, i -> sums[i] / Math.max(1, periods));
+        return reached(sums[0], sums[1], sums[2], sums[3], limitDm);
+    }
+
+    private int[] reached(long west, long east, long south, long north, long limitDm) {
+        // With no key ticks there is no floor.
+        long radius = keyTicks == 0 ? side : Math.clamp(limitDm / keyTicks, 0, side) + PathKeys.ROUNDING_DM;
+        Box box = new Box(cell(west - radius), cell(east + radius), cell(south - radius), cell(north + radius));
         int straddled = (box.west ^ box.east) | (box.south ^ box.north);
         Square square = root;
         while (square.quarters.length > 0 && straddled < square.side / 2) {

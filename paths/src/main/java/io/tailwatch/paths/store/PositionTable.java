@@ -259,6 +259,31 @@ public final class PositionTable {
         return saved;
     }
 
+    /**
+     * Each vehicle's saved points in the sealed ticks {@code first..last}, with {@link Point#NONE} where it has none.
+     *
+     * @throws ExpiredException unless all of those ticks are kept
+     */
+    public long[][] pointsOf(long[] vehicles, long first, long last) {
+        int[] found;
+        SealedTicks ticks;
+        synchronized (this) {
+            ticks = pin(first, last);
+            found = slots.findAll(vehicles, vehicles.length);
+        }
+        try (ticks) {
+            long[][] points = new long[vehicles.length][Math.toIntExact(last - first + 1)];
+            for (long tick = first; tick <= last; tick++) {
+                Column column = ticks.column(tick);
+                for (int i = 0; i < vehicles.length; i++) {
+                    points[i][(int) (tick - first)] =
+                            found[i] == VehicleSlots.ABSENT ? Point.NONE : column.point(found[i]);
+                }
+            }
+            return points;
+        }
+    }
+
     /** Gives all of a sealed tick's positions, in batches of at most that many, in an order of this replica's own. */
     public void export(long tick, int batchSize, BiConsumer<long[], long[]> vehiclesAndPoints) {
         try (SealedTicks ticks = pin(tick, tick)) {

@@ -2,6 +2,8 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.QuerySet;
+import io.tailwatch.log.ShardHash;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.map.RegionView;
@@ -10,12 +12,19 @@ import io.tailwatch.region.ProbeAnswer;
 import io.tailwatch.region.ProbeBatch;
 import io.tailwatch.region.Region;
 import io.tailwatch.region.TickSearch;
+import io.tailwatch.region.TrailRequest;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Topic;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One version's searching: keeps the cores busy with its agenda, and takes its probes there and back. For the loop. */
@@ -28,6 +37,7 @@ final class SearchRound {
     private final Region region;
     private final Agenda agenda = new Agenda();
     private final List<ProbeBatch> awaited = new ArrayList<>();
+    private final Map<TrailRequest, CompletableFuture<byte[]>> trailReads = new LinkedHashMap<>();
     private @Nullable TickSearch search;
     private boolean begun;
     private boolean gathering;
@@ -52,8 +62,10 @@ final class SearchRound {
             begun = true;
             QuerySet queries = parts.control().querySetAt(task.tick());
             // This view is no older than the one that routed the reads, and has fixed the tick.
-            boolean logIsWhole = parts.wholeTicks().test(task.tick());
-            jobs.start(_ -> region.search(queries, known, logIsWhole, agenda, jobs.workers()), this::began);
+            Set<Measure> whole = Stream.of(Measure.values())
+                    .filter(measure -> parts.wholeTicks(measure).test(task.tick()))
+                    .collect(Collectors.toSet());
+            jobs.start(_ -> region.search(queries, known, whole::contains, agenda, jobs.workers()), this::began);
         }
         for (int steps = agenda.size(); steps > 0 && jobs.hasRoom(); steps--) {
             jobs.start(
@@ -75,7 +87,7 @@ final class SearchRound {
 
     /** Whether there is nothing left to do or to wait for. Probes that came too late leave results missing even so. */
     boolean ended() {
-        return search != null && !search.hasWork() && awaited.isEmpty();
+        return search != null && !search.hasWork() && awaited.isEmpty() && trailReads.isEmpty();
     }
 
     /** Whether it is the cores that its queries wait for, and not another server. */
@@ -103,14 +115,34 @@ final class SearchRound {
             });
         }
         concluded = true;
+        List.copyOf(trailReads.values()).forEach(read -> read.cancel(false));
     }
 
     private void began(TickSearch own) {
         if (!concluded) {
             search = own;
             parts.results().expect(task.tick());
+            own.takeTrailRequests(
+                            rider -> ShardHash.shardOf(rider, parts.config().shards()))
+                    .forEach(request -> read(request, own));
             sendProbes();
         }
+    }
+
+    private void read(TrailRequest request, TickSearch own) {
+        CompletableFuture<byte[]> read = parts.log().readTrails(request.shard(), task.tick(), request.request());
+        trailReads.put(request, read);
+        loop.when(read, (reply, failure) -> {
+            var _ = trailReads.remove(request);
+            if (!concluded) {
+                if (failure == null) {
+                    own.acceptTrails(request, reply);
+                } else {
+                    own.goWithout(request);
+                }
+                onNews.run();
+            }
+        });
     }
 
     /** A message to every region costs more than a probe does, so while there is other work, probes wait for company. */

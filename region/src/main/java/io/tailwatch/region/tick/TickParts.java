@@ -4,6 +4,7 @@ import io.tailwatch.control.ControlView;
 import io.tailwatch.log.Lease;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.TickClock;
+import io.tailwatch.model.Measure;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultStore;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -39,8 +40,13 @@ public record TickParts(
 
     /** The ticks for which, by the control log as it is known now, the shards have every position that a path can need. */
     LongPredicate wholeTicks() {
+        return wholeTicks(Measure.SAME_TICK);
+    }
+
+    /** The same for all that a result by that measure can need. */
+    LongPredicate wholeTicks(Measure measure) {
         Lease lease = control.clusterState().lease();
-        return tick -> lease.isWhole(tick - 2L * config.window() + 2, tick);
+        return tick -> lease.isWhole(measure.oldestNeededBy(tick, config.window()), tick);
     }
 
     /** Asks every shard, and gives the replies in their order. Cancelling it cancels the questions. */

@@ -158,7 +158,7 @@ public final class Follower {
         if (copy == null || state.tenure().role() != Tenure.Role.FOLLOWING) {
             return Optional.empty();
         }
-        long needed = 2L * parts.config.window() - 1;
+        long needed = parts.control.view().queryLoad().longestMeasure().ticksNeeded(parts.config.window());
         Source known = source;
         Arrival last = arrival;
         if (copy.through() < 0) {

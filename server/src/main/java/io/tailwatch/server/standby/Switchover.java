@@ -6,6 +6,7 @@ import io.tailwatch.control.QuerySnapshot;
 import io.tailwatch.log.Lease;
 import io.tailwatch.log.Tenure;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.model.wire.Switch.Stage;
 import io.tailwatch.runtime.Futures;
@@ -109,7 +110,8 @@ public final class Switchover {
     }
 
     private String gapOf(Tenure tenure) {
-        long exactFrom = tenure.knownFrom() + 2L * parts.config().window() - 2;
+        Measure longest = parts.control().view().queryLoad().longestMeasure();
+        long exactFrom = tenure.knownFrom() + longest.ticksNeeded(parts.config().window()) - 1;
         return exactFrom > tenure.firstTick() ? "Results before tick " + exactFrom + " are incomplete." : "";
     }
 

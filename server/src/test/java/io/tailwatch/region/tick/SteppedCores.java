@@ -9,6 +9,7 @@ import io.tailwatch.control.Command;
 import io.tailwatch.log.DiskWatch;
 import io.tailwatch.log.ShardHash;
 import io.tailwatch.log.ShardedLog;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -78,6 +79,10 @@ final class SteppedCores {
 
     /** @param knownFrom for a cluster that succeeds another, and lacks the positions before that tick */
     SteppedCores(int servers, Schedule schedule, long seed, long heapBytes, OptionalLong knownFrom) {
+        this(servers, schedule, seed, heapBytes, knownFrom, Measure.SAME_TICK);
+    }
+
+    SteppedCores(int servers, Schedule schedule, long seed, long heapBytes, OptionalLong knownFrom, Measure measure) {
         time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
         network = new SteppedNetwork(time, servers);
         Origin origin = knownFrom.isPresent() ? new Origin("first", "first", List.of()) : null;
@@ -108,7 +113,7 @@ final class SteppedCores {
         traffic = new Traffic(ROADS.graph(), Scenario.STEADY, 600, QUERIES, seed);
         long[] riders = traffic.riders();
         queries = IntStream.range(0, QUERIES)
-                .mapToObj(id -> Query.of(id, riders[id], 10))
+                .mapToObj(id -> Query.of(id, riders[id], 10).by(measure))
                 .toList();
         time.advance(Duration.ofMillis(500));
         knownFrom.ifPresent(tick -> {

@@ -4,6 +4,7 @@ import static io.tailwatch.region.tick.SteppedCores.WINDOW;
 import static io.tailwatch.region.tick.SteppedCores.resultsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
@@ -12,7 +13,7 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster that lacks the positions before some tick is certain of nothing while a path could need one of those. */
 class UnknownPastTest {
@@ -20,10 +21,11 @@ class UnknownPastTest {
     private static final long FIRST_WHOLE = KNOWN_FROM + 2 * WINDOW - 2;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void resultsAreABestEffortUntilTheirWindowsAreWhole(boolean manual) {
-        SteppedCores cores = successor(manual ? Schedule.MANUAL : Schedule.WALL);
-        for (long tick = KNOWN_FROM; tick <= FIRST_WHOLE; tick++) {
+    @CsvSource({"false, SAME_TICK, 2", "true, SAME_TICK, 2", "false, TRAIL, 3", "true, TRAIL, 3"})
+    void resultsAreABestEffortUntilTheirWindowsAreWhole(boolean manual, Measure measure, long windows) {
+        SteppedCores cores = successor(manual ? Schedule.MANUAL : Schedule.WALL, measure);
+        long firstExact = KNOWN_FROM + windows * WINDOW - 2;
+        for (long tick = KNOWN_FROM; tick <= firstExact; tick++) {
             cores.advanceTo(Schedule.WALL.closeMillis(tick) - 600);
             cores.save(cores.positions(tick));
             cores.advanceTo(Schedule.WALL.closeMillis(tick));
@@ -34,20 +36,20 @@ class UnknownPastTest {
             TickResults unseen = cores.followUnseenRider(tick);
             cores.time.advance(Duration.ofMillis(300));
 
-            boolean whole = tick == FIRST_WHOLE;
+            boolean whole = tick == firstExact;
             assertThat(resultsOf(riders)).allSatisfy(result -> {
                 assertThat(result.status()).isEqualTo(whole ? Status.EXACT : Status.INCOMPLETE);
                 assertThat(result).matches(cores.answer(result.query(), result.tick())::sameAnswer);
             });
             assertThat(resultsOf(unseen))
                     .extracting(Result::status)
-                    .containsExactly(whole ? Status.NO_PATH : Status.INCOMPLETE);
+                    .containsExactly(tick >= FIRST_WHOLE ? Status.NO_PATH : Status.INCOMPLETE);
         }
     }
 
     @Test
     void aSilenceProvesNoRiderAbsentBeforeThat() {
-        SteppedCores cores = successor(Schedule.MANUAL);
+        SteppedCores cores = successor(Schedule.MANUAL, Measure.SAME_TICK);
         var _ = cores.gateway.queries().close(KNOWN_FROM + 1000);
         cores.time.advance(Duration.ofSeconds(2));
 
@@ -58,7 +60,7 @@ class UnknownPastTest {
         assertThat(resultsOf(after)).extracting(Result::status).containsExactly(Status.NO_PATH);
     }
 
-    private static SteppedCores successor(Schedule schedule) {
-        return new SteppedCores(3, schedule, 1, 4L << 30, OptionalLong.of(KNOWN_FROM));
+    private static SteppedCores successor(Schedule schedule, Measure measure) {
+        return new SteppedCores(3, schedule, 1, 4L << 30, OptionalLong.of(KNOWN_FROM), measure);
     }
 }

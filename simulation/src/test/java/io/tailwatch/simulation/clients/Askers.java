@@ -4,6 +4,7 @@ import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
 import io.tailwatch.faults.history.Replies;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.simulation.world.World;
 import java.util.ArrayList;
@@ -37,7 +38,15 @@ final class Askers {
 
     Query query(long id, String feed) {
         List<Long> exclude = world.chance(0.3) ? List.of(fleet.anyVehicle(), Fleet.spare(0)) : List.of();
-        return new Query(id, fleet.anyVehicle(), world.any(KS), feed, exclude, Query.AT_ONCE, Query.FOREVER);
+        return new Query(
+                id,
+                fleet.anyVehicle(),
+                world.any(KS),
+                feed,
+                exclude,
+                Query.AT_ONCE,
+                Query.FOREVER,
+                id % 3 == 1 ? Measure.TRAIL : Measure.SAME_TICK);
     }
 
     void addStanding(String feed, Subscriber.Habit followed) {

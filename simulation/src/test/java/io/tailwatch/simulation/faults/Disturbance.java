@@ -16,6 +16,9 @@ public final class Disturbance {
     /** Whether it excuses only results that are incomplete, and no refusal or delay. */
     public boolean isOfResultsOnly;
 
+    /** Of those, it excuses only trail queries'. */
+    public boolean isOfTrailsOnly;
+
     private final int server;
 
     Disturbance(String name, int server, long fromMs) {

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Watches for new generations. Each needs a cause, and excuses incomplete results for exactly 2W - 2 ticks. Only a
+ * Watches for new generations. Each needs a cause, and excuses incomplete results for exactly 2W - 2 ticks, or 3W - 2 for a trail. Only a
  * generation that is still lost when it is forgotten excuses an outcome that was never learnt.
  */
 public final class Successions {
@@ -104,7 +104,12 @@ public final class Successions {
         // A region spends the first tick on dropping the old generation's paths, even if the window is 1.
         warming.toMs = startOf(successor.firstTick() + Math.max(1, 2L * cluster.config.window() - 2));
         witness.disturbances.add(warming);
-        wholeFromMillis = Math.max(wholeFromMillis, warming.toMs);
+        var ofTrails = new Disturbance("a renewal", Disturbance.EVERY_SERVER, warming.toMs);
+        ofTrails.isOfResultsOnly = true;
+        ofTrails.isOfTrailsOnly = true;
+        ofTrails.toMs = startOf(successor.firstTick() + 3L * cluster.config.window() - 2);
+        witness.disturbances.add(ofTrails);
+        wholeFromMillis = Math.max(wholeFromMillis, ofTrails.toMs);
     }
 
     private long startOf(long tick) {

@@ -1,5 +1,6 @@
 package io.tailwatch.simulator.oracle;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -16,13 +17,24 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** Scores every live vehicle against the rider, slot by slot, with Dijkstra's distances. Thread-safe. */
 public final class Oracle {
     /** Bounds the memory of remembered searches, each of which has one distance a node. */
     private static final int REMEMBERED_DISTANCES = 8_000_000;
 
+    /** On a larger graph, the searches from a whole trail are too many to remember. */
+    private static final int FEW_NODES = 20_000;
+
     private record Match(long scoreDm, long vehicle, int column) {}
+
+    private record SameTick(Origin[] rider) implements Terms {
+        @Override
+        public long at(int slot, long point) {
+            return rider[slot].distanceTo(point);
+        }
+    }
 
     private static final Comparator<Match> BEST_FIRST =
             Comparator.comparingLong(Match::scoreDm).thenComparingLong(Match::vehicle);
@@ -44,14 +56,16 @@ public final class Oracle {
         recording.add(batch.tick(), batch.vehicles(), points);
     }
 
-    /** Frees older ticks. An answer for tick t needs those from t - 2W + 2, and throws if they are gone. */
+    /** Frees older ticks. An answer for tick t needs those from {@link Measure#oldestNeededBy}, and throws if they are gone. */
     public void forgetBefore(long tick) {
         recording.forgetBefore(tick);
     }
 
     /** The result at this tick, whatever ticks the query asks for. A long answer does not hold up {@link #add}. */
     public Result answer(Query query, long tick) {
-        return answer(query, tick, this::search);
+        return query.measure() == Measure.TRAIL && graph.nodeCount() > FEW_NODES
+                ? answer(query, tick, Measure.trailLimitDm(window))
+                : answer(query, tick, this::search);
     }
 
     /**
@@ -63,33 +77,37 @@ public final class Oracle {
     }
 
     private Result answer(Query query, long tick, Function<Integer, long[]> search) {
-        Recording.Excerpt past = recording.excerpt(tick - 2L * window + 2, tick, query.rider());
+        Recording.Excerpt past = recording.excerpt(query.measure().oldestNeededBy(tick, window), tick, query.rider());
         long[] path = new long[window];
         int rider = past.wantedColumn();
         if (rider < 0 || !fillPath(past, rider, path)) {
             return Result.noPath(query.id(), tick);
         }
         Map<Integer, long[]> riderSearches = new HashMap<>();
-        Origin[] origins = new Origin[window];
-        Arrays.setAll(
-                origins, slot -> new Origin(graph, path[slot], node -> riderSearches.computeIfAbsent(node, search)));
+        LongFunction<Origin> origin =
+                point -> new Origin(graph, point, node -> riderSearches.computeIfAbsent(node, search));
+        Terms terms = query.measure() == Measure.TRAIL
+                ? new TrailTerms(graph, window, past, origin)
+                : new SameTick(Arrays.stream(path).mapToObj(origin).toArray(Origin[]::new));
 
         Set<Long> excluded = new HashSet<>(query.exclude());
         TreeSet<Match> best = new TreeSet<>(BEST_FIRST);
         for (int column = 0; column < past.vehicles().length; column++) {
             long vehicle = past.vehicles()[column];
-            long limit = best.size() < query.k() ? Long.MAX_VALUE : best.last().scoreDm();
-            if (exceeds(past, column, origins, limit)
+            long limit = best.size() < query.k() ? terms.limitDm() : best.last().scoreDm();
+            if (exceeds(past, column, terms, limit)
                     || column == rider
                     || excluded.contains(vehicle)
                     || !fillPath(past, column, path)) {
                 continue;
             }
             long score = 0;
-            for (int slot = 0; slot < window; slot++) {
-                score += origins[slot].distanceTo(path[slot]);
+            for (int slot = 0; slot < window && score <= limit; slot++) {
+                score += terms.at(slot, path[slot]);
             }
-            best.add(new Match(score, vehicle, column));
+            if (score <= limit) {
+                best.add(new Match(score, vehicle, column));
+            }
             if (best.size() > query.k()) {
                 best.removeLast();
             }
@@ -99,15 +117,21 @@ public final class Oracle {
         int[] silences = best.stream()
                 .mapToInt(match -> silentTicks(past, match.column()))
                 .toArray();
-        return new Result(query.id(), tick, Status.EXACT, silentTicks(past, rider), vehicles, scores, silences);
+        int[] lags = terms instanceof TrailTerms trail
+                ? best.stream()
+                        .mapToInt(match ->
+                                trail.lagOf(past.point(tick - silentTicks(past, match.column()), match.column())))
+                        .toArray()
+                : new int[0];
+        return new Result(query.id(), tick, Status.EXACT, silentTicks(past, rider), vehicles, scores, silences, lags);
     }
 
     /** Whether the slots in which the vehicle reported already add up to more than the limit. The others only add to that. */
-    private boolean exceeds(Recording.Excerpt past, int column, Origin[] origins, long limit) {
+    private boolean exceeds(Recording.Excerpt past, int column, Terms terms, long limit) {
         long sum = 0;
         for (int age = 0; age < window && sum <= limit; age++) {
             long point = past.point(past.lastTick() - age, column);
-            sum += point == Point.NONE ? 0 : origins[window - 1 - age].distanceTo(point);
+            sum += point == Point.NONE ? 0 : terms.atLeast(window - 1 - age, point);
         }
         return sum > limit;
     }

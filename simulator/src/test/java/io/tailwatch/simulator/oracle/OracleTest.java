@@ -3,6 +3,7 @@ package io.tailwatch.simulator.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -41,6 +42,42 @@ class OracleTest {
         put(8, 5, STREET, 1000);
         put(11, 5, STREET, 0); // Not yet.
         assertThat(answer(10, 10)).isEqualTo("[3, 2, 5] [6, 102, 3000] silent 0");
+    }
+
+    @Test
+    void aTrailIsTheRidersLastWindowBeforeEachSlot() {
+        for (int tick = 0; tick <= 10; tick++) {
+            put(tick, RIDER, STREET, 100 * tick);
+            put(tick, 2, STREET, Math.max(0, 100 * (tick - 3))); // W behind.
+            put(tick, 3, STREET, Math.max(0, 100 * (tick - 4))); // One more.
+            put(tick, 4, STREET, Math.max(0, 100 * tick - 150)); // Between two places, of which the later counts.
+            put(tick, 5, STREET, 100 * tick + 1000); // At the limit.
+            put(tick, 6, STREET, 100 * tick + 1000 + tick / 10);
+        }
+        assertThat(trail(10)).isEqualTo("[2, 4, 3, 5] [0, 150, 300, 3000] lags [3, 1, 3, 0]");
+    }
+
+    @Test
+    void aTrailKeepsToTheCurrentTripAndCanNeedThreeWindows() {
+        put(3, RIDER, STREET, 500); // t - 3W + 2, for t = 10.
+        put(6, RIDER, STREET, 0);
+        put(9, RIDER, STREET, 0);
+        put(10, 2, STREET, 500);
+        assertThat(trail(10)).isEqualTo("[2] [1000] lags [0]");
+        put(13, RIDER, STREET, 700); // W + 1 after the last: a new trip.
+        put(13, 3, STREET, 0);
+        assertThat(trail(13)).isEqualTo("[3] [2100] lags [0]");
+        oracle.forgetBefore(4);
+        assertThatThrownBy(() -> trail(10)).isInstanceOf(IllegalStateException.class);
+    }
+
+    private String trail(long tick) {
+        Result result = oracle.answer(Query.of(0, RIDER, 10).by(Measure.TRAIL), tick);
+        return "%s %s lags %s"
+                .formatted(
+                        Arrays.toString(result.vehicles()),
+                        Arrays.toString(result.scoresDm()),
+                        Arrays.toString(result.lagTicks()));
     }
 
     @Test

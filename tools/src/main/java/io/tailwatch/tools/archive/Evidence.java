@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
@@ -42,8 +43,8 @@ final class Evidence {
         }
     }
 
-    static Evidence forResults(Archive archive, ArchiveFolder folder, Run ticks) throws IOException {
-        Run needed = new Run(folder.origin().oldestNeededBy(ticks.first()), ticks.last());
+    static Evidence forResults(Archive archive, ArchiveFolder folder, Run ticks, Measure measure) throws IOException {
+        Run needed = new Run(folder.origin().oldestNeededBy(ticks.first(), measure), ticks.last());
         Evidence evidence = new Evidence(archive, folder, needed, needed);
         Optional<Run> stop = evidence.holdings.firstUnseenStop(ticks.first(), ticks.last());
         if (stop.isPresent()) {

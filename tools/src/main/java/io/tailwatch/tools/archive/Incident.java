@@ -2,6 +2,7 @@ package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.EarlierRoads;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -21,7 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** One query's results over some ticks, worked out again from an archive by scoring every vehicle. */
 public final class Incident {
-    /** A stretch of ticks that is scored on a thread of its own also reads two windows before it, so it is no shorter. */
+    /** A stretch of ticks that is scored on a thread of its own also reads two or three windows before it, so it is no shorter. */
     private static final long LEAST_WINDOWS_A_STRETCH = 8;
 
     /** A generous share of the heap for each byte of a file, at 8 bytes a slot against about one a position. */
@@ -89,10 +90,12 @@ public final class Incident {
         return results;
     }
 
-    private static List<Run> stretches(Part part, Run all) throws IOException {
+    private List<Run> stretches(Part part, Run all) throws IOException {
         int window = part.origin().window();
-        long heapEach =
-                HEAP_PER_FILE_BYTE * part.evidence().bytesOfAFileEach(all) * Math.ceilDiv(window, Series.TICKS_A_FILE);
+        int heldTicks = query.measure() == Measure.TRAIL ? 3 * window : window;
+        long heapEach = HEAP_PER_FILE_BYTE
+                * part.evidence().bytesOfAFileEach(all)
+                * Math.ceilDiv(heldTicks, Series.TICKS_A_FILE);
         int most = Math.clamp(
                 Runtime.getRuntime().maxMemory() / heapEach,
                 1,
@@ -107,9 +110,12 @@ public final class Incident {
     }
 
     private List<Result> results(Part part, Run stretch, Runnable afterEach) throws IOException {
-        RunningScores scores = new RunningScores(part.graph(), part.origin().window(), query);
+        int window = part.origin().window();
+        Scorer scores = query.measure() == Measure.TRAIL
+                ? new TrailScorer(part.graph(), window, query)
+                : new RunningScores(part.graph(), window, query);
         List<Result> results = new ArrayList<>();
-        part.evidence().read(part.origin().oldestNeededBy(stretch.first()), stretch.last(), tick -> {
+        part.evidence().read(part.origin().oldestNeededBy(stretch.first(), query.measure()), stretch.last(), tick -> {
             scores.add(tick);
             if (tick.tick() >= stretch.first()) {
                 results.add(scores.result());

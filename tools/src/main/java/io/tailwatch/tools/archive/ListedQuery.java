@@ -1,6 +1,8 @@
 package io.tailwatch.tools.archive;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;
@@ -13,6 +15,7 @@ record ListedQuery(
         long query,
         long rider,
         int k,
+        @Nullable String measure,
         String feed,
         List<Long> exclude,
         @Nullable Long fromTick,
@@ -29,7 +32,11 @@ record ListedQuery(
                         feed,
                         exclude,
                         Objects.requireNonNullElse(fromTick, Query.AT_ONCE),
-                        Objects.requireNonNullElse(untilTick, Query.FOREVER)),
+                        Objects.requireNonNullElse(untilTick, Query.FOREVER),
+                        Measure.named(measure)
+                                .orElseThrow(() -> new BadInputException(
+                                        "query %d has the measure %s, which this release does not know"
+                                                .formatted(query, measure)))),
                 Objects.requireNonNull(firstTick),
                 Objects.requireNonNullElse(lastTick, Query.FOREVER));
     }

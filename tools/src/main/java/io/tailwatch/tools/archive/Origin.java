@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.LogDescription.Limit;
 import java.util.Objects;
@@ -77,8 +78,7 @@ record Origin(
                 && Objects.equals(firstTick, log.tenure().firstTick());
     }
 
-    /** A slot of the path at tick t can need a position from t - 2W + 2. */
-    long oldestNeededBy(long tick) {
-        return Math.max(0, tick - 2L * window + 2);
+    long oldestNeededBy(long tick, Measure measure) {
+        return Math.max(0, measure.oldestNeededBy(tick, window));
     }
 }

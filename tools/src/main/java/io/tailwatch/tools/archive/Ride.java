@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.tools.archive.TickRanges.Run;
@@ -72,7 +73,7 @@ record Ride(Query query, List<Leg> legs) {
         Run ticks = new Run(
                 Math.max(asked.first(), life.firstTick()),
                 Math.min(asked.last(), Math.max(life.lastTick(), seen.span().last())));
-        List<Leg> legs = legs(archive, serving, ticks);
+        List<Leg> legs = legs(archive, serving, ticks, life.query().measure());
         List<Run> unseen =
                 TickRanges.of(ticks.first(), ticks.last()).without(seen).runs();
         if (!unseen.isEmpty()) {
@@ -128,7 +129,8 @@ record Ride(Query query, List<Leg> legs) {
     }
 
     /** A tick that no history has is asked of the one before, which then says what it lacks. */
-    private static List<Leg> legs(Archive archive, List<Served> serving, Run ticks) throws IOException {
+    private static List<Leg> legs(Archive archive, List<Served> serving, Run ticks, Measure measure)
+            throws IOException {
         List<Leg> legs = new ArrayList<>();
         long first = ticks.first();
         for (int i = 0; i < serving.size() && first <= ticks.last(); i++) {
@@ -148,7 +150,7 @@ record Ride(Query query, List<Leg> legs) {
                 throw new BadInputException("%s is missing %s, which history %d did not serve"
                         .formatted(archive.path(), others.getFirst(), served.number()));
             }
-            legs.add(new Leg(served.folder(), leg, Evidence.forResults(archive, served.folder(), leg)));
+            legs.add(new Leg(served.folder(), leg, Evidence.forResults(archive, served.folder(), leg, measure)));
             first = last + 1;
         }
         return legs;

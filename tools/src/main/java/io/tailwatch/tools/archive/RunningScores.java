@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Every vehicle's score for one query, tick after tick. When two paths both move on by a tick, their score loses one
  * term and gains one, so a tick costs two distances a vehicle. The oracle takes about ten times as long for a tick.
  */
-final class RunningScores {
+final class RunningScores implements Scorer {
     /** Bounds the memory of remembered searches, each of which has one distance a node. */
     private static final int REMEMBERED_DISTANCES = 4_000_000;
 
@@ -60,8 +60,8 @@ final class RunningScores {
         columnOf.defaultReturnValue(-1);
     }
 
-    /** Ticks must come in order, with none left out. */
-    void add(PositionBatch batch) {
+    @Override
+    public void add(PositionBatch batch) {
         tick = batch.tick();
         long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
         int[] known = new int[batch.size()];
@@ -128,8 +128,8 @@ final class RunningScores {
         return tick - reportedAt[column] < window;
     }
 
-    /** The result of the last tick that was added. */
-    Result result() {
+    @Override
+    public Result result() {
         int riderColumn = columnOf.get(query.rider());
         if (riderColumn < 0) {
             return Result.noPath(query.id(), tick);

@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.client.ShardStream;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.ShardTick;
@@ -46,7 +47,8 @@ final class ShardFollower {
         long last = Math.max(series.lastTick(true).orElse(-1), heldThrough);
         last = awaited.runs().stream().mapToLong(Run::last).reduce(last, Math::max);
         Origin origin = folder.origin();
-        next = Math.max(last + 1, Math.max(origin.knownFrom(), origin.oldestNeededBy(origin.firstTick())));
+        next = Math.max(
+                last + 1, Math.max(origin.knownFrom(), origin.oldestNeededBy(origin.firstTick(), Measure.TRAIL)));
         hasBegun = last >= 0 || shared.succeedsAnother();
     }
 

@@ -63,7 +63,8 @@ record Retiming(long oldMillis, long newMillis, long shift, long fixedThrough, l
                 query.feed(),
                 query.exclude(),
                 query.fromTick() == Query.AT_ONCE ? Query.AT_ONCE : first(query.fromTick()),
-                last(query.untilTick()));
+                last(query.untilTick()),
+                query.measure());
     }
 
     private long first(long tick) {

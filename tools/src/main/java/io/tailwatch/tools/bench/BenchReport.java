@@ -1,5 +1,6 @@
 package io.tailwatch.tools.bench;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
 import io.tailwatch.tools.Faults;
@@ -58,9 +59,10 @@ final class BenchReport {
         List<String> lines = new ArrayList<>();
         lines.add(line(
                 "Load",
-                "%,d vehicles, %,d queries, k = %d, %s, seed %d; %d ticks after %d of warm-up",
+                "%,d vehicles, %,d %squeries, k = %d, %s, seed %d; %d ticks after %d of warm-up",
                 workload.vehicles(),
                 workload.queries(),
+                workload.measure() == Measure.TRAIL ? "trail " : "",
                 workload.k(),
                 nameOf(workload.scenario()),
                 workload.seed(),

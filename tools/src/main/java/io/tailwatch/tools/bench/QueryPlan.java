@@ -114,7 +114,8 @@ final class QueryPlan {
                 "bench-" + firstTick + "-" + feed,
                 List.of(),
                 from,
-                firstTick + ride.until()));
+                firstTick + ride.until(),
+                workload.measure()));
         rides.add(ride);
     }
 

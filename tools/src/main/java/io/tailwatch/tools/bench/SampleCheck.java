@@ -1,5 +1,6 @@
 package io.tailwatch.tools.bench;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Compares some of a run's results with the oracle's, over the run's traffic generated again. */
 final class SampleCheck {
-    private record Match(long scoreDm, long vehicle, int silentTicks) {}
+    private record Match(long scoreDm, long vehicle, int silentTicks, int lagTicks) {}
 
     /** How many ticks the answers may fall behind the traffic. The oracle keeps that many more. */
     private static final int LAG_TICKS = 20;
@@ -40,6 +41,7 @@ final class SampleCheck {
     /** Generating, storing and answering overlap. {@code traffic} must be new, and seeded as the run's was. */
     void run(List<Result> samples, PartTraffic traffic, SentPositions sent) {
         Map<Long, List<Result>> byTick = samples.stream().collect(Collectors.groupingBy(Result::tick));
+        Measure longest = Measure.longestOf(plan.queries());
         long lastTick = samples.stream().mapToLong(Result::tick).max().orElse(plan.firstTick() - 1);
         CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
         CompletableFuture<Void> storedEarlier = stored;
@@ -54,7 +56,7 @@ final class SampleCheck {
                 }
                 stored = CompletableFuture.allOf(stored, CompletableFuture.runAsync(() -> {
                     oracle.add(sent.accepted(positions));
-                    oracle.forgetBefore(positions.tick() - LAG_TICKS - 2L * window);
+                    oracle.forgetBefore(longest.oldestNeededBy(positions.tick() - LAG_TICKS, window) - 2);
                 }));
                 List<Result> due = byTick.getOrDefault(tick, List.of());
                 answering.add(stored.thenRunAsync(() -> due.parallelStream().forEach(this::compare)));
@@ -70,7 +72,7 @@ final class SampleCheck {
                 ? oracle.answer(query, result.tick(), result.scoresDm()[query.k() - 1])
                 : oracle.answer(query, result.tick());
         boolean rightStatus = result.status() == expected.status() || result.status() == Status.LATE;
-        if (!rightStatus || !result.sameAnswer(withOtherParts(expected, result, query.k()))) {
+        if (!rightStatus || !result.sameAnswer(withOtherParts(expected, result, query))) {
             faults.add(() -> "got " + result + ", but the oracle has " + expected);
         }
     }
@@ -79,12 +81,12 @@ final class SampleCheck {
      * The best k of the oracle's matches and of those that the result claims among other parts' vehicles. If that is the
      * result in every part, then each match has been scored by its own part, and no part has a better one left out.
      */
-    private Result withOtherParts(Result own, Result claimed, int k) {
+    private Result withOtherParts(Result own, Result claimed, Query query) {
         List<Match> best = Stream.concat(
                         matches(own),
                         matches(claimed).filter(match -> !plan.part().sends(match.vehicle())))
                 .sorted(Comparator.comparingLong(Match::scoreDm).thenComparingLong(Match::vehicle))
-                .limit(k)
+                .limit(query.k())
                 .toList();
         return new Result(
                 own.query(),
@@ -93,11 +95,18 @@ final class SampleCheck {
                 own.riderSilentTicks(),
                 best.stream().mapToLong(Match::vehicle).toArray(),
                 best.stream().mapToLong(Match::scoreDm).toArray(),
-                best.stream().mapToInt(Match::silentTicks).toArray());
+                best.stream().mapToInt(Match::silentTicks).toArray(),
+                query.measure() == Measure.TRAIL
+                        ? best.stream().mapToInt(Match::lagTicks).toArray()
+                        : new int[0]);
     }
 
     private static Stream<Match> matches(Result result) {
         return IntStream.range(0, result.vehicles().length)
-                .mapToObj(i -> new Match(result.scoresDm()[i], result.vehicles()[i], result.silentTicks()[i]));
+                .mapToObj(i -> new Match(
+                        result.scoresDm()[i],
+                        result.vehicles()[i],
+                        result.silentTicks()[i],
+                        result.hasLags() ? result.lagTicks()[i] : -1));
     }
 }

@@ -1,6 +1,7 @@
 package io.tailwatch.tools.bench;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.roads.RoadGraph;
@@ -19,6 +20,7 @@ import io.tailwatch.tools.ClusterSettings;
  * @param mobileDelay whether batches are held up as a mobile network would
  * @param samples results to compare with the oracle
  * @param part the share of the vehicles and queries that this machine sends
+ * @param measure that of every query
  */
 public record Workload(
         Scenario scenario,
@@ -37,7 +39,8 @@ public record Workload(
         int surgeCity,
         boolean mobileDelay,
         int samples,
-        Part part) {
+        Part part,
+        Measure measure) {
     public static final int ANY_CITY = 0;
 
     public Workload {

@@ -1,5 +1,6 @@
 package io.tailwatch.tools.recording;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.WholeNumbers;
 import io.tailwatch.roads.csv.CsvTable;
@@ -14,7 +15,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** {@code queries.csv}: {@code query,rider,k,from_tick,until_tick}, and optionally {@code exclude}. */
+/** {@code queries.csv}: {@code query,rider,k,from_tick,until_tick}, and optionally {@code exclude} and {@code measure}. */
 public final class QueriesFile {
     private QueriesFile() {}
 
@@ -29,6 +30,7 @@ public final class QueriesFile {
             int until = table.column("until_tick");
             // A column that is nearly so named must not be passed over: the rider's own taxi would lead the list.
             int exclude = table.hasNameWith("exclu") ? table.column("exclude") : -1;
+            int measure = table.hasNameWith("measur") ? table.column("measure") : -1;
             while (table.next()) {
                 long fromTick = table.tick(from, 0, Positions.MAX_TICK);
                 Query query = new Query(
@@ -38,7 +40,11 @@ public final class QueriesFile {
                         Query.DEFAULT_FEED,
                         exclude < 0 ? List.of() : excluded(table, exclude),
                         fromTick,
-                        table.tick(until, fromTick, Positions.MAX_TICK));
+                        table.tick(until, fromTick, Positions.MAX_TICK),
+                        measure < 0
+                                ? Measure.SAME_TICK
+                                : Measure.named(table.text(measure))
+                                        .orElseThrow(() -> table.badField(measure, Measure.CHOICES)));
                 Query earlier = byId.putIfAbsent(query.id(), query);
                 if (earlier != null && !earlier.equals(query)) {
                     throw table.error("query " + query.id() + " is on an earlier line too, with other values");
@@ -70,10 +76,12 @@ public final class QueriesFile {
         try (Writer out = Files.newBufferedWriter(file)) {
             boolean excludes =
                     queries.stream().anyMatch(query -> !query.exclude().isEmpty());
-            out.write("query,rider,k,from_tick,until_tick" + (excludes ? ",exclude\n" : "\n"));
+            boolean measures = queries.stream().anyMatch(query -> query.measure() != Measure.SAME_TICK);
+            out.write("query,rider,k,from_tick,until_tick" + (measures ? ",measure" : "")
+                    + (excludes ? ",exclude\n" : "\n"));
             for (Query query : queries) {
                 out.write(query.id() + "," + query.rider() + "," + query.k() + "," + query.fromTick() + ","
-                        + query.untilTick() + (excludes ? "," : ""));
+                        + query.untilTick() + (measures ? "," + query.measure().label() : "") + (excludes ? "," : ""));
                 out.write(query.exclude().stream().map(String::valueOf).collect(Collectors.joining(" ", "", "\n")));
             }
         }

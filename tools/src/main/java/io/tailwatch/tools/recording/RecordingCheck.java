@@ -171,18 +171,22 @@ public final class RecordingCheck {
         return tick % 60 == 0 || tick % 100 == 0 || tick % 128 == 0;
     }
 
-    /** A slot of a query's first tick can need a position from two windows before it. */
+    /** A slot of a query's first tick can need a position from two windows before it, or three for a trail. */
     private Optional<String> gap() {
         return queries.stream()
-                .flatMap(query -> positions.gapIn(query.fromTick() - 2L * window + 2, query.untilTick()).stream()
+                .flatMap(query -> positions.gapIn(oldestNeededBy(query), query.untilTick()).stream()
                         .map(gap ->
                                 "%s, and query %d needs them. The file is an export, which ends every tick with an empty batch: export from=%d&until=%d"
                                         .formatted(
                                                 gap,
                                                 query.id(),
-                                                Math.max(0, query.fromTick() - 2L * window + 2),
+                                                Math.max(0, oldestNeededBy(query)),
                                                 query.untilTick())))
                 .findFirst();
+    }
+
+    private long oldestNeededBy(Query query) {
+        return query.measure().oldestNeededBy(query.fromTick(), window);
     }
 
     /** Speeds miss these, as only one step in sixty is wrong. Read as a clock, that step is like the others. */

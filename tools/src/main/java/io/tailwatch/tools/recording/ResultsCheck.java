@@ -2,6 +2,7 @@ package io.tailwatch.tools.recording;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.Json;
@@ -75,12 +76,13 @@ public final class ResultsCheck {
     }
 
     private void compare(Oracle oracle, int window, Positions positions, List<Query> queries) throws IOException {
+        Measure longest = Measure.longestOf(queries);
         Timeline timeline = new Timeline(positions.ticks(), queries);
         try (Progress progress = new Progress("Checking", timeline.size())) {
             long done = 0;
             for (long tick = timeline.first(); tick != Timeline.END; tick = timeline.after(tick)) {
                 oracle.add(positions.read(tick));
-                oracle.forgetBefore(tick - 2L * window);
+                oracle.forgetBefore(longest.oldestNeededBy(tick, window));
                 compareTick(oracle, tick, queries);
                 progress.at(++done);
             }
@@ -119,7 +121,8 @@ public final class ResultsCheck {
                         actual.riderSilentTicks(),
                         actual.vehicles(),
                         actual.scoresDm(),
-                        expected.silentTicks())
+                        expected.silentTicks(),
+                        actual.lagTicks())
                 : actual;
     }
 }

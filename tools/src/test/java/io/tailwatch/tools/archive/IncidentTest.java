@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.simulator.oracle.Oracle;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -107,6 +108,24 @@ class IncidentTest {
                         .toList());
         assertThat(features.get(0).at("/geometry/coordinates"))
                 .hasSameSizeAs(features.get(0).at("/properties/ticks"));
+    }
+
+    @Test
+    void aTrailQueryKeepsItsMeasureAndNeedsThreeWindows() throws IOException {
+        ListedQuery listed = new ListedQuery(7, 5, 3, "trail", "app", List.of(0L), null, null, 0L, null);
+        write(100, 299, listed);
+        int first = 100 + 3 * WINDOW - 2;
+        assertThatThrownBy(() -> incident(first - 1, 299)).hasMessageContaining("missing tick 99,");
+
+        Oracle oracle = new Oracle(town.graph(), WINDOW);
+        LongStream.range(0, 300).mapToObj(Town::traffic).forEach(oracle::add);
+        assertThat(incident(first, 299).results())
+                .anyMatch(Result::hasLags)
+                .map(Result::toString)
+                .isEqualTo(LongStream.range(first, 300)
+                        .mapToObj(tick ->
+                                oracle.answer(listed.standing().query(), tick).toString())
+                        .toList());
     }
 
     @Test

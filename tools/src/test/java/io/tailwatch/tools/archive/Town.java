@@ -33,7 +33,7 @@ record Town(RoadGraph graph, Path folder, String fingerprint) {
     }
 
     static ListedQuery query(long rider, long firstTick, Long lastTick) {
-        return new ListedQuery(7, rider, 3, "app", List.of(0L), null, null, firstTick, lastTick);
+        return new ListedQuery(7, rider, 3, null, "app", List.of(0L), null, null, firstTick, lastTick);
     }
 
     /** The oracle's results, as text. */

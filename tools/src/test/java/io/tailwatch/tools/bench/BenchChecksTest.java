@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.client.Receipt;
 import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
@@ -46,7 +47,8 @@ class BenchChecksTest {
             Workload.ANY_CITY,
             false,
             32,
-            Part.WHOLE);
+            Part.WHOLE,
+            Measure.SAME_TICK);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();
@@ -141,7 +143,8 @@ class BenchChecksTest {
                 Workload.ANY_CITY,
                 false,
                 12,
-                Part.WHOLE);
+                Part.WHOLE,
+                Measure.SAME_TICK);
         QueryPlan wide = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Samples samples = new Samples(wide, workload.samples(), 1);
         List<Tally> tallies = Stream.generate(Tally::new).limit(300).toList();
@@ -185,7 +188,8 @@ class BenchChecksTest {
                 Workload.ANY_CITY,
                 false,
                 0,
-                Part.WHOLE);
+                Part.WHOLE,
+                Measure.SAME_TICK);
         QueryPlan surging = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Surge surge = new Surge(surging);
         List<Query> own = surging.queries().stream()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.roads.RoadGraph;
@@ -39,7 +40,8 @@ class CitySharesTest {
                 surgeCity,
                 false,
                 0,
-                Part.WHOLE);
+                Part.WHOLE,
+                Measure.SAME_TICK);
         return new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
     }
 

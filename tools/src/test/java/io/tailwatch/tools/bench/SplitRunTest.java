@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -44,7 +45,8 @@ class SplitRunTest {
                 Workload.ANY_CITY,
                 false,
                 64,
-                new Part(index, PARTS, 1));
+                new Part(index, PARTS, 1),
+                Measure.SAME_TICK);
     }
 
     /** The faults that one part finds in a cluster which does this to the last part's positions. */

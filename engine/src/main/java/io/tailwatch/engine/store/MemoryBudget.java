@@ -1,4 +1,4 @@
-package io.tailwatch.engine.search;
+package io.tailwatch.engine.store;
 
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -6,16 +6,16 @@ import java.util.concurrent.atomic.AtomicLong;
  * The heap that all of a region's queries may keep between ticks. What they keep only saves time, so a query for which
  * there is no room keeps nothing and is searched from the start. Thread-safe.
  */
-final class MemoryBudget {
+public final class MemoryBudget {
     private final AtomicLong used = new AtomicLong();
     private volatile long limit;
 
-    MemoryBudget(long limit) {
+    public MemoryBudget(long limit) {
         this.limit = limit;
     }
 
     /** If more is in use, queries give it up as they are next searched. */
-    void setLimit(long bytes) {
+    public void setLimit(long bytes) {
         limit = bytes;
     }
 
@@ -23,7 +23,7 @@ final class MemoryBudget {
      * Changes what one query holds, and says whether it may keep that. If not, it now holds nothing. The last quarter is
      * for queries of the usual size, so a crowd of large ones gives way to them.
      */
-    boolean resize(long held, long wanted, boolean usual) {
+    public boolean resize(long held, long wanted, boolean usual) {
         long total = wanted == held ? used.get() : used.addAndGet(wanted - held);
         long most = limit;
         if (wanted == 0 || total <= (usual ? most : most - most / 4)) {
@@ -33,7 +33,7 @@ final class MemoryBudget {
         return false;
     }
 
-    long used() {
+    public long used() {
         return used.get();
     }
 }

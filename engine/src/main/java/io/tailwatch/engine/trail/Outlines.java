@@ -1,0 +1,193 @@
+package io.tailwatch.engine.trail;
+
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.Plane;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Some paths' <em>outlines</em>, in order of place. An outline is a box round each block of the key, in units that fit 16 bits.
+ * A path's <em>centre</em> is its mean place over the key, and it is a <em>stray</em> if it has a key point far from that. Immutable.
+ */
+final class Outlines {
+    /** On either axis. */
+    private static final int STRAY_DM = 6000;
+
+    /** A row is 2^this decimetres high, or one unit if that is more. */
+    private static final int ROW_BITS = 10;
+
+    private static final int SIDES = 4;
+    private static final int BATCH = 2048;
+
+    // An entry is: whether it is a stray, its centre's row, its centre's x in units, and its slot.
+    private static final int X_SHIFT = PathStore.SLOT_BITS;
+    private static final int ROW_SHIFT = X_SHIFT + Character.SIZE;
+    private static final long STRAY = 1L << (ROW_SHIFT + Character.SIZE);
+    private static final long SLOT_MASK = (1L << X_SHIFT) - 1;
+
+    interface Visitor {
+        void accept(int slot, int floorDm);
+    }
+
+    /** Of {@link PathStore#loads}. A slot that was given a path since then has another one. */
+    final long load;
+
+    private final Key key;
+    private final int side;
+    private final int unitShift;
+    private final int rowShift;
+    private final long[] entries;
+
+    /** For each entry, each block's west, east, south and north. */
+    private final char[] boxes;
+
+    Outlines(int[] slots, Key key, PathStore paths, Plane plane, Workers workers) {
+        this.key = key;
+        load = paths.loads();
+        side = plane.side();
+        unitShift = Math.max(0, Integer.numberOfTrailingZeros(side) - Character.SIZE);
+        rowShift = Math.max(unitShift, ROW_BITS);
+        int size = SIDES * key.blocks();
+        char[] unsorted = new char[Math.multiplyExact(slots.length, size)];
+        entries = new long[slots.length];
+        workers.inBatches(slots.length, BATCH, (from, to) -> {
+            long[] points = new long[key.ticks()];
+            long[] places = new long[key.ticks()];
+            for (int i = from; i < to; i++) {
+                paths.copy(slots[i], key.firstSlotAt(paths.tick()), points.length, points, 0);
+                plane.locate(points, points.length, places);
+                entries[i] = draw(places, unsorted, i * size) | i;
+            }
+        });
+        Arrays.sort(entries);
+        boxes = new char[unsorted.length];
+        workers.inBatches(slots.length, BATCH, (from, to) -> {
+            for (int at = from; at < to; at++) {
+                int i = (int) (entries[at] & SLOT_MASK);
+                System.arraycopy(unsorted, i * size, boxes, at * size, size);
+                entries[at] += slots[i] - i;
+            }
+        });
+    }
+
+    /** Writes a path's boxes, and gives its entry without the slot. */
+    private long draw(long[] places, char[] out, int start) {
+        long sumX = 0;
+        long sumY = 0;
+        Box whole = Box.of(Plane.x(places[0]), Plane.y(places[0]));
+        for (int block = 0, at = start; block < key.blocks(); block++) {
+            int west = Integer.MAX_VALUE;
+            int east = 0;
+            int south = Integer.MAX_VALUE;
+            int north = 0;
+            for (int i = block * key.blockTicks(); i < (block + 1) * key.blockTicks(); i++) {
+                int x = Plane.x(places[i]);
+                int y = Plane.y(places[i]);
+                sumX += x;
+                sumY += y;
+                west = Math.min(west, x);
+                east = Math.max(east, x);
+                south = Math.min(south, y);
+                north = Math.max(north, y);
+            }
+            out[at++] = (char) (west >> unitShift);
+            out[at++] = (char) (east >> unitShift);
+            out[at++] = (char) (south >> unitShift);
+            out[at++] = (char) (north >> unitShift);
+            whole = whole.with(new Box(west, east, south, north));
+        }
+        int x = (int) (sumX / places.length);
+        int y = (int) (sumY / places.length);
+        int farthest =
+                Math.max(Math.max(x - whole.west(), whole.east() - x), Math.max(y - whole.south(), whole.north() - y));
+        return (farthest > STRAY_DM ? STRAY : 0) | entryAt(y >> rowShift, x >> unitShift);
+    }
+
+    private static long entryAt(int row, int x) {
+        return (long) row << ROW_SHIFT | (long) x << X_SHIFT;
+    }
+
+    /**
+     * Visits, once each, every path whose key can add up to at most the guard, with a floor for that sum.
+     *
+     * <p>Any such path has its centre in the corridor's {@link Corridor#hull hull}. It also has a key point within the mean term of some
+     * place of the trail. So unless it is a stray, its centre is within that and {@link #STRAY_DM} of one of the corridor's parts.
+     */
+    void visit(Corridor corridor, int guardDm, Visitor visitor) {
+        int meanDm = guardDm / key.ticks();
+        Box hull = corridor.hull(meanDm);
+        scan(STRAY, inUnits(hull), List.of(), corridor, guardDm, visitor);
+        List<Box> done = new ArrayList<>();
+        for (Box part : corridor.parts()) {
+            Box near = inUnits(part.widenedBy(meanDm + STRAY_DM).within(hull));
+            scan(0, near, done, corridor, guardDm, visitor);
+            done.add(near);
+        }
+    }
+
+    /** With y in rows. */
+    private Box inUnits(Box box) {
+        Box inside = box.within(new Box(0, side - 1, 0, side - 1));
+        return new Box(
+                inside.west() >> unitShift,
+                inside.east() >> unitShift,
+                inside.south() >> rowShift,
+                inside.north() >> rowShift);
+    }
+
+    private void scan(long kind, Box box, List<Box> done, Corridor corridor, int guardDm, Visitor visitor) {
+        if (box.west() > box.east() || box.south() > box.north()) {
+            return;
+        }
+        long last = kind | entryAt(box.north(), box.east()) | SLOT_MASK;
+        int at = firstFrom(kind | entryAt(box.south(), box.west()), 0);
+        while (at < entries.length && entries[at] <= last) {
+            int row = (char) (entries[at] >> ROW_SHIFT);
+            int x = (char) (entries[at] >> X_SHIFT);
+            if (x < box.west() || x > box.east()) {
+                at = firstFrom(kind + entryAt(x < box.west() ? row : row + 1, box.west()), at);
+                continue;
+            }
+            long floorDm = anyHolds(done, x, row) ? Long.MAX_VALUE : floor(at, corridor, guardDm);
+            if (floorDm <= guardDm) {
+                visitor.accept((int) (entries[at] & SLOT_MASK), (int) floorDm);
+            }
+            at++;
+        }
+    }
+
+    private static boolean anyHolds(List<Box> boxes, int x, int row) {
+        for (int i = 0; i < boxes.size(); i++) {
+            if (boxes.get(i).holds(x, row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int firstFrom(long entry, int from) {
+        int found = Arrays.binarySearch(entries, from, entries.length, entry);
+        return found >= 0 ? found : ~found;
+    }
+
+    /** Each term of a block is at least the gap between the block's box, rounded outwards, and the trail. It stops once past the guard. */
+    private long floor(int entry, Corridor corridor, int guardDm) {
+        int rest = (1 << unitShift) - 1;
+        long sum = 0;
+        // The ends of a path are the likeliest to be far from the trail.
+        for (int i = 0; i < key.blocks() && sum <= guardDm; i++) {
+            int block = i % 2 == 0 ? i / 2 : key.blocks() - 1 - i / 2;
+            int at = (entry * key.blocks() + block) * SIDES;
+            sum += (long) key.blockTicks()
+                    * corridor.gap(
+                            block,
+                            boxes[at] << unitShift,
+                            boxes[at + 1] << unitShift | rest,
+                            boxes[at + 2] << unitShift,
+                            boxes[at + 3] << unitShift | rest);
+        }
+        return sum;
+    }
+}

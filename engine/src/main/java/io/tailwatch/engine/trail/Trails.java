@@ -1,0 +1,111 @@
+package io.tailwatch.engine.trail;
+
+import io.tailwatch.engine.Watch;
+import io.tailwatch.engine.store.MemoryBudget;
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Ranking;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region's trail searches. It has an index only from the first search until there has been none for a while, so it costs a
+ * region without trail queries nothing. Its owner keeps changing and reading apart, as for any {@link io.tailwatch.engine.Engine}.
+ */
+public final class Trails {
+    private static final int IDLE_TICKS = 60;
+
+    /** One thread's means of searching. */
+    record Desk(Trail trail, Ranking ranking, int[] terms, List<Candidate> waiting) {}
+
+    final MemoryBudget budget;
+    private final RoadIndex roads;
+    private final PathStore paths;
+    private final Set<TrailWatch> watches = Collections.synchronizedSet(new LinkedHashSet<>());
+
+    /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
+    private final Map<Thread, Desk> desks = new ConcurrentHashMap<>();
+
+    private @Nullable TrailIndex index;
+    private long searchedTick;
+
+    public Trails(RoadIndex roads, PathStore paths, MemoryBudget budget) {
+        this.roads = roads;
+        this.paths = paths;
+        this.budget = budget;
+    }
+
+    /** See {@link io.tailwatch.engine.Engine#watchTrail}. */
+    public Watch watch(int k, long[] leftOut) {
+        TrailWatch watch = new TrailWatch(this, paths, k, leftOut);
+        watches.add(watch);
+        return watch;
+    }
+
+    /** Call it at the end of every load, with the slots that it added. */
+    public void loaded(IntArrayList added, Workers workers) {
+        if (index != null && Math.abs(paths.tick() - searchedTick) > IDLE_TICKS) {
+            index = null;
+            desks.clear();
+            List.copyOf(watches).forEach(TrailWatch::release);
+        }
+        if (index != null) {
+            index.loaded(added, workers);
+        }
+    }
+
+    /** If the key ends with this tick, it takes the next one now, so that no result waits for that. */
+    public void plan(Workers workers, BooleanSupplier hurry) {
+        TrailIndex current = index;
+        if (current == null
+                || current.key().servesAt(paths.tick() + 1)
+                || current.key().lastTick() == paths.tick()
+                || hurry.getAsBoolean()) {
+            return;
+        }
+        desks.keySet().removeIf(thread -> !thread.isAlive());
+        current.renew(workers);
+        workers.forEach(List.copyOf(watches), watch -> {
+            if (!hurry.getAsBoolean()) {
+                watch.plan(current);
+            }
+        });
+    }
+
+    /** Adds its searches' CPU nanoseconds a tick to the slots' costs. */
+    public void charge(float[] costs) {
+        List.copyOf(watches).forEach(watch -> watch.charge(costs));
+    }
+
+    /** For a search. */
+    synchronized TrailIndex index() {
+        searchedTick = paths.tick();
+        if (index == null) {
+            index = new TrailIndex(paths, roads.plane(), Workers.INLINE);
+        }
+        return index;
+    }
+
+    Desk ownDesk() {
+        return desks.computeIfAbsent(
+                Thread.currentThread(),
+                _ -> new Desk(
+                        new Trail(roads, paths.window()),
+                        new Ranking(paths),
+                        new int[paths.window()],
+                        new ArrayList<>()));
+    }
+
+    void closed(TrailWatch watch) {
+        watches.remove(watch);
+    }
+}
