@@ -35,6 +35,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [spread-turn](spread-turn.md) | How is the dear tick of each cycle avoided? | Two keys serve at once for five pauses, and planting takes the other three | Yes |
 | [misled-crowds](misled-crowds.md) | What if a district's phones all report one spot? | Riders that leap with a crowd stay in prediction | Yes |
 | [tick-roofline](tick-roofline.md) | How far is matching from its limit, and why? | About five times on a quiet machine, spread over many kinds of cache miss | Yes |
+| [trail](trail.md) | How is a trail query answered exactly, at no cost to other queries? | The region reads its rider's older places from the shard once, and searches an index that exists only while it is asked | Yes |
 
 ## Regions and the tick
 
@@ -398,3 +399,5 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [zeros-hid-ids-from-the-audit-log](bug-zeros-hid-ids-from-the-audit-log.md) | Zeros before an id hid from the audit log what was read | Yes |
 | [carpool-lanes-left-out](bug-carpool-lanes-left-out.md) | Carpool lanes were left out of an import | Yes |
 | [two-processes-one-folder](bug-two-processes-one-folder.md) | What Ratis and the JDK were trusted to do | Yes |
+| [seat-never-given-back](bug-seat-never-given-back.md) | A leader that could never give a seat back | Yes |
+| [two-owners-after-force](bug-two-owners-after-force.md) | Two owners after a takeover by force | Yes |
