@@ -243,11 +243,12 @@ public final class Proof {
         if (own.isOpen()) {
             boolean follows = own.hasFence();
             if (fence.isPresent() && !own.caughtUp()) {
-                if (resumesFromDisks(fence.get(), statuses)) {
-                    steps.addAll(resume(fence.get(), statuses, now));
-                } else {
+                if (!resumesFromDisks(fence.get(), statuses)) {
                     steps.addAll(endIn(State.PROVEN, new Step.TakeFence(fence.get())));
                     follows = true;
+                } else if (newest.voters().contains(self)) {
+                    // Any other's leap could pass the voters' unseen, and its fence would then refuse their leader.
+                    steps.addAll(resume(fence.get(), statuses, now));
                 }
                 steps.add(new Step.Replay());
             }

@@ -316,13 +316,26 @@ final class Appender extends LogAppenderBase {
     /** False if the follower knows of a later leader. */
     private boolean heard(AppendEntriesReplyProto reply) {
         if (reply.getResult() == AppendResult.NOT_LEADER) {
-            getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
+            if (!getLeaderState().onFollowerTerm(getFollower(), reply.getTerm())) {
+                yieldToJoiner(reply.getTerm());
+            }
             return false;
         }
         if (!isJoining()) {
             getFollower().updateLastRpcResponseTime();
         }
         return true;
+    }
+
+    /** A former voter can be in a later term, and takes no entry until the group is too. */
+    private void yieldToJoiner(long term) {
+        if (isRunning() && term > getServer().getInfo().getCurrentTerm()) {
+            try {
+                RatisInternals.stepDownFor(getLeaderState(), term);
+            } catch (IOException e) {
+                machine.fail(e);
+            }
+        }
     }
 
     @Override

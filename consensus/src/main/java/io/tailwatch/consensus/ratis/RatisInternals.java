@@ -15,6 +15,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
@@ -149,6 +150,16 @@ final class RatisInternals {
             }
         } catch (ReflectiveOperationException e) {
             throw new IOException("cannot check the lead of " + replica, e);
+        }
+    }
+
+    /** Ends the lead for a later term, as Ratis does for a voter's. It ignores that of a replica which it is still feeding. */
+    static void stepDownFor(LeaderState lead, long term) throws IOException {
+        try {
+            method(lead, "submitStepDownEvent", long.class, LeaderState.StepDownReason.class)
+                    .invoke(lead, term, LeaderState.StepDownReason.HIGHER_TERM);
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot end the lead of " + lead, e);
         }
     }
 

@@ -125,6 +125,19 @@ class ProofTest {
     }
 
     @Test
+    void aReplicaThatIsNoVoterLeavesTheLeapToTheVoters() {
+        List<List<Integer>> two = List.of(List.of(1, 2));
+        var stopped = new ReplicaStatus(Doubt.NONE, TERM, TERM, 20, two, 15, false, false, false, false, List.of());
+        var resumed = new ReplicaStatus(Doubt.NONE, 9, TERM, 20, two, 15, true, false, false, false, List.of());
+        ReplicaStatus none = ReplicaStatus.ABSENT;
+
+        assertThat(proof.weigh(restarted, WIDE, Map.of(1, stopped, 2, stopped, 3, none, 4, none), 0))
+                .containsExactly(new Step.Replay());
+        assertThat(proof.weigh(restarted, WIDE, Map.of(1, resumed, 2, stopped), 100))
+                .contains(new Step.TakeFence(new Fence(9, resumed.last())));
+    }
+
+    @Test
     void aReplicaWhoseEntriesWereUndoneStopsForGood() {
         assertThat(proof.weigh(restarted, WIDE, Map.of(1, resumedAt(10)), 0)).containsExactly(new Step.Stop());
         proof.restartWait(1);

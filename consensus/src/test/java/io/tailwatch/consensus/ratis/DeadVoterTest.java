@@ -176,6 +176,33 @@ class DeadVoterTest {
         }
     }
 
+    /** A leader that has restarted never saw it dead, and so feeds it as it would a new replica. */
+    @Test
+    void oneThatReturnsInALaterTermThanTheLeadersIsTakenBack() throws IOException {
+        var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofSeconds(24));
+        try (var cluster = started(new TestCluster(folder, 4, 1, tuning))) {
+            List<Integer> voters = cluster.get(0).voters(SHARD);
+            int dropped = voters.getFirst();
+            cluster.stop(dropped);
+            awaitVoters(cluster, voters.getLast(), SHARD, voters.get(1), voters.get(2));
+            cluster.commit(SHARD, 1, 10);
+            cluster.stop(IntStream.range(0, 4).filter(id -> id != dropped).toArray());
+
+            cluster.lose((to, request) -> to == dropped
+                    && Messenger.group(request) == SHARD
+                    && Messenger.kind(request) == Messenger.Kind.APPEND);
+            cluster.startAll();
+            cluster.commit(SHARD, 1, 10);
+            await("it has proof", () -> cluster.get(dropped).keeper(SHARD).gate().hasFence());
+            long term = cluster.get(cluster.leader(SHARD)).replica(SHARD).info().getCurrentTerm();
+            cluster.get(dropped).replica(SHARD).raiseTerm(term + 100);
+
+            cluster.lose((_, _) -> false);
+            cluster.awaitWhole(SHARD, dropped);
+            awaitVoters(cluster, dropped, SHARD, voters.toArray(Integer[]::new));
+        }
+    }
+
     @Test
     void aSeatGoesBackToItsServerThoughAnotherIsBeingFedForIt() {
         try (var cluster = started(new TestCluster(folder, 4, 1, QUICK))) {
