@@ -15,18 +15,11 @@ final class Reign {
     final SimulatedGroups server;
     final ArrayDeque<Proposal> uncommitted = new ArrayDeque<>();
     final Map<Long, CompletableFuture<byte[]>> unapplied = new TreeMap<>();
-    final long startMillis;
+    final SimulatedMoves moves;
     LeaderDirectory.Claim claim;
 
-    /** The server that is being fed to become a voter, if any, and when it will have caught up. */
-    List<Integer> joining = List.of();
-
-    double fedMillis;
-
-    /** When it last heard from most of the voters, and when its server last had a majority of the cluster. */
+    /** When it last heard from most of the voters. */
     long quorumMillis;
-
-    long majorityMillis;
 
     boolean replicating;
 
@@ -41,9 +34,8 @@ final class Reign {
         this.server = server;
         this.replica = replica;
         this.firstIndex = firstIndex;
-        startMillis = server.jvm.world.millis();
-        quorumMillis = startMillis;
-        majorityMillis = startMillis;
+        quorumMillis = server.jvm.world.millis();
+        moves = new SimulatedMoves(group, this);
     }
 
     boolean isOver() {
@@ -75,6 +67,7 @@ final class Reign {
     void stepDown() {
         if (!over) {
             over = true;
+            moves.giveUpFeeding();
             server.reigns.remove(group.number, this);
             server.thread.execute(() -> {
                 var lost = new IllegalStateException("no longer the leader");

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.consensus.placement.TargetPlacement;
+import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
@@ -11,8 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** Stands in for Raft, in every group. It sends no messages, but does only what the wires and the servers would allow. */
+/**
+ * Stands in for Raft, in every group. It sends no messages, but does only what the wires and the servers would allow. Which
+ * disks are trusted and where replicas move is decided by the real code.
+ */
 public final class SimulatedConsensus {
     static final int HEARTBEAT_MILLIS = 50;
 
@@ -39,8 +45,8 @@ public final class SimulatedConsensus {
         world.every(HEARTBEAT_MILLIS, () -> groups.values().forEach(SimulatedGroup::tend));
     }
 
-    public HostedGroups join(Jvm jvm, Liveness liveness) {
-        SimulatedGroups server = new SimulatedGroups(this, jvm, liveness);
+    public HostedGroups join(Jvm jvm, Liveness liveness, Seams seams) {
+        SimulatedGroups server = new SimulatedGroups(this, jvm, liveness, seams);
         servers.put(jvm.host.id, server);
         return server;
     }
@@ -89,14 +95,23 @@ public final class SimulatedConsensus {
 
     /** Whether the server is one of the control group's, and cannot vote until a leader has refilled its disk. */
     public boolean lacksVote(int server) {
-        return groups.get(Groups.CONTROL).isEmptyAt(server);
+        return groups.get(Groups.CONTROL).awaitsRefillAt(server);
     }
 
     /** Empties a stopped server's disk, unless another's is still being refilled: that could lose what was saved. */
     public boolean wipe(int server) {
-        boolean safe = groups.values().stream().allMatch(group -> group.survivesLossOf(server));
+        return ifSafe(group -> group.survivesLossOf(server, false), group -> group.wipe(server));
+    }
+
+    /** Puts back an earlier state of a stopped server's disk, on the same condition. */
+    public void rollBack(int server) {
+        var _ = ifSafe(group -> group.survivesLossOf(server, true), group -> group.rollBack(server));
+    }
+
+    private boolean ifSafe(Predicate<SimulatedGroup> survives, Consumer<SimulatedGroup> loss) {
+        boolean safe = groups.values().stream().allMatch(survives);
         if (safe) {
-            groups.values().forEach(group -> group.wipe(server));
+            groups.values().forEach(loss);
         }
         return safe;
     }
@@ -122,7 +137,7 @@ public final class SimulatedConsensus {
         return found == null ? 0 : found.jvm.host.syncMillis() + wires.slowLinkMillis(server);
     }
 
-    private boolean isAwake(int server) {
+    boolean isAwake(int server) {
         SimulatedGroups found = servers.get(server);
         return found != null && found.jvm.isAwake();
     }

@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.consensus.placement.LeaderDirectory;
+import io.tailwatch.consensus.proof.ReplicaStatus;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
@@ -10,21 +11,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * One group's committed log, and who leads it. An entry is committed when its leader is in touch with most voters, and
- * only a voter that holds all such entries is elected.
+ * votes go by the logs and the fences. The run fails if that elects a voter which lacks a committed entry.
  */
 final class SimulatedGroup {
-    /** How long a leader carries on without its voters, or without a majority of the cluster. */
+    /** How long a leader carries on without its voters. */
     private static final int STEP_DOWN_MILLIS = 1200;
 
     /** After this silence a follower no longer names its leader, nor the leader counts it as caught up. */
     private static final int SILENCE_MILLIS = 700;
 
     final int number;
+    final CommittedLog log;
 
     /** How many faults keep all its messages from passing. */
     int silenced;
@@ -32,11 +35,11 @@ final class SimulatedGroup {
     private final SimulatedConsensus consensus;
     private final World world;
 
-    /** Null for Raft's own entries, which no machine sees. The first has index 1. */
-    private final List<byte[]> log = new ArrayList<>();
-
     private final Map<Long, byte[]> replies = new HashMap<>();
-    private final Map<Integer, SimulatedReplica> voters = new TreeMap<>();
+
+    /** Of all that vote, have voted or have been fed. */
+    private final Map<Integer, SimulatedReplica> replicas = new TreeMap<>();
+
     private final List<Reign> deposed = new ArrayList<>();
     private Reign reign;
     private double electionMillis;
@@ -48,7 +51,8 @@ final class SimulatedGroup {
         this.consensus = consensus;
         this.number = number;
         world = consensus.world;
-        founders.forEach(server -> voters.put(server, new SimulatedReplica(this, world, held)));
+        log = new CommittedLog(founders);
+        founders.forEach(server -> replicas.put(server, new SimulatedReplica(this, world, held)));
         stuckAtMillis = world.millis();
     }
 
@@ -57,11 +61,7 @@ final class SimulatedGroup {
     }
 
     List<Integer> voters() {
-        return List.copyOf(voters.keySet());
-    }
-
-    byte[] entry(long index) {
-        return log.get((int) index - 1);
+        return log.votersAt(log.end());
     }
 
     void compare(long index, byte[] reply) {
@@ -71,20 +71,20 @@ final class SimulatedGroup {
     }
 
     Reign followedBy(int server) {
-        SimulatedReplica replica = voters.get(server);
+        SimulatedReplica replica = replicas.get(server);
         return replica != null && world.millis() - replica.heardMillis < SILENCE_MILLIS ? replica.followed : null;
     }
 
     void reopen(SimulatedGroups server) {
-        Optional.ofNullable(voters.get(server.id())).ifPresent(replica -> replica.reopen(server));
+        Optional.ofNullable(replicas.get(server.id())).ifPresent(replica -> replica.reopen(server));
     }
 
     void checkpoint(int server) {
-        Optional.ofNullable(voters.get(server)).ifPresent(SimulatedReplica::checkpoint);
+        Optional.ofNullable(replicas.get(server)).ifPresent(SimulatedReplica::checkpoint);
     }
 
     void begin(SimulatedGroups founder) {
-        Optional.ofNullable(voters.get(founder.id())).ifPresent(replica -> replica.begin(founder));
+        Optional.ofNullable(replicas.get(founder.id())).ifPresent(replica -> replica.begin(founder));
     }
 
     void forgetAt(SimulatedGroups server) {
@@ -98,36 +98,86 @@ final class SimulatedGroup {
     }
 
     boolean hasFilesAt(int server) {
-        return voters.containsKey(server) && !isEmptyAt(server);
+        return replicas.containsKey(server) && !replicas.get(server).isEmpty();
     }
 
     boolean isReplayedAt(int server) {
-        return voters.containsKey(server) && voters.get(server).isReplaying();
+        return replicas.containsKey(server) && replicas.get(server).isReplaying();
     }
 
     long workingMillis() {
         return world.millis() - stuckAtMillis;
     }
 
-    boolean survivesLossOf(int server) {
-        if (forgotten || !voters.containsKey(server)) {
+    /** An emptied voter of two waits 3 s before it fetches a snapshot, which is longer than a run allows after a fault. */
+    boolean survivesLossOf(int server, boolean rollsBack) {
+        if (forgotten || !hasFilesAt(server)) {
             return true;
         }
-        return voters.size() > 2
-                && voters.values().stream().allMatch(replica -> replica.held != SimulatedReplica.EMPTY)
-                && voters.keySet().stream().anyMatch(other -> other != server && isWhole(other));
+        List<Integer> voters = voters();
+        boolean keepsFiles = rollsBack && replicas.get(server).hadFilesEarlier();
+        return (keepsFiles || voters.size() > 2 || !voters.contains(server))
+                && replicas.values().stream().noneMatch(replica -> replica.rolledBack)
+                && voters.stream().allMatch(voter -> replicas.get(voter).isSound())
+                && (!voters.contains(server) || voters.stream().anyMatch(other -> other != server && isWhole(other)));
     }
 
-    boolean isEmptyAt(int server) {
-        return voters.containsKey(server) && voters.get(server).held == SimulatedReplica.EMPTY;
+    boolean awaitsRefillAt(int server) {
+        return voters().contains(server) && !replicas.get(server).isSound();
     }
 
     void wipe(int server) {
-        Optional.ofNullable(voters.get(server)).ifPresent(SimulatedReplica::wipe);
+        Optional.ofNullable(replicas.get(server)).ifPresent(SimulatedReplica::wipe);
+    }
+
+    void rollBack(int server) {
+        if (!forgotten && hasFilesAt(server)) {
+            replicas.get(server).rollBack();
+        }
+    }
+
+    /** At its proof's word. */
+    void delete(int server) {
+        Optional.ofNullable(consensus.running(server).reigns.get(number)).ifPresent(Reign::stepDown);
+        wipe(server);
+    }
+
+    void fetchSnapshot(SimulatedGroups server, int source) {
+        if (areInTouch(server.id(), source) && hasFilesAt(source)) {
+            replicas.get(server.id()).installIfBehind(replicas.get(source), server);
+        }
+    }
+
+    ReplicaStatus statusAt(int server) {
+        if (!hasFilesAt(server)) {
+            return ReplicaStatus.ABSENT;
+        }
+        SimulatedReplica replica = replicas.get(server);
+        return new ReplicaStatus(
+                replica.doubt,
+                replica.highestTerm(),
+                log.place(replica.held).term(),
+                replica.held,
+                List.of(log.votersAt(replica.held)),
+                log.votersIndex(replica.held),
+                replica.fence != null,
+                consensus.running(server).leads(number),
+                false,
+                replica.isReplaying(),
+                log.restartsThrough(replica.held));
+    }
+
+    long keptUpMillis(int follower) {
+        return reign.equals(followedBy(follower)) ? world.millis() - replicas.get(follower).steadySinceMillis : -1;
     }
 
     void tend() {
         long now = world.millis();
+        replicas.forEach((server, replica) -> {
+            if (consensus.isAwake(server) && consensus.running(server).hosts(number)) {
+                replica.tend(consensus.running(server));
+            }
+        });
         deposed.removeIf(Reign::isOver);
         for (Reign old : deposed) {
             if (areInTouch(old.server.id(), reign.server.id())) {
@@ -135,30 +185,62 @@ final class SimulatedGroup {
             }
             doubt(old);
         }
+        if (leader() >= 0 && meetsLaterTerm()) {
+            reign.stepDown();
+        }
         if (canCommit(reign)) {
             reign.quorumMillis = now;
             electionMillis = 0;
             replicate(0, 1);
             if (!replaceDrainedLeader()) {
-                move(now);
+                reign.moves.tend();
+                claim();
             }
             return;
         }
         stuckAtMillis = now;
+        if (leader() >= 0) {
+            sendSnapshots();
+        }
         if (reign != null) {
             doubt(reign);
         }
-        voters.forEach((server, replica) -> replica.proven |= hasWitnesses(server));
         if (electionMillis == 0) {
             electionMillis = now + world.spread(100, 900);
         } else if (now >= electionMillis) {
-            List<Integer> candidates = voters.keySet().stream()
-                    .filter(server -> isWhole(server) && voters.get(server).proven && hasQuorum(server))
-                    .toList();
+            List<Integer> candidates = voters().stream().filter(this::canWin).toList();
             if (!candidates.isEmpty()) {
                 elect(world.any(candidates));
             }
         }
+    }
+
+    /** False, with nothing done, unless most of the new voters can take the entry. */
+    boolean changeVoters(List<Integer> voters) {
+        voters.forEach(this::replicaAt);
+        if (!hasQuorum(reign, voters)) {
+            return false;
+        }
+        world.trace("group " + number + " is now on " + voters);
+        log.setVoters(voters);
+        replicate(0, 1);
+        return true;
+    }
+
+    /** Without a successor the lead is just given up. */
+    boolean handOver(OptionalInt successor, int timeoutMillis) {
+        if (successor.isEmpty()) {
+            reign.stepDown();
+            return true;
+        }
+        int server = successor.getAsInt();
+        if (!areInTouch(leader(), server) || !canWin(server) || slownessMillis(leader()) > timeoutMillis) {
+            return false;
+        }
+        replicate(reign.uncommitted.size(), 1);
+        reign.stepDown();
+        elect(server);
+        return true;
     }
 
     void replicateSoon(Reign proposer) {
@@ -186,11 +268,11 @@ final class SimulatedGroup {
 
     /** A commit waits for the leader's own disk and link, and for the quickest followers that make a majority with it. */
     private double slownessMillis(int leader) {
-        double followers = voters.keySet().stream()
+        double followers = voters().stream()
                 .filter(server -> server != leader && areInTouch(leader, server))
                 .mapToDouble(consensus::slownessMillis)
                 .sorted()
-                .limit(voters.size() / 2)
+                .limit(voters().size() / 2)
                 .max()
                 .orElse(0);
         return Math.max(consensus.slownessMillis(leader), followers);
@@ -202,8 +284,8 @@ final class SimulatedGroup {
         Drain drain = Drain.of(liveness, reign.server.id());
         Optional<Integer> successor = !drain.givesUp(Drain.Work.LEADS)
                 ? Optional.empty()
-                : Stream.concat(reign.server.wanted(number).stream(), voters.keySet().stream())
-                        .filter(server -> voters.containsKey(server) && isWhole(server) && hasQuorum(server))
+                : Stream.concat(reign.server.wanted(number).stream(), voters().stream())
+                        .filter(server -> voters().contains(server) && canWin(server))
                         .filter(server -> Drain.accepts(liveness, server, Drain.Work.LEADS))
                         .findFirst();
         if (successor.isEmpty()
@@ -226,35 +308,92 @@ final class SimulatedGroup {
     }
 
     private boolean canCommit(Reign leader) {
-        return leader != null && !leader.isOver() && hasQuorum(leader.server.id());
+        return leader != null && !leader.isOver() && hasQuorum(leader, voters());
     }
 
-    private boolean areInTouch(int one, int other) {
+    boolean areInTouch(int one, int other) {
         return silenced == 0
                 && consensus.areInTouch(one, other)
                 && consensus.running(one).hosts(number)
                 && consensus.running(other).hosts(number);
     }
 
-    /** Whether the others that it reaches include one more member of every majority that it was in. A founding needs none. */
-    private boolean hasWitnesses(int server) {
-        long reached = voters.keySet().stream()
-                .filter(other -> other != server && areInTouch(server, other))
-                .count();
-        return log.isEmpty() || reached >= Math.min(voters.size() - 1, voters.size() - voters.size() / 2);
-    }
-
-    private boolean hasQuorum(int server) {
+    private boolean hasQuorum(Reign leader, List<Integer> voters) {
         int reached = 0;
-        for (Map.Entry<Integer, SimulatedReplica> voter : voters.entrySet()) {
-            boolean votes = voter.getValue().held != SimulatedReplica.EMPTY && voter.getValue().proven;
-            reached += votes && areInTouch(server, voter.getKey()) ? 1 : 0;
+        for (int voter : voters) {
+            reached += follows(leader, voter) ? 1 : 0;
         }
         return reached > voters.size() / 2;
     }
 
+    private boolean follows(Reign leader, int server) {
+        SimulatedReplica replica = replicaAt(server);
+        return replica.fence != null
+                && replica.fence.admitsLeader(leader.term)
+                && replica.term <= leader.term
+                && areInTouch(leader.server.id(), server);
+    }
+
+    private boolean canWin(int candidate) {
+        SimulatedReplica own = replicas.get(candidate);
+        if (!own.caughtUp() || !log.votersAt(own.held).contains(candidate)) {
+            return false;
+        }
+        long term = highestTermAround(candidate) + 1;
+        long votes = voters().stream()
+                .filter(voter -> areInTouch(candidate, voter))
+                .map(replicas::get)
+                .filter(voter -> voter.fence != null
+                        && voter.fence.admitsCandidate(term, log.place(own.held), false)
+                        && own.held >= voter.held)
+                .count();
+        return votes > voters().size() / 2;
+    }
+
+    /** A joiner tells of its term, but refuses without a word for the sake of its fence. */
+    private boolean meetsLaterTerm() {
+        for (int joiner : reign.moves.joining()) {
+            SimulatedReplica replica = replicaAt(joiner);
+            if (replica.fence != null && replica.term > reign.term && areInTouch(leader(), joiner)) {
+                replicas.get(leader()).term = replica.term;
+            }
+        }
+        return highestTermAround(leader()) > reign.term;
+    }
+
+    private long highestTermAround(int server) {
+        long highest = 0;
+        for (int voter : voters()) {
+            SimulatedReplica replica = replicas.get(voter);
+            if (replica.fence != null && replica.highestTerm() > highest && areInTouch(server, voter)) {
+                highest = replica.highestTerm();
+            }
+        }
+        return highest;
+    }
+
     private boolean isWhole(int server) {
-        return voters.get(server).held == log.size();
+        return replicas.get(server).held == log.end();
+    }
+
+    private SimulatedReplica replicaAt(int server) {
+        return replicas.computeIfAbsent(server, _ -> new SimulatedReplica(this, world, SimulatedReplica.EMPTY));
+    }
+
+    private List<Integer> votersAndJoiner() {
+        return Stream.concat(voters().stream(), reign.moves.joining().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** An empty replica takes one before it has a fence. */
+    private void sendSnapshots() {
+        for (int server : votersAndJoiner()) {
+            SimulatedReplica replica = replicaAt(server);
+            if (replica.isEmpty() ? areInTouch(reign.server.id(), server) : follows(reign, server)) {
+                replica.installIfBehind(replicas.get(reign.server.id()), consensus.running(server));
+            }
+        }
     }
 
     /** Commits so many entries. Each follower hears at once that they are committed with the given chance. */
@@ -264,22 +403,25 @@ final class SimulatedGroup {
         for (int left = entries; left > 0; left--) {
             Reign.Proposal proposal = reign.uncommitted.remove();
             log.add(proposal.entry());
-            reign.unapplied.put((long) log.size(), proposal.reply());
+            reign.unapplied.put(log.end(), proposal.reply());
         }
-        SimulatedReplica source = voters.get(leader);
-        source.held = log.size();
-        voters.forEach((server, replica) -> {
-            if (areInTouch(leader, server)) {
-                replica.copyFrom(source, consensus.running(server));
-                boolean gap = now - replica.heardMillis > SILENCE_MILLIS || replica.followed == null;
+        SimulatedReplica source = replicas.get(leader);
+        source.held = log.end();
+        sendSnapshots();
+        for (int server : votersAndJoiner()) {
+            if (follows(reign, server)) {
+                SimulatedReplica replica = replicas.get(server);
+                replica.copyFrom(source);
+                replica.acknowledged = voters().contains(server) ? log.end() : replica.acknowledged;
+                boolean gap = now - replica.heardMillis > SILENCE_MILLIS || !reign.equals(replica.followed);
                 replica.steadySinceMillis = gap ? now : replica.steadySinceMillis;
                 replica.heardMillis = now;
                 replica.followed = reign;
                 if (server == leader || world.chance(toldShare)) {
-                    replica.learn(log.size());
+                    replica.learn(log.end());
                 }
             }
-        });
+        }
         if (!reign.uncommitted.isEmpty()) {
             replicateSoon(reign);
         }
@@ -287,6 +429,9 @@ final class SimulatedGroup {
 
     /** Any first part of what the old leader had not committed may have reached the new one. The rest is lost. */
     private void elect(int server) {
+        if (!isWhole(server)) {
+            world.fail("server %d is elected in group %d without committed entries".formatted(server, number), null);
+        }
         SimulatedGroups winner = consensus.running(server);
         if (reign != null) {
             reign.uncommitted.stream()
@@ -295,128 +440,19 @@ final class SimulatedGroup {
             deposed.add(reign);
         }
         Optional.ofNullable(winner.reigns.get(number)).ifPresent(Reign::stepDown);
-        log.add(null);
-        reign = new Reign(this, reign == null ? 1 : reign.term + 1, winner, voters.get(server), log.size());
+        long term = highestTermAround(server) + 1;
+        replicas.get(server).term = term;
+        log.beginTerm(term);
+        reign = new Reign(this, term, winner, replicas.get(server), log.end());
         winner.reigns.put(number, reign);
         electionMillis = 0;
-        world.trace("server " + server + " is elected in group " + number + " of " + voters.keySet());
+        world.trace("server " + server + " is elected in group " + number + " of " + voters());
         replicate(0, 1);
-        claim(world.millis());
+        claim();
     }
 
-    private List<Integer> claim(long now) {
-        List<Integer> ready = new ArrayList<>();
-        voters.forEach((server, replica) -> {
-            if (now - replica.heardMillis < SILENCE_MILLIS && replica.held != SimulatedReplica.EMPTY) {
-                ready.add(server);
-            }
-        });
+    private void claim() {
         reign.claim = new LeaderDirectory.Claim(
-                number, reign.term, reign.server.id(), List.copyOf(voters.keySet()), ready, reign.joining, false);
-        return ready;
-    }
-
-    /** One of {@code ReplicaMover}'s steps, now and then: hands over the lead, or drops or adds a voter. */
-    private void move(long now) {
-        SimulatedGroups leader = reign.server;
-        reign.majorityMillis = leader.liveness.hasMajority() ? now : reign.majorityMillis;
-        if (!world.chance(0.2)) {
-            return;
-        }
-        List<Integer> ready = claim(now);
-        List<Integer> wanted = leader.wanted(number);
-        List<Integer> others = Stream.concat(wanted.stream(), ready.stream())
-                .filter(server -> server != leader.id() && ready.contains(server) && isWhole(server))
-                .filter(this::hasQuorum)
-                .toList();
-        if (!leader.liveness.hasMajority()) {
-            if (now - reign.majorityMillis > STEP_DOWN_MILLIS && !others.isEmpty()) {
-                List<Integer> serving =
-                        others.stream().filter(leader.liveness::serves).toList();
-                handOver(world.any(serving.isEmpty() ? others : serving));
-            }
-            return;
-        }
-        if (changesSeat(ready)) {
-            return;
-        }
-        Optional<Integer> successor = others.stream()
-                .filter(server -> Drain.accepts(leader.liveness, server, Drain.Work.LEADS)
-                        && now - voters.get(server).steadySinceMillis > consensus.steadyMillis)
-                .findFirst();
-        Optional<Integer> surplus = voters.keySet().stream()
-                .filter(server -> voters.size() > wanted.size() && !wanted.contains(server))
-                .filter(server -> voters.keySet().stream()
-                                .filter(other -> !other.equals(server) && ready.contains(other) && isWhole(other))
-                                .count()
-                        > (voters.size() - 1) / 2)
-                .findFirst();
-        boolean misplaced = number != Groups.CONTROL
-                && successor.equals(Optional.of(wanted.getFirst()))
-                && !leader.isWarmingUp(wanted.getFirst());
-        if (misplaced || surplus.equals(Optional.of(leader.id()))) {
-            successor.ifPresent(this::handOver);
-        } else if (surplus.isPresent()) {
-            voters.remove(surplus.get()).wipe();
-            changeVoters();
-        } else {
-            feed(
-                    wanted.stream()
-                            .filter(server -> !voters.containsKey(server)
-                                    && leader.liveness.isUp(server)
-                                    && areInTouch(leader.id(), server))
-                            .limit(1)
-                            .toList(),
-                    now);
-        }
-    }
-
-    /** Drops a dead voter without whose word none of the living could restart. It is fed like any other when it is back. */
-    private boolean changesSeat(List<Integer> ready) {
-        List<Integer> dead = voters.keySet().stream()
-                .filter(server -> reign.server.placement().isDead(server) && !reign.server.liveness.isUp(server))
-                .toList();
-        boolean drops = voters.size() % 2 == 1
-                && dead.size() == voters.size() / 2
-                && !dead.isEmpty()
-                && !dead.contains(reign.server.id())
-                && voters.keySet().stream()
-                        .allMatch(server -> dead.contains(server)
-                                || (ready.contains(server)
-                                        && isWhole(server)
-                                        && areInTouch(reign.server.id(), server)));
-        if (drops) {
-            voters.remove(dead.getFirst()).wipe();
-            changeVoters();
-        }
-        return drops;
-    }
-
-    /** A joiner is announced at once, and votes only when it has caught up. */
-    private void feed(List<Integer> joining, long now) {
-        if (!joining.equals(reign.joining)) {
-            reign.joining = joining;
-            reign.fedMillis = now + world.spread(300, 2000);
-            claim(now);
-        } else if (!joining.isEmpty() && now >= reign.fedMillis) {
-            voters.put(joining.getFirst(), new SimulatedReplica(this, world, SimulatedReplica.EMPTY));
-            reign.joining = List.of();
-            changeVoters();
-        }
-    }
-
-    private void changeVoters() {
-        world.trace("group " + number + " is now on " + voters.keySet());
-        log.add(null);
-        replicate(0, 1);
-        claim(world.millis());
-    }
-
-    private void handOver(int server) {
-        if (reign.isEstablished() && world.millis() - reign.startMillis > STEP_DOWN_MILLIS) {
-            replicate(reign.uncommitted.size(), 1);
-            reign.stepDown();
-            elect(server);
-        }
+                number, reign.term, reign.server.id(), voters(), reign.moves.ready(), reign.moves.joining(), false);
     }
 }

@@ -3,6 +3,9 @@ package io.tailwatch.consensus;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.Runs;
 import io.tailwatch.consensus.placement.TargetPlacement;
+import io.tailwatch.consensus.repair.Feeding;
+import io.tailwatch.consensus.repair.Moves;
+import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.transport.Liveness;
@@ -23,6 +26,7 @@ final class SimulatedGroups implements HostedGroups {
     final Jvm jvm;
     final Liveness liveness;
     final SimulatedLoop thread;
+    final Seams seams;
 
     /** The groups that it believes it leads. */
     final Map<Integer, Reign> reigns = new TreeMap<>();
@@ -31,15 +35,16 @@ final class SimulatedGroups implements HostedGroups {
     private final LeaderDirectory directory;
     private final TargetPlacement placement;
     private final Runs runs;
+    private final Feeding feeding = new Feeding();
 
     /** The groups whose messages it answers. */
     private final Set<Integer> hosted = new TreeSet<>();
 
     private Map<Integer, List<Run>> named = Map.of();
     private IntFunction<Machine> newMachine;
-    private Set<Integer> withoutRegion = Set.of();
 
-    SimulatedGroups(SimulatedConsensus consensus, Jvm jvm, Liveness liveness) {
+    SimulatedGroups(SimulatedConsensus consensus, Jvm jvm, Liveness liveness, Seams seams) {
+        this.seams = seams;
         this.consensus = consensus;
         this.jvm = jvm;
         this.liveness = liveness;
@@ -145,7 +150,6 @@ final class SimulatedGroups implements HostedGroups {
 
     @Override
     public void place(Set<Integer> retiring, Set<Integer> withoutRegion) {
-        this.withoutRegion = withoutRegion;
         placement.place(retiring, withoutRegion);
     }
 
@@ -204,8 +208,21 @@ final class SimulatedGroups implements HostedGroups {
         return newMachine.apply(group);
     }
 
-    boolean isWarmingUp(int server) {
-        return withoutRegion.contains(server);
+    LeaderDirectory directory() {
+        return directory;
+    }
+
+    Moves newMoves(int group) {
+        return new Moves(
+                id(),
+                group,
+                liveness,
+                directory,
+                placement,
+                feeding,
+                consensus.config.schedule(),
+                Duration.ofMillis((long) consensus.steadyMillis),
+                jvm.world.millis());
     }
 
     /** The servers that should hold the group, with its leader first. */

@@ -1,5 +1,7 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.consensus.proof.Doubt;
+import io.tailwatch.consensus.proof.Fence;
 import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.simulation.world.World;
 import java.nio.ByteBuffer;
@@ -8,6 +10,9 @@ import java.nio.ByteBuffer;
 final class SimulatedReplica {
     /** @param takenAt the machine is its old self again once it has applied this index */
     private record Saved(Machine.Checkpoint checkpoint, long takenAt) {}
+
+    /** Its disk as it once was. */
+    private record Volume(long held, long term, Doubt doubt, Saved saved) {}
 
     static final long EMPTY = -1;
 
@@ -22,8 +27,20 @@ final class SimulatedReplica {
     /** The leader that it last heard from, and when, and since when it has without a gap. */
     Reign followed;
 
-    /** After a restart it has no vote until a leader, or enough of the other voters, have vouched for its disk. */
-    boolean proven;
+    /** The last index that it has helped to commit, whatever its disk has forgotten since. */
+    long acknowledged;
+
+    long term = 1;
+    Doubt doubt;
+
+    /** Its disk has gone back, whether that shows or not, and has not caught up since. */
+    boolean rolledBack;
+
+    /** Null until its proof gives one. It takes no part in its group meanwhile. */
+    Fence fence;
+
+    /** Null from each opening or deletion until it is next tended. */
+    SimulatedProof proof;
 
     long heardMillis;
     long steadySinceMillis;
@@ -32,11 +49,61 @@ final class SimulatedReplica {
     private final World world;
     private Saved saved;
     private Copy copy;
+    private Volume earlier;
+    private long committedAtStart;
 
     SimulatedReplica(SimulatedGroup group, World world, long held) {
         this.group = group;
         this.world = world;
         this.held = held;
+        doubt = isEmpty() ? Doubt.LOST : Doubt.NONE;
+        earlier = volume();
+    }
+
+    boolean isEmpty() {
+        return held == EMPTY;
+    }
+
+    /** Whether its disk has all that it may have promised. */
+    boolean isSound() {
+        return doubt == Doubt.NONE && !rolledBack;
+    }
+
+    boolean caughtUp() {
+        return fence != null && fence.reachedBy(group.log.place(held));
+    }
+
+    long highestTerm() {
+        return fence == null ? term : Math.max(term, fence.term());
+    }
+
+    long knownCommitted() {
+        return Math.max(committedAtStart, applied());
+    }
+
+    void tend(SimulatedGroups server) {
+        if (proof == null || proof.server != server) {
+            proof = new SimulatedProof(group, this, server);
+        }
+        proof.tend();
+    }
+
+    void setFence(Fence fence) {
+        this.fence = fence;
+        noteProgress();
+    }
+
+    void replay() {
+        if (fence != null) {
+            learn(committedAtStart);
+        }
+    }
+
+    private void noteProgress() {
+        if (caughtUp()) {
+            doubt = Doubt.NONE;
+            rolledBack = false;
+        }
     }
 
     long applied() {
@@ -45,30 +112,37 @@ final class SimulatedReplica {
 
     /** A restarted replica may know that some of its log is committed, or may have to be told. */
     void reopen(SimulatedGroups server) {
-        proven = false;
+        fence = null;
         followed = null;
         copy = null;
-        if (held != EMPTY) {
+        if (!isEmpty()) {
             open(server);
-            learn(world.chance(0.5) ? 0 : world.random().nextLong(held + 1));
+            committedAtStart = world.chance(0.5) ? 0 : world.random().nextLong(held + 1);
         }
     }
 
-    /** Takes the leader's log, starting from its checkpoint if the log before that may be gone. */
-    void copyFrom(SimulatedReplica leader, SimulatedGroups server) {
-        if (held == EMPTY || (leader.saved != null && held < leader.saved.checkpoint.index())) {
-            saved = leader.saved;
+    /** Starts afresh from the other's checkpoint, if it has no files or the log before that may be gone. */
+    void installIfBehind(SimulatedReplica source, SimulatedGroups server) {
+        long index = source.saved == null ? 0 : source.saved.checkpoint.index();
+        if (held < index) {
+            saved = source.saved;
+            held = index;
+            term = Math.max(term, group.log.place(index).term());
             open(server);
         }
+    }
+
+    void copyFrom(SimulatedReplica leader) {
         held = leader.held;
-        proven = true;
+        term = leader.term;
+        noteProgress();
     }
 
     /** As one of a new generation's founders. */
     void begin(SimulatedGroups server) {
         held = 0;
-        proven = true;
         open(server);
+        setFence(new Fence(term, group.log.place(0)));
     }
 
     boolean isReplaying() {
@@ -80,6 +154,9 @@ final class SimulatedReplica {
     }
 
     void checkpoint() {
+        if (world.chance(0.5)) {
+            earlier = volume();
+        }
         if (copy != null) {
             copy.thread.execute(copy::checkpoint);
         }
@@ -87,14 +164,41 @@ final class SimulatedReplica {
 
     void wipe() {
         close();
-        held = EMPTY;
-        saved = null;
+        load(new Volume(EMPTY, 1, Doubt.LOST, null));
+        rolledBack = false;
+    }
+
+    /** The other servers have sometimes heard a later counter of the disk, and so expose it. */
+    void rollBack() {
+        close();
+        load(earlier);
+        doubt = world.chance(0.3) ? Doubt.LOST : doubt;
+        rolledBack = !isEmpty();
+    }
+
+    boolean hadFilesEarlier() {
+        return earlier.held != EMPTY;
+    }
+
+    private Volume volume() {
+        return new Volume(held, term, doubt, saved);
+    }
+
+    private void load(Volume volume) {
+        held = volume.held;
+        term = volume.term;
+        doubt = volume.doubt;
+        saved = volume.saved;
+        committedAtStart = 0;
+        fence = null;
+        proof = null;
         followed = null;
     }
 
     private void open(SimulatedGroups server) {
         SimulatedLoop thread = copy == null ? server.jvm.newLoop("replica") : copy.thread;
         close();
+        proof = null;
         copy = new Copy(server, thread, saved);
     }
 
@@ -152,7 +256,7 @@ final class SimulatedReplica {
             }
             for (int left = APPLIED_AT_ONCE; left > 0 && applied < committed && !closed; left--) {
                 long index = applied + 1;
-                byte[] entry = group.entry(index);
+                byte[] entry = group.log.entry(index);
                 byte[] reply = entry == null
                         ? null
                         : machine.apply(index, ByteBuffer.wrap(entry).asReadOnlyBuffer());

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.Machine;
+import io.tailwatch.consensus.Weigher;
+import io.tailwatch.consensus.proof.ReplicaStatus;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.log.LeaseBugs;
@@ -172,6 +174,26 @@ class PlantedBugsTest {
             return accepting.wrap(jvm, kind, part);
         };
         assertCaught(returnsToStaleViews(), bug, outcome -> outcome.broken().contains(Rule.WRONG_RESULT));
+    }
+
+    @Test
+    void aProofThatTakesASilentVoterToAgree() {
+        Seams bug = (jvm, kind, part) -> kind != Weigher.class
+                ? part
+                : (Weigher) (own, survey, answers, now) -> {
+                    Map<Integer, ReplicaStatus> filled = new HashMap<>(answers);
+                    if (own.isOpen()) {
+                        own.voters().stream()
+                                .filter(voter -> voter != jvm.host.id)
+                                .forEach(voter ->
+                                        filled.putIfAbsent(voter, own.status().orElseThrow()));
+                    }
+                    return ((Weigher) part).weigh(own, survey, filled, now);
+                };
+        assertCaught(
+                LongStream.range(0, SEEDS).mapToObj(Scenario::ofDisks),
+                bug,
+                outcome -> outcome.report().contains("has a fence below"));
     }
 
     /** With no other fault. */

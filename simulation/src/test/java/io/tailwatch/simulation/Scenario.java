@@ -98,6 +98,27 @@ record Scenario(
                 new Disastrous(disaster, random.nextInt(4)));
     }
 
+    /** Many restarts, with disks that are whole, empty or rolled back, while some of their witnesses are out of reach. */
+    static Scenario ofDisks(long seed) {
+        SplittableRandom random = new SplittableRandom(~seed);
+        List<Fault> kinds = List.of(
+                Fault.ROLLED_BACK_DISK,
+                Fault.EMPTY_DISK,
+                Fault.CRASH,
+                Fault.BLACKOUT,
+                Fault.PAUSE,
+                Fault.PARTITION,
+                Fault.CUT_LINK);
+        return new Scenario(
+                seed,
+                random.nextInt(3, 7),
+                random.nextInt(1, 4),
+                3,
+                false,
+                10,
+                new RandomFaults(kinds, random.nextInt(6, 20), random.nextInt(15, 40)));
+    }
+
     ClusterConfig config() {
         return new ClusterConfig(
                 ClusterConfig.FORMAT,

@@ -27,6 +27,13 @@ class SeedsTest {
     }
 
     @Test
+    void noDiskThatIsEmptiedOrRolledBackBreaksAPromise() {
+        assertThat(sweep(System.getProperty("seeds", "0-23"), Scenario::ofDisks))
+                .as("failed seeds")
+                .isEmpty();
+    }
+
+    @Test
     void noStreamIsHeldUpInSeed90209() {
         assertThat(Simulation.run(Scenario.of(90_209)).broken()).isEmpty();
     }

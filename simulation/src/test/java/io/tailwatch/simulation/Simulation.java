@@ -46,6 +46,9 @@ final class Simulation {
     /** For a renewal that was just being decided to show. */
     private static final double NEWS_MILLIS = 1000;
 
+    /** How often the successions look. */
+    private static final double LOOK_MILLIS = 100;
+
     /** Longer than a new generation takes to be whole, or an old one to be forgotten. */
     private static final double RENEWAL_MILLIS = 300_000;
 
@@ -142,6 +145,8 @@ final class Simulation {
         if (!world.runUntil(() -> crew.unfinished().isEmpty(), RECOVERY_MILLIS)) {
             clients.giveUp();
         }
+        // The last client may have heard of an expiry that the successions have yet to see.
+        world.run(LOOK_MILLIS);
         return Availability.check(cluster.config.schedule(), history, injector.disturbances(), lastTick);
     }
 

@@ -193,7 +193,9 @@ class DeadVoterTest {
                     && Messenger.kind(request) == Messenger.Kind.APPEND);
             cluster.startAll();
             cluster.commit(SHARD, 1, 10);
-            await("it has proof", () -> cluster.get(dropped).keeper(SHARD).gate().hasFence());
+            await(
+                    "it has proof",
+                    () -> cluster.get(dropped).keeper(SHARD).gate().hasFence());
             long term = cluster.get(cluster.leader(SHARD)).replica(SHARD).info().getCurrentTerm();
             cluster.get(dropped).replica(SHARD).raiseTerm(term + 100);
 

@@ -57,7 +57,7 @@ public final class SimulatedServer {
                 jvm,
                 seams.around(jvm, Peers.class, peers),
                 liveness,
-                seams.around(jvm, HostedGroups.class, cluster.consensus.join(jvm, peers.liveness())),
+                seams.around(jvm, HostedGroups.class, cluster.consensus.join(jvm, peers.liveness(), seams)),
                 cluster.config,
                 SimulatedCluster.ROADS,
                 new ShardedLog.Storage(

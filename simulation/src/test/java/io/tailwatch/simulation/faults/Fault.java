@@ -46,7 +46,9 @@ public enum Fault {
     STALE_VIEW,
     /** None of the group's messages passes. */
     SILENT_CONTROL,
-    SILENT_SHARD;
+    SILENT_SHARD,
+    /** A crash, after which the replicas' files are as they were some seconds before. */
+    ROLLED_BACK_DISK;
 
     /** Whether it may cost any position or result while it lasts. A crash at work is injected as a crash. */
     boolean disturbs() {

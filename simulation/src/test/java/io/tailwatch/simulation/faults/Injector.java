@@ -138,6 +138,14 @@ public final class Injector {
                 witness.awayUntilItVotes(host.id);
                 yield restart;
             }
+            case ROLLED_BACK_DISK -> {
+                Runnable restart = stop(List.of(target), false);
+                if (!host.isRunning()) {
+                    cluster.consensus.rollBack(host.id);
+                }
+                witness.awayUntilItVotes(host.id);
+                yield restart;
+            }
             case FULL_DISK -> set(List.of(target), h -> h.diskFull = true, h -> h.diskFull = false);
             case PAUSE -> pause(host, false);
             case SUSPEND -> withWrongClock(host, () -> pause(host, true));

@@ -1,0 +1,97 @@
+package io.tailwatch.consensus;
+
+import io.tailwatch.consensus.repair.Moves;
+import io.tailwatch.simulation.world.World;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Runs the real {@link Moves} for one reign, and takes their steps as Raft would. A change of voters commits in one go. */
+final class SimulatedMoves implements Moves.Leader {
+    /** As Ratis is set up. */
+    private static final int STAGING_MILLIS = 5_000;
+
+    private static final int TRANSFER_MILLIS = 300;
+
+    private final SimulatedGroup group;
+    private final Reign reign;
+    private final World world;
+    private final Moves moves;
+
+    /** The voters once the joiner has caught up, which takes at least until {@link #fedMillis}. Null if none is being fed. */
+    private List<Integer> staged;
+
+    private double fedMillis;
+
+    SimulatedMoves(SimulatedGroup group, Reign reign) {
+        this.group = group;
+        this.reign = reign;
+        world = reign.server.jvm.world;
+        moves = reign.server.newMoves(group.number);
+    }
+
+    List<Integer> joining() {
+        return moves.joining();
+    }
+
+    List<Integer> ready() {
+        return moves.ready(this, voters());
+    }
+
+    /** Only while the reign can commit. */
+    void tend() {
+        long now = world.millis();
+        if (staged != null && now >= fedMillis && keptUpMillis(joining().getFirst()) >= 0) {
+            List<Integer> voters = staged;
+            staged = null;
+            end(group.changeVoters(voters));
+        } else if (now >= fedMillis + STAGING_MILLIS) {
+            giveUpFeeding();
+        }
+        moves.tend(this, now).ifPresent(this::take);
+    }
+
+    void giveUpFeeding() {
+        if (staged != null) {
+            staged = null;
+            end(false);
+        }
+    }
+
+    private void take(Moves.Step step) {
+        world.trace("group " + group.number + ": " + step);
+        switch (step) {
+            case Moves.Step.Feed(List<Integer> voters) -> {
+                staged = voters;
+                fedMillis = world.millis() + world.spread(300, 2000);
+            }
+            case Moves.Step.Seat(List<Integer> voters) -> end(group.changeVoters(voters));
+            case Moves.Step.Drop(List<Integer> voters) -> end(group.changeVoters(voters));
+            case Moves.Step.HandOver(OptionalInt successor) -> end(group.handOver(successor, TRANSFER_MILLIS));
+            case Moves.Step.GiveUpFeeding _ -> giveUpFeeding();
+        }
+    }
+
+    private void end(boolean succeeded) {
+        moves.ended(succeeded, world.millis());
+    }
+
+    @Override
+    public boolean leads() {
+        return reign.isEstablished();
+    }
+
+    @Override
+    public List<Integer> voters() {
+        return group.voters();
+    }
+
+    @Override
+    public boolean votersSettled() {
+        return true;
+    }
+
+    @Override
+    public long keptUpMillis(int follower) {
+        return follower == reign.server.id() ? -1 : group.keptUpMillis(follower);
+    }
+}
