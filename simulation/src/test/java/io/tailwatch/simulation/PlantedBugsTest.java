@@ -15,6 +15,7 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.faults.Disaster;
+import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
@@ -106,7 +107,13 @@ class PlantedBugsTest {
                                 && new String((byte[]) arguments[2], StandardCharsets.UTF_8).contains("Rewind")
                         ? new CompletableFuture<>()
                         : real.get());
-        assertCaught(bug, Rule.INCOMPLETE_RESUME, Rule.STARVED);
+        // Few ordinary seeds have the manual clock and lose both copies of a result.
+        var losses = new Scenario.RandomFaults(List.of(Fault.BLACKOUT, Fault.CRASH, Fault.POWER_CUT), 6, 10);
+        assertCaught(
+                LongStream.range(0, SEEDS).mapToObj(seed -> new Scenario(seed, 5, 2, 3, true, 20, losses)),
+                bug,
+                outcome -> outcome.broken().contains(Rule.INCOMPLETE_RESUME)
+                        || outcome.broken().contains(Rule.STARVED));
     }
 
     @Test
