@@ -115,6 +115,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [hosting-generations](hosting-generations.md) | How does a server run groups that come and go? | Only a named process begins one, without proof; only the newest of a shard counts | Yes |
 | [lease](lease.md) | How can a lost shard be replaced without an operator or a wrong result? | Leases of 30 ticks from the control log, and a new generation after them | Yes |
 | [no-choice-between-histories](no-choice-between-histories.md) | How does a cluster go on from a doubtful past? | Under a new name, or not at all: a server that meets another history stops | Yes |
+| [consensus-as-state-machines](consensus-as-state-machines.md) | How are proof and repair tested? | As state machines without threads or clocks, which the simulation runs | Yes |
 
 ## Running a cluster
 
