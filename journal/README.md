@@ -155,6 +155,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [measuring](measuring.md) | How are `bench`'s figures made true? | By the cluster's clock, and samples chosen afterwards | Yes |
 | [scorecard](scorecard.md) | How are builds compared on machines that change speed? | Only in turn, minutes apart | Yes |
 | [country-traffic](country-traffic.md) | How does the simulator drive a country? | Each city that the graph holds gets a city's traffic, and the motorways their own | Yes |
+| [cost-of-leases-and-a-standby](cost-of-leases-and-a-standby.md) | What do leases, generations and a standby cost the everyday city? | Nothing that three runs can show; a standby is 210 ms behind, and two switches lost nothing | A record |
 
 ## Records of runs
 
@@ -402,3 +403,4 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [two-processes-one-folder](bug-two-processes-one-folder.md) | What Ratis and the JDK were trusted to do | Yes |
 | [seat-never-given-back](bug-seat-never-given-back.md) | A leader that could never give a seat back | Yes |
 | [two-owners-after-force](bug-two-owners-after-force.md) | Two owners after a takeover by force | Yes |
+| [one-of-two-vouched-for-itself](bug-one-of-two-vouched-for-itself.md) | One voter of two vouched for itself | Yes |

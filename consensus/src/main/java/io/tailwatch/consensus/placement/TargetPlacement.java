@@ -113,7 +113,7 @@ public final class TargetPlacement {
 
     /** Whether a group may stop counting on the server's return. */
     public boolean isDead(int server) {
-        return dead.contains(server);
+        return dead.contains(server) && !liveness.isUp(server);
     }
 
     /** Whether the group could take one more voter, and should, without needing more of them for a majority. */

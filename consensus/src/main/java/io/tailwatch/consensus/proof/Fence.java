@@ -19,13 +19,15 @@ public record Fence(long term, LogPlace last) {
      *
      * <p>The voters are those of the longest log: had a later set been committed, a majority of this one would hold it.
      * During a change each set counts apart, since the old alone committed what came before and the new alone commits
-     * what follows. A sole voter has no witness, so every server must show that it holds no later log.
+     * what follows. A disk with no witness may be from before other voters came, so every server must show that it
+     * holds no later log.
      */
     static Optional<Fence> from(int self, List<Integer> members, Map<Integer, ReplicaStatus> statuses) {
         ReplicaStatus newest = newest(statuses.values());
         List<Integer> alone = List.of(self);
         boolean sole = newest.voters().equals(alone);
-        if (newest.voters().isEmpty() || (sole && !statuses.keySet().containsAll(members))) {
+        boolean unwitnessed = sole || restsOnOneOfTwo(newest.voters(), statuses);
+        if (newest.voters().isEmpty() || (unwitnessed && !statuses.keySet().containsAll(members))) {
             return Optional.empty();
         }
         // A log that has the change away from a sole voter has all that it committed.
@@ -35,6 +37,16 @@ public record Fence(long term, LogPlace last) {
         long term =
                 statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
         return proven ? Optional.of(new Fence(term, newest.last())) : Optional.empty();
+    }
+
+    /** One has no files, and the other has restarted. */
+    private static boolean restsOnOneOfTwo(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
+        List<ReplicaStatus> told = voters.stream()
+                .map(voter -> statuses.getOrDefault(voter, ReplicaStatus.ABSENT))
+                .toList();
+        return told.size() == 2
+                && told.stream().noneMatch(ReplicaStatus::fenced)
+                && told.stream().anyMatch(status -> status.doubt() == Doubt.LOST);
     }
 
     /** What one set of voters has answered. */

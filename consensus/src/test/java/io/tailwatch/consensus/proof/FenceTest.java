@@ -31,6 +31,26 @@ class FenceTest {
                 .contains(new Fence(3, own.last()));
     }
 
+    /** Its disk may be a snapshot from before the group went on to other voters, and its partner was dropped. */
+    @Test
+    void aRestartedVoterOfTwoWhosePartnerHasNoFilesHearsEveryServerFirst() {
+        List<List<Integer>> pair = List.of(List.of(0, 1));
+        ReplicaStatus restarted = status(Doubt.NONE, 20, pair);
+        ReplicaStatus working = new ReplicaStatus(Doubt.NONE, 3, 3, 20, pair, 0, true, false, false, false, List.of());
+        ReplicaStatus none = ReplicaStatus.ABSENT;
+        Fence fence = new Fence(3, restarted.last());
+
+        for (int self : List.of(0, 1)) {
+            assertThat(Fence.from(self, MEMBERS, Map.of(0, restarted, 1, none, 2, none)))
+                    .isEmpty();
+            assertThat(Fence.from(self, MEMBERS, Map.of(0, restarted, 1, none, 2, none, 3, none)))
+                    .contains(fence);
+            assertThat(Fence.from(self, MEMBERS, Map.of(0, restarted, 1, restarted)))
+                    .contains(fence);
+        }
+        assertThat(Fence.from(1, MEMBERS, Map.of(0, working, 1, none))).contains(fence);
+    }
+
     @Test
     void copiesGoOnOnlyIfEveryVoterAnswersAndNoneIsOutdated() {
         List<List<Integer>> voters = List.of(List.of(0, 1, 2));

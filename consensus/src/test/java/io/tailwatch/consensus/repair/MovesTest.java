@@ -83,6 +83,16 @@ class MovesTest {
     }
 
     @Test
+    void oneThatHasJustBeenSeatedIsNotDroppedBeforeThePlacementHearsOfIt() {
+        Led led = new Led(THREE);
+        led.liveness.down.add(2);
+        led.placement.refresh(8_000);
+        led.liveness.down.clear();
+
+        assertThat(led.moves.tend(led, 8_010)).isEmpty();
+    }
+
+    @Test
     void aLeaderWithoutAMajorityHandsOverAndWaitsAfterAFailure() {
         Led led = new Led(THREE);
         led.liveness.majority = false;
