@@ -122,6 +122,26 @@ class FoundBugsTest {
                 })));
     }
 
+    /** The failure detector is slow to give up a second server. The ticks of a blackout have no results anywhere. */
+    @Test
+    void noResumeWaitsForTheVerdictOnASecondSilentServer() {
+        for (int apartMillis : List.of(5000, 2500, 0)) {
+            Simulation.pass(new Scenario(apartMillis, 7, 2, 3, false, 20, (crew, injector) -> {
+                crew.world.run(6000);
+                long unsearched = crew.tick() + 1;
+                crew.cluster.servers().forEach(server -> injector.inject(Fault.CRASH, server, 3000));
+                crew.world.run(12_000);
+                injector.inject(Fault.POWER_CUT, crew.cluster.server(6), 8000);
+                crew.world.run(apartMillis);
+                injector.inject(Fault.PAUSE, crew.cluster.server(5), 4000);
+                for (int subscriber = 0; subscriber < 8; subscriber++) {
+                    Clients.lookBack(crew, unsearched - 3, unsearched);
+                }
+                crew.world.run(5000);
+            }));
+        }
+    }
+
     @Test
     void aGenerationWhoseFoundersRestartBeforeTheyHearOfItIsSucceeded() {
         pass(2, false, (crew, injector) -> {

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dseeds=7,100-199} on all cores. {@code -Dtrace} prints all that happens. */
 class SeedsTest {
@@ -37,12 +36,6 @@ class SeedsTest {
     @Test
     void noStreamIsHeldUpInSeed90209() {
         assertThat(Simulation.run(Scenario.of(90_209)).broken()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail("a resume waited 1.7 s for the past, with one server dead and the control leader just paused")
-    void noStreamIsHeldUpInDiskSeed1836() {
-        assertThat(Simulation.run(Scenario.ofDisks(1836)).broken()).isEmpty();
     }
 
     /** The other seeds run in between and beside it, so that nothing can be shared or left over unnoticed. */

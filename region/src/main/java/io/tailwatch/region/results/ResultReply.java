@@ -12,12 +12,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A store's answer to a {@link ResultRequest}. It begins with the first tick after the wanted ones that the store holds, and the servers that it has lost.
+ * A store's answer to a {@link ResultRequest}. It begins with the first tick after the wanted ones that the store holds, and the servers that it misses.
  * Then, for each part, come its label, its whole size, the wanted records each behind its length, and a zero.
  */
 final class ResultReply {
     /** What a reply says besides its records. */
-    record Summary(long nextHeldTick, Set<Integer> lost, int parts, long wholeBytes) {}
+    record Summary(long nextHeldTick, Set<Integer> missed, int parts, long wholeBytes) {}
 
     private record Section(byte[] head, PackedResults.Selection records) {}
 
@@ -27,13 +27,13 @@ final class ResultReply {
     static byte[] encode(
             ResultRequest request,
             long nextHeldTick,
-            Set<Integer> lost,
+            Set<Integer> missed,
             List<Part> parts,
             List<PackedResults> results) {
         Map<Integer, int[][]> keys = new HashMap<>();
         List<Section> sections = new ArrayList<>(parts.size());
-        ByteWriter opening = new ByteWriter(16).unsigned(nextHeldTick).unsigned(lost.size());
-        lost.forEach(opening::unsigned);
+        ByteWriter opening = new ByteWriter(16).unsigned(nextHeldTick).unsigned(missed.size());
+        missed.forEach(opening::unsigned);
         int size = opening.size();
         for (int i = 0; i < parts.size(); i++) {
             Part.Label label = parts.get(i).label;
@@ -69,7 +69,7 @@ final class ResultReply {
     static Summary read(byte[] reply, List<TickResults> ticks) {
         ByteReader in = new ByteReader(reply);
         long nextHeldTick = in.unsigned();
-        Set<Integer> lost =
+        Set<Integer> missed =
                 Stream.generate(in::unsignedInt).limit(in.unsignedInt()).collect(Collectors.toSet());
         int parts = 0;
         long wholeBytes = 0;
@@ -78,6 +78,6 @@ final class ResultReply {
             wholeBytes += in.unsigned();
             ticks.get((int) (part.tick() - ticks.getFirst().tick())).accept(part, in);
         }
-        return new Summary(nextHeldTick, lost, parts, wholeBytes);
+        return new Summary(nextHeldTick, missed, parts, wholeBytes);
     }
 }

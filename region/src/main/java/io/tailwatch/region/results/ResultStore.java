@@ -219,10 +219,10 @@ public final class ResultStore {
                 Math.min(silent, archive.firstTickFrom(tick)), expectedTick >= tick ? expectedTick : Long.MAX_VALUE);
     }
 
-    static Set<Integer> lostServers(Liveness liveness) {
+    static Set<Integer> missedServers(Liveness liveness) {
         return liveness.members().stream()
                 .map(Member::id)
-                .filter(server -> liveness.verdict(server) == Liveness.Verdict.LOST)
+                .filter(server -> !liveness.isUp(server))
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
@@ -236,8 +236,8 @@ public final class ResultStore {
         if (parts.isEmpty() || !parts.equals(waiter.preparedFor)) {
             ResultRequest request = waiter.request;
             long nextHeld = nextHeldTick(request.fromTick() + request.ticks());
-            // Only a gateway that waits for nothing more asks itself who is lost.
-            Set<Integer> lost = request.waitMillis() == 0 ? lostServers(liveness) : Set.of();
+            // Only a gateway that waits for nothing more asks itself who is missed.
+            Set<Integer> missed = request.waitMillis() == 0 ? missedServers(liveness) : Set.of();
             var prepared = new CompletableFuture<byte[]>();
             waiter.preparedFor = parts;
             waiter.prepared = prepared;
@@ -246,7 +246,7 @@ public final class ResultStore {
             archive.read(
                     parts,
                     ifOnHeap,
-                    results -> prepared.complete(ResultReply.encode(request, nextHeld, lost, parts, results)));
+                    results -> prepared.complete(ResultReply.encode(request, nextHeld, missed, parts, results)));
         }
     }
 }
