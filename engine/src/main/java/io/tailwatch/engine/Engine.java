@@ -23,7 +23,7 @@ public interface Engine extends PathSink {
 
     /**
      * Prepares for the next tick, off the critical path. Answers are exact
-     * without it, so it gives up early when told to hurry. A second call prepares the watches that were searched since the first.
+     * without it, so it gives up early when told to hurry. Another call goes on where it left off, and takes in the searches and loads since.
      */
     void plan(Workers workers, BooleanSupplier hurry);
 

@@ -22,8 +22,14 @@ public final class SteppedNetwork {
     /** Messages to and from these are lost. */
     public final Set<Integer> down = new HashSet<>();
 
+    /** The same, but their processes have not been seen to end. */
+    public final Set<Integer> stalled = new HashSet<>();
+
     /** The same, but nobody has noticed yet. */
     public final Set<Integer> silent = new HashSet<>();
+
+    /** Calls that are made on these topics take so much longer to arrive. */
+    public final Map<Topic, Duration> delays = new EnumMap<>(Topic.class);
 
     /** Calls between different servers so far. */
     public final Map<Topic, Integer> calls = new EnumMap<>(Topic.class);
@@ -66,19 +72,19 @@ public final class SteppedNetwork {
             calls.merge(topic, server == self ? 0 : 1, Integer::sum);
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             wire.after(timeout, () -> reply.completeExceptionally(new TimeoutException()));
-            send(server, () -> {
+            send(server, HOP.plus(delays.getOrDefault(topic, Duration.ZERO)), () -> {
                 var _ = Objects.requireNonNull(ends.get(server).handlers.get(topic))
                         .handle(self, request)
-                        .whenComplete((bytes, failure) -> send(server, () -> {
+                        .whenComplete((bytes, failure) -> send(server, HOP, () -> {
                             var _ = failure == null ? reply.complete(bytes) : reply.completeExceptionally(failure);
                         }));
             });
             return reply;
         }
 
-        private void send(int other, Runnable arrival) {
+        private void send(int other, Duration delay, Runnable arrival) {
             if (isUp(self) && isUp(other) && !silent.contains(self) && !silent.contains(other)) {
-                wire.after(HOP, arrival);
+                wire.after(delay, arrival);
             }
         }
 
@@ -97,7 +103,12 @@ public final class SteppedNetwork {
 
         @Override
         public boolean isUp(int server) {
-            return !down.contains(server);
+            return !down.contains(server) && !stalled.contains(server);
+        }
+
+        @Override
+        public boolean hasEnded(int server) {
+            return down.contains(server);
         }
 
         @Override

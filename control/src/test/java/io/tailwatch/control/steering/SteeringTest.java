@@ -92,6 +92,34 @@ class SteeringTest {
     }
 
     @Test
+    void aServerThatMayOnlyHaveStalledKeepsItsRegionForAMoment() {
+        cluster.advance(3000);
+        for (int stall = 0; stall < 3; stall++) {
+            cluster.network.stalled.add(2);
+            cluster.advance(250);
+            cluster.network.stalled.clear();
+            cluster.advance(100);
+        }
+        assertThat(latest().map().number()).isOne();
+
+        cluster.network.stalled.add(2);
+        cluster.advance(370);
+        assertThat(latest().map().servers()).containsExactly(0, 1, 3);
+    }
+
+    @Test
+    void aNewLeaderCountsThatMomentFromTheLossAndNotFromItsElection() {
+        cluster.advance(3000);
+        cluster.groups.leads = false;
+        cluster.network.stalled.add(2);
+        cluster.advance(300);
+        cluster.groups.leads = true;
+        cluster.advance(70);
+
+        assertThat(latest().map().servers()).containsExactly(0, 1, 3);
+    }
+
+    @Test
     void aRetiringServerStaysWhileTheMajorityNeedsIt() {
         SteeredCluster five = new SteeredCluster(5);
         five.network.down.addAll(List.of(3, 4));

@@ -47,6 +47,30 @@ final class Itinerary {
         return new RegionView(tick, parts.window().epochOf(tick), plan.map());
     }
 
+    /** A tick that is waiting does not wait for an inheritance too. It is begun under the map that the region holds. */
+    RegionView firstTaskAt(long tick, @Nullable RegionView held) {
+        RegionView planned = taskAt(tick);
+        if (held == null
+                || held.tick() >= tick
+                || parts.clock().manual()
+                || tick > parts.clock().closed()) {
+            return planned;
+        }
+        RegionView own = new RegionView(tick, planned.epoch(), held.map());
+        return onlyInherits(own) ? own : planned;
+    }
+
+    /** Whether a recovery has just replaced the task's map, for the loss of other servers than this one. */
+    boolean onlyInherits(RegionView task) {
+        ClusterState state = parts.control().clusterState();
+        MapPlan plan = state.planFor(task.tick()).orElseThrow();
+        return state.isSuperseded(task.map().number())
+                && plan.fromTick() >= task.tick() - 1
+                && plan.map().servers().length < task.map().servers().length
+                && plan.includes(parts.peers().self())
+                && task.map().includes(parts.peers().self());
+    }
+
     /** Whether the map of a task that is under way is still the one for its tick. */
     boolean isPlanned(RegionView task) {
         return taskAt(task.tick()).map().number() == task.map().number();

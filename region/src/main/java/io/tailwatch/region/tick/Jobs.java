@@ -20,6 +20,7 @@ final class Jobs {
     private final Runnable onEnd;
     private AtomicBoolean cancelled = new AtomicBoolean();
     private int running;
+    private boolean changing;
     private final LongAdder wallNanos = new LongAdder();
     private final LongAdder cpuNanos = new LongAdder();
 
@@ -45,9 +46,14 @@ final class Jobs {
         return running == 0;
     }
 
+    /** Whether a job has the region to itself. */
+    boolean isChanging() {
+        return changing;
+    }
+
     /** Work is held back until a thread is free for it, so that cheaper work which comes later can pass it. */
     boolean hasRoom() {
-        return running < platform.width(Priority.MATCHING);
+        return !changing && running < platform.width(Priority.MATCHING);
     }
 
     /** The job is given a flag that asks it to end early. Its outcome comes back on the loop. */
@@ -75,17 +81,26 @@ final class Jobs {
         start(Priority.LIVE, job, then);
     }
 
-    /** For a job that changes the region. Start it only when all is idle, and no other until then again. */
-    void startAlone(Consumer<BooleanSupplier> job) {
+    /** For a job that changes the region. Start it only when all is idle. There is no room for another until it ends. */
+    <T> void startAlone(Function<BooleanSupplier, T> job, Consumer<T> then) {
         if (!idle()) {
             throw new IllegalStateException("a region is being searched while it should change");
         }
+        changing = true;
         AtomicBoolean flag = cancelled;
-        Supplier<Boolean> alone = () -> {
-            job.accept(flag::get);
-            return true;
-        };
-        start(Priority.MATCHING, alone, _ -> {});
+        start(Priority.MATCHING, () -> job.apply(flag::get), outcome -> {
+            changing = false;
+            then.accept(outcome);
+        });
+    }
+
+    void startAlone(Consumer<BooleanSupplier> job) {
+        startAlone(
+                hurry -> {
+                    job.accept(hurry);
+                    return true;
+                },
+                _ -> {});
     }
 
     /** Raises the flag of every job so far. */

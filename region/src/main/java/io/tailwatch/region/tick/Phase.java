@@ -9,10 +9,12 @@ public enum Phase {
     /** Waits for the tick from every shard that is not absent. */
     READING,
     LOADING,
-    /** Searches for its own queries and answers probes. */
+    /** Searches for its own queries and answers probes. If it is kept waiting for others' answers, it plans meanwhile. */
     SEARCHING,
-    /** Has stored its results, and answers probes until all regions have. */
+    /** Has stored its results, and answers probes until all regions have. If that takes long, it does the pause's work meanwhile. */
     FINISHED,
+    /** Goes on searching under a map that a recovery has replaced, while it reads the paths that it gains. */
+    INHERITING,
     /** Lets the results go out before a handover, whose reads would share their threads. */
     DELIVERING,
     /** Waits for some of the paths that are about to change owner. */
@@ -20,14 +22,20 @@ public enum Phase {
     /** Makes the next tick cheaper, until that tick is waiting. */
     PLANNING;
 
+    /** Whether the region has left its tick's search behind. */
+    boolean isPause() {
+        return this == DELIVERING || this == HANDING_OVER || this == PLANNING;
+    }
+
     /** A new map or a failure leads back to {@link #IDLE} from anywhere. */
     Phase to(Phase next) {
         Set<Phase> legal = switch (this) {
             case IDLE -> Set.of(READING);
             case READING -> Set.of(LOADING);
             case LOADING -> Set.of(SEARCHING, FINISHED, DELIVERING, PLANNING);
-            case SEARCHING -> Set.of(FINISHED);
-            case FINISHED -> Set.of(DELIVERING, HANDING_OVER, PLANNING);
+            case SEARCHING -> Set.of(FINISHED, INHERITING);
+            case FINISHED -> Set.of(INHERITING, DELIVERING, HANDING_OVER, PLANNING);
+            case INHERITING -> Set.of(READING);
             case DELIVERING -> Set.of(HANDING_OVER, PLANNING);
             case HANDING_OVER -> Set.of(PLANNING);
             case PLANNING -> Set.of();

@@ -45,13 +45,18 @@ final class ProbeQueue {
         }
     }
 
-    /** Begins the probes that are due, and turns away those that never will be. When a tick's time is up, it closes. */
-    void review(LongPredicate isOver) {
+    /** Whether some wait only to be begun. */
+    boolean areDue() {
+        return answerer != null && waiting.stream().anyMatch(probes -> probes.version.equals(version));
+    }
+
+    /** Begins the probes that are due, if the region may be read, and turns away those that never will be. When a tick's time is up, it closes. */
+    void review(LongPredicate isOver, boolean mayRead) {
         if (answerer != null && isOver.test(version.tick())) {
             close();
         }
         waiting.removeIf(probes -> {
-            if (answerer != null && probes.version.equals(version)) {
+            if (mayRead && answerer != null && probes.version.equals(version)) {
                 begun.add(answerer.apply(probes.request));
                 Futures.ifSucceeds(begun.getLast().reply, probes.reply::complete);
                 return true;

@@ -139,6 +139,35 @@ class TickDriverTest {
         assertThat(live.certainBy(50)).isEqualTo(QUERIES);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {120, 200, 330, 500})
+    void regionsThatPlanWhileOneIsLateStillGiveItEveryAnswer(int lateMillis) {
+        Live live = new Live(4, lateMillis);
+        for (int i = 0; i < 2 * SteppedCores.WINDOW; i++) {
+            Map<Priority, Duration> late = live.cores.platforms.get(1 + i % 3).jobTimes;
+            live.at(WALL.closeMillis(live.tick), () -> late.put(Priority.MATCHING, Duration.ofMillis(lateMillis)));
+            live.at(WALL.closeMillis(live.tick) + 50, late::clear);
+
+            assertThat(live.certainBy(lateMillis + 60)).isEqualTo(QUERIES);
+        }
+    }
+
+    @Test
+    void survivorsOwnResultsDoNotWaitForWhatTheyInherit() {
+        Live live = new Live(4, 1);
+        long close = WALL.closeMillis(live.tick);
+        // The shards serve the tick only after the recovery's map, and the lost region's paths too late.
+        Map<Priority, Duration> atShards = live.cores.platforms.getFirst().jobTimes;
+        live.at(close - 1, () -> atShards.put(Priority.LIVE, Duration.ofMillis(200)));
+        live.at(close + 20, atShards::clear);
+        live.at(close + 30, () -> live.cores.network.down.add(2));
+        live.at(close + 30, () -> live.cores.network.delays.put(Topic.READ_PATHS, Duration.ofMillis(800)));
+        live.at(close + 760, live.cores.network.delays::clear);
+
+        assertThat(live.certainBy(950)).isBetween(QUERIES / 4L, QUERIES - 1L);
+        assertThat(live.certainBy(740)).isEqualTo(QUERIES);
+    }
+
     @Test
     void aTickThatAFaultDelaysPastItsDeadlineIsNotSearchedAndTheNextIsExact() {
         Live live = new Live(3, 1);

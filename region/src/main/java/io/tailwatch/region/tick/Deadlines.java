@@ -1,0 +1,50 @@
+package io.tailwatch.region.tick;
+
+import io.tailwatch.runtime.Loop;
+import java.time.Duration;
+
+/** Says which of a tick's times have come, and wakes the asker when one that it asked about does. For the loop. */
+final class Deadlines {
+    private final TickParts parts;
+    private final Loop loop;
+    private final Runnable wake;
+    private long alarmMillis;
+
+    Deadlines(TickParts parts, Loop loop, Runnable wake) {
+        this.parts = parts;
+        this.loop = loop;
+        this.wake = wake;
+    }
+
+    boolean searchesAreOver(long tick) {
+        return hasCome(parts.clock().afterClose(tick, searchMillis()));
+    }
+
+    boolean answersAreOver(long tick) {
+        return hasCome(
+                parts.clock().afterClose(tick, searchMillis() - parts.timing().mergeMillis()));
+    }
+
+    /** Never on the manual clock. */
+    boolean hasClosed(long tick) {
+        return hasCome(parts.clock().afterClose(tick, 0));
+    }
+
+    long latestFetchMillis(long tick) {
+        return parts.clock().afterClose(tick, parts.timing().latestHandoverMillis());
+    }
+
+    /** The region is stepped often, so an alarm is set only for a time that may come before it next is. */
+    boolean hasCome(long millis) {
+        long left = millis - parts.liveness().nowMillis();
+        if (left > 0 && left <= Timing.RECHECK.toMillis() && millis != alarmMillis) {
+            alarmMillis = millis;
+            loop.after(Duration.ofMillis(left), wake);
+        }
+        return left <= 0;
+    }
+
+    private long searchMillis() {
+        return parts.config().schedule().searchMillis();
+    }
+}
