@@ -864,6 +864,26 @@ components:
         process_cpu_ms: {type: integer, format: int64}
         rss_bytes: {type: integer, format: int64}
         ticks: {type: array, items: {type: object, additionalProperties: true}, description: This server's work in its latest ticks.}
+        critical_paths:
+          type: array
+          description: Which step on which server each of the cluster's recent ticks waited for. Empty on the manual clock.
+          items:
+            title: CriticalPath
+            type: object
+            required: [tick, late, steps]
+            properties:
+              tick: {type: integer, format: int64}
+              late: {type: boolean}
+              steps:
+                type: array
+                items:
+                  title: CriticalStep
+                  type: object
+                  required: [step, server, ms]
+                  properties:
+                    step: {type: string}
+                    server: {type: integer}
+                    ms: {type: integer, format: int64}
         loads:
           type: array
           description: >

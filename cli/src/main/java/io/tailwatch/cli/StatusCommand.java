@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.tools.TickWaits;
 import io.tailwatch.transport.KeyFiles;
 import java.io.IOException;
 import java.net.URI;
@@ -33,6 +34,7 @@ final class StatusCommand implements Callable<Integer> {
     private static final String REFUSAL = "refusal";
 
     private static final int RECENT_TICKS = 10;
+    private static final int LATE_TICKS = 5;
     private static final String ROW = "%-7s %-28s %-10s %-10s %6s %9s %12s %9s %11s %7s%n";
 
     @Mixin
@@ -76,6 +78,7 @@ final class StatusCommand implements Callable<Integer> {
                             server,
                             Objects.requireNonNull(own.get(server.path("id").asInt())));
                 }
+                printWaits(status);
                 printCertificatesAndProblems(own);
             }
             boolean allUp = status.path("servers")
@@ -135,6 +138,14 @@ final class StatusCommand implements Callable<Integer> {
                                 done ? "Handed" : "Handing",
                                 limit.path("successor").asText(),
                                 limit.path("tick")));
+    }
+
+    private static void printWaits(JsonNode status) {
+        var waits = new TickWaits(status.path("critical_paths").valueStream().toList());
+        if (!waits.paths().isEmpty()) {
+            System.out.printf("%nA tick of the last %d took %s%n", waits.paths().size(), waits.mean());
+            waits.late(LATE_TICKS).forEach(tick -> System.out.println("Late tick " + tick));
+        }
     }
 
     private static void printCertificatesAndProblems(Map<Integer, JsonNode> own) {

@@ -44,6 +44,11 @@ public interface Platform extends AutoCloseable {
         return Runtime.getRuntime().maxMemory();
     }
 
+    /** Where every part notes the steps of a tick. By default nothing is kept. */
+    default TickTrace trace() {
+        return new TickTrace(this::nanos);
+    }
+
     /** Monotonic time. */
     long nanos();
 

@@ -22,6 +22,7 @@ public final class ThreadPlatform implements Platform {
 
     private final Map<Priority, ThreadPool> pools = new EnumMap<>(Priority.class);
     private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
+    private final TickTrace trace = new TickTrace(System::nanoTime);
 
     public ThreadPlatform(int cores) {
         for (Priority priority : Priority.values()) {
@@ -73,6 +74,11 @@ public final class ThreadPlatform implements Platform {
     @Override
     public long processCpuNanos() {
         return SYSTEM.getProcessCpuTime();
+    }
+
+    @Override
+    public TickTrace trace() {
+        return trace;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
 import io.tailwatch.server.memory.Headroom;
 import io.tailwatch.server.standby.Follower;
+import io.tailwatch.server.trace.CriticalPath;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.KeyFiles;
@@ -56,7 +57,8 @@ record ServerStatus(
         long processCpuMs,
         long rssBytes,
         Headroom headroom,
-        List<TickStats> ticks) {
+        List<TickStats> ticks,
+        List<CriticalPath> criticalPaths) {
     /** @param draining why it is giving work to the others, if it is */
     record Peer(
             int id,
@@ -142,7 +144,8 @@ record ServerStatus(
                 TickStats.processCpuNanos() / 1_000_000,
                 residentBytes(),
                 core.memory().headroom(),
-                core.ticks().recentTicks());
+                core.ticks().recentTicks(),
+                core.criticalPaths().recent());
     }
 
     private static @Nullable String draining(Liveness liveness, int server) {

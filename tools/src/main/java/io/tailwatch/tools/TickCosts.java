@@ -23,6 +23,7 @@ public final class TickCosts {
     private final TailwatchClient client;
     private final List<URI> servers;
     private final List<NavigableMap<Long, Cost>> byServer = new ArrayList<>();
+    private final NavigableMap<Long, JsonNode> criticalPaths = new ConcurrentSkipListMap<>();
     private final long[] peakRssBytes;
     private volatile boolean seenPaths;
 
@@ -54,6 +55,8 @@ public final class TickCosts {
                 }
                 byServer.get(server).put(tick.path("tick").asLong(), cost);
             }
+            status.path("critical_paths")
+                    .forEach(path -> criticalPaths.putIfAbsent(path.path("tick").asLong(), path));
             peakRssBytes[server] =
                     Math.max(peakRssBytes[server], status.path("rss_bytes").asLong());
         } catch (ClientException _) {
@@ -94,6 +97,11 @@ public final class TickCosts {
         return byServer.stream()
                 .map(ticks -> ticks.getOrDefault(tick, Cost.NONE))
                 .toList();
+    }
+
+    public TickWaits waits(long firstTick, long lastTick) {
+        return new TickWaits(List.copyOf(
+                criticalPaths.subMap(firstTick, true, lastTick, true).values()));
     }
 
     public long[] peakRssBytes() {

@@ -66,7 +66,7 @@ public final class Streams {
             QueryBook book,
             ResultSource source,
             MeterRegistry registry) {
-        StreamMeters meters = new StreamMeters(registry, schedule, this::unsentBytes);
+        StreamMeters meters = new StreamMeters(registry, schedule, platform.trace(), this::unsentBytes);
         parts = new Parts(platform, loop, schedule, liveness, book, source, meters);
         outbox = new Outbox(parts, this);
         room = new EventRoom(parts, outbox);

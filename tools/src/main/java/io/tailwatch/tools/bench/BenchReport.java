@@ -5,6 +5,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
 import io.tailwatch.tools.Faults;
 import io.tailwatch.tools.TickCosts;
+import io.tailwatch.tools.TickWaits;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -80,6 +81,7 @@ final class BenchReport {
         addPositions(lines);
         addCosts(lines);
         addEpoch(lines);
+        addWaits(lines);
         addDisturbances(lines);
         return lines;
     }
@@ -226,6 +228,14 @@ final class BenchReport {
                 listed(p50),
                 listed(p99),
                 listed(matching)));
+    }
+
+    private void addWaits(List<String> lines) {
+        TickWaits waits = costs.waits(firstTick + workload.warmup(), firstTick + tallies.size() - 1);
+        if (!waits.paths().isEmpty()) {
+            lines.add(line("Critical path", "mean %s", waits.mean()));
+            waits.late(MOST_TICKS_LISTED).forEach(tick -> lines.add(line("Late tick", "%s", tick)));
+        }
     }
 
     /** The worst ones, in order of time. */

@@ -1,0 +1,59 @@
+package io.tailwatch.server.trace;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.TickTrace.Step;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Where one tick's time went, from its scheduled close to its last event. A step is charged to the server that ended it last, from
+ * when every server had ended the steps before it.
+ *
+ * @param late whether the tick ran into the limit of its searches or of its events
+ */
+public record CriticalPath(long tick, boolean late, List<Leg> steps) {
+    public record Leg(String step, int server, long ms) {}
+
+    /** A region that lacks one of these was not done with it when the searches stopped. */
+    private static final Set<Step> OF_EVERY_REGION = EnumSet.of(Step.START, Step.LOAD, Step.SEARCH, Step.MERGE);
+
+    /** @param ends by server, the milliseconds after the close at which it ended each step */
+    static CriticalPath of(long tick, Schedule schedule, Map<Integer, Map<Step, Long>> ends, Set<Integer> regions) {
+        Set<Integer> servers = new TreeSet<>(regions);
+        servers.addAll(ends.keySet());
+        List<Leg> legs = new ArrayList<>();
+        boolean late = false;
+        long reached = 0;
+        for (Step step : Step.values()) {
+            Leg last = null;
+            for (int server : servers) {
+                Long end = ends.getOrDefault(server, Map.of()).get(step);
+                if (end == null && regions.contains(server) && OF_EVERY_REGION.contains(step)) {
+                    end = schedule.searchMillis();
+                }
+                if (end != null && (last == null || end - reached > last.ms)) {
+                    last = new Leg(step.label(), server, end - reached);
+                }
+            }
+            if (last != null) {
+                legs.add(new Leg(last.step, last.server, Math.max(0, last.ms)));
+                reached += legs.getLast().ms;
+                late |= reached
+                        >= (step.compareTo(Step.MERGE) <= 0
+                                ? schedule.answerMillis()
+                                : schedule.cutoffMillis(tick) - schedule.closeMillis(tick));
+            }
+        }
+        return new CriticalPath(tick, late, List.copyOf(legs));
+    }
+
+    Leg longest() {
+        return Collections.max(steps, Comparator.comparingLong(Leg::ms));
+    }
+}

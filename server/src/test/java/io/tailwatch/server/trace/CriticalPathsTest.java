@@ -1,0 +1,123 @@
+package io.tailwatch.server.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.TickTrace;
+import io.tailwatch.runtime.TickTrace.Step;
+import io.tailwatch.server.trace.CriticalPath.Leg;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CriticalPathsTest {
+    private static final long TICK = 1000;
+
+    private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(Schedule.WALL.closeMillis(TICK)));
+    private final Loop world = time.newLoop("world");
+    private final Map<Integer, byte[]> told = new HashMap<>();
+    private final List<Server> servers =
+            IntStream.range(0, 3).mapToObj(Server::new).toList();
+
+    @Test
+    void everyServerNamesTheStepAndTheServerThatMadeATickLate() {
+        play(0, 0, 20, 40, 630, 700, 700, 750, 760, 790);
+        play(1, 0, 600, 610, 620, 740, 700, 750, 770, 780);
+        play(2, 0, 20, 40, 620, 700, 710, 745, 760, 780);
+        time.advance(Duration.ofSeconds(6));
+        for (Server server : servers) {
+            assertThat(server.paths.recent()).singleElement().satisfies(path -> {
+                assertThat(path.late()).isTrue();
+                assertThat(path.longest()).isEqualTo(new Leg("seal", 1, 600));
+                assertThat(path.steps()).contains(new Leg("load", 0, 20), new Leg("probe", 2, 0));
+                assertThat(path.steps().stream().mapToLong(Leg::ms).sum()).isEqualTo(790);
+            });
+            assertThat(server.registry
+                            .counter("tailwatch.late.ticks", "step", "seal")
+                            .count())
+                    .isEqualTo(server.id == 1 ? 1 : 0);
+        }
+    }
+
+    @Test
+    void aQuickTickIsNotLate() {
+        servers.forEach(server -> play(server.id, 0, 20, 40, 60, 200, 210, 220, 240, 260));
+        time.advance(Duration.ofSeconds(6));
+        assertThat(servers.getFirst().paths.recent()).singleElement().matches(path -> !path.late());
+    }
+
+    @Test
+    void aRegionThatTellsNothingIsCharged() {
+        play(0, 0, 20, 40, 60, 200, 210, 750, 760, 900);
+        play(1, 0, 20, 40, 60, 200, 210, 750, 760, 900);
+        time.advance(Duration.ofSeconds(6));
+        assertThat(servers.getFirst().paths.recent().getFirst().longest()).isEqualTo(new Leg("start", 2, 750));
+    }
+
+    private void play(int server, long... ends) {
+        for (int i = 0; i < ends.length; i++) {
+            Step step = Step.values()[i];
+            world.after(
+                    Duration.ofMillis(ends[i]), () -> servers.get(server).trace.mark(step, TICK));
+        }
+    }
+
+    private final class Server implements Liveness {
+        final int id;
+        final TickTrace trace = new TickTrace(time::nanos);
+        final SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        final CriticalPaths paths;
+
+        Server(int id) {
+            this.id = id;
+            paths = new CriticalPaths(id, trace, this, Schedule.WALL, _ -> Set.of(0, 1, 2), registry);
+            world.after(Duration.ofMillis(330L * id), () -> paths.start(world));
+        }
+
+        @Override
+        public List<Member> members() {
+            return servers.stream()
+                    .map(server -> new Member(server.id, "host", 0, 0))
+                    .toList();
+        }
+
+        @Override
+        public void setMembers(long version, List<Member> members) {}
+
+        @Override
+        public boolean hasMajority() {
+            return true;
+        }
+
+        @Override
+        public boolean isUp(int server) {
+            return true;
+        }
+
+        @Override
+        public long nowMillis() {
+            return time.wall().millis();
+        }
+
+        @Override
+        public void announce(String subject, byte[] value) {
+            told.put(id, value);
+        }
+
+        @Override
+        public Optional<byte[]> announced(int server, String subject) {
+            return Optional.ofNullable(told.get(server));
+        }
+    }
+}
