@@ -27,6 +27,11 @@ public interface Engine extends PathSink {
      */
     void plan(Workers workers, BooleanSupplier hurry);
 
+    /** The same, also for the watches that are to be {@link Watch#planLast planned last}. */
+    default void planAll(Workers workers, BooleanSupplier hurry) {
+        plan(workers, hurry);
+    }
+
     /** Sets how much heap all watches together may keep between ticks. Answers are exact with none. From any thread. */
     void keepAtMost(long bytes);
 

@@ -26,6 +26,9 @@ public interface Watch {
         return false;
     }
 
+    /** Whether only {@link Engine#planAll} prepares it. */
+    default void planLast(boolean last) {}
+
     /** Forgets the query. */
     void close();
 }
