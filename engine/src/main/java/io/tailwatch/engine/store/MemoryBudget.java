@@ -33,6 +33,11 @@ public final class MemoryBudget {
         return false;
     }
 
+    /** Counts what no search can do without, room or not, or gives it back if negative. Queries make way for it. */
+    public void take(long bytes) {
+        used.addAndGet(bytes);
+    }
+
     public long used() {
         return used.get();
     }

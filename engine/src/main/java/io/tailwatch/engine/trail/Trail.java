@@ -15,6 +15,9 @@ final class Trail {
     /** Each remembers the last two roads that it measured between, and a vehicle is measured against the same few runs. */
     private static final int RULERS = 8;
 
+    /** Nearly all of it is in the rulers. */
+    static final long BYTES = RULERS * 200_000L;
+
     private final Plane plane;
     private final int window;
     private final int beyondDm;

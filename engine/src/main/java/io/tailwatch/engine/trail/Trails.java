@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * region without trail queries nothing. Its owner keeps changing and reading apart, as for any {@link io.tailwatch.engine.Engine}.
  */
 public final class Trails {
+    /** The heap that a path's outline takes. Half of it is needed only while outlines are sorted. */
+    public static final int MOST_BYTES_PER_PATH = 128;
+
     private static final int IDLE_TICKS = 60;
 
     /** One thread's means of searching. */
@@ -55,7 +59,7 @@ public final class Trails {
     public void loaded(IntArrayList added, Workers workers) {
         if (index != null && Math.abs(paths.tick() - searchedTick) > IDLE_TICKS) {
             index = null;
-            desks.clear();
+            dropDesks(_ -> true);
             List.copyOf(watches).forEach(TrailWatch::release);
         }
         if (index != null) {
@@ -72,7 +76,7 @@ public final class Trails {
                 || hurry.getAsBoolean()) {
             return;
         }
-        desks.keySet().removeIf(thread -> !thread.isAlive());
+        dropDesks(thread -> !thread.isAlive());
         current.renew(workers);
         workers.forEach(List.copyOf(watches), watch -> {
             if (!hurry.getAsBoolean()) {
@@ -96,13 +100,17 @@ public final class Trails {
     }
 
     Desk ownDesk() {
-        return desks.computeIfAbsent(
-                Thread.currentThread(),
-                _ -> new Desk(
-                        new Trail(roads, paths.window()),
-                        new Ranking(paths),
-                        new int[paths.window()],
-                        new ArrayList<>()));
+        return desks.computeIfAbsent(Thread.currentThread(), _ -> {
+            budget.take(Trail.BYTES);
+            return new Desk(
+                    new Trail(roads, paths.window()), new Ranking(paths), new int[paths.window()], new ArrayList<>());
+        });
+    }
+
+    private void dropDesks(Predicate<Thread> isDone) {
+        int before = desks.size();
+        desks.keySet().removeIf(isDone);
+        budget.take((desks.size() - before) * Trail.BYTES);
     }
 
     void closed(TrailWatch watch) {

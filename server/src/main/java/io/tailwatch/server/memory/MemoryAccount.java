@@ -138,7 +138,7 @@ public final class MemoryAccount {
         double leftHere = pool(heapBytes, footprint)
                 - (double) queryLimit.bytesOf(queries)
                 - (double) (vehicles * footprint.logBytesPerVehicle());
-        int pathBytes = PredictingEngine.mostBytesPerPath(config.window());
+        int pathBytes = Footprint.bytesPerPath(config.window());
         // What was admitted under a larger heap comes out of the region's room.
         double excess = Math.max(0, (double) vehicles - withReserve) * (double) footprint.logBytesPerVehicle();
         long surePaths = Math.max(0, regionPaths - (long) (excess / pathBytes));

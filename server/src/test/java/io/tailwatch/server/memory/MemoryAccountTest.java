@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import io.tailwatch.control.QueriesTooLargeError;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
+import io.tailwatch.engine.trail.Trails;
 import io.tailwatch.log.ReplicaRoom;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.BadInputException;
@@ -81,6 +82,13 @@ class MemoryAccountTest {
         Footprint footprint = Footprint.of(network.members, config, CITY_EDGES);
 
         assertThat(footprint.bytesPerQuery() - footprint.bytesPerVehicle()).isGreaterThan(2L * probe.size());
+    }
+
+    @Test
+    void aVehicleIsChargedForItsOutlineBeforeAnyTrailQueryComes() {
+        Footprint alone = Footprint.of(network.members.subList(0, 1), foundedByThree, CITY_EDGES);
+        assertThat(alone.bytesPerVehicle() - alone.logBytesPerVehicle())
+                .isEqualTo(PredictingEngine.mostBytesPerPath(alone.window()) + Trails.MOST_BYTES_PER_PATH);
     }
 
     @Test
