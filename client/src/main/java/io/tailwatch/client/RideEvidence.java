@@ -1,0 +1,106 @@
+package io.tailwatch.client;
+
+import io.tailwatch.model.Result;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+
+/**
+ * Counts how long each vehicle is listed in one query's results. One list says little, but strangers soon leave it and a
+ * follower does not. A stale result counts neither for a vehicle nor against it. Thread-safe.
+ */
+public final class RideEvidence {
+    /** Long enough for a follower to miss a light and catch up. */
+    public static final long USUAL_MEMORY_TICKS = 120;
+
+    private static final Comparator<Count> LONGEST_FIRST = Comparator.comparingLong((Count count) -> -count.ticksListed)
+            .thenComparingLong(count -> -count.lastTick)
+            .thenComparingInt(count -> count.rank);
+
+    private static final class Count {
+        final long vehicle;
+        final long firstTick;
+        long lastTick;
+        long ticksListed;
+        long ticksMissed;
+        int rank;
+        OptionalInt lagTicks = OptionalInt.empty();
+
+        Count(long vehicle, long firstTick) {
+            this.vehicle = vehicle;
+            this.firstTick = firstTick;
+        }
+    }
+
+    private final long memoryTicks;
+    private final Map<Long, Count> counts = new HashMap<>();
+    private final Odometer route = new Odometer();
+    private long through = Long.MIN_VALUE;
+
+    public RideEvidence() {
+        this(USUAL_MEMORY_TICKS);
+    }
+
+    /** Forgets a vehicle that so many results in a row have not listed. */
+    public RideEvidence(long memoryTicks) {
+        if (memoryTicks < 1) {
+            throw new IllegalArgumentException("memoryTicks must be positive, not " + memoryTicks);
+        }
+        this.memoryTicks = memoryTicks;
+    }
+
+    /** Takes the query's next result. A tick that it has counted or passed is ignored. */
+    public synchronized void add(Result result) {
+        if (result.status().isStale() || result.tick() <= through) {
+            return;
+        }
+        through = result.tick();
+        counts.values().forEach(count -> count.ticksMissed++);
+        for (int rank = 0; rank < result.vehicles().length; rank++) {
+            Count count = counts.computeIfAbsent(result.vehicles()[rank], vehicle -> new Count(vehicle, through));
+            count.lastTick = through;
+            count.ticksListed++;
+            count.ticksMissed = 0;
+            count.rank = rank;
+            count.lagTicks = result.hasLags() ? OptionalInt.of(result.lagTicks()[rank]) : OptionalInt.empty();
+        }
+        counts.values().removeIf(count -> count.ticksMissed >= memoryTicks);
+        route.forgetBefore(counts.values().stream()
+                .mapToLong(count -> count.firstTick)
+                .min()
+                .orElse(through));
+    }
+
+    /** Takes the rider's next fix, for the metres and turns. Results have no places. One that is not newer than the last is ignored. */
+    public synchronized void riderAt(long tick, double lat, double lon) {
+        if (!Double.isFinite(lat) || !Double.isFinite(lon)) {
+            throw new IllegalArgumentException("%s and %s are not a latitude and a longitude".formatted(lat, lon));
+        }
+        route.add(tick, lat, lon);
+    }
+
+    /** Every vehicle that it remembers. Of those listed equally long, the better in the latest list comes first. */
+    public synchronized List<Sighting> longestFirst() {
+        return counts.values().stream()
+                .sorted(LONGEST_FIRST)
+                .map(this::sighting)
+                .toList();
+    }
+
+    private Sighting sighting(Count count) {
+        Odometer.Reading first = route.at(count.firstTick);
+        Odometer.Reading last = route.at(count.lastTick);
+        boolean isListed = count.ticksMissed == 0;
+        return new Sighting(
+                count.vehicle,
+                count.ticksListed,
+                count.firstTick,
+                count.lastTick,
+                isListed,
+                isListed ? count.lagTicks : OptionalInt.empty(),
+                last.metres() - first.metres(),
+                last.turns() - first.turns());
+    }
+}

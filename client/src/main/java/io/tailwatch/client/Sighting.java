@@ -1,0 +1,22 @@
+package io.tailwatch.client;
+
+import java.util.OptionalInt;
+
+/**
+ * What a query's results have said of one vehicle. It is evidence for a person to weigh, and no alarm.
+ *
+ * @param ticksListed how many exact results had it, from {@code firstTick} to {@code lastTick}
+ * @param isListed whether the latest exact result has it
+ * @param lagTicks how far behind the rider it is, if it is listed and the query is a trail query
+ * @param metres how far the rider went from {@code firstTick} to {@code lastTick}; 0 without the rider's places
+ * @param turns how often the rider turned in that time
+ */
+public record Sighting(
+        long vehicle,
+        long ticksListed,
+        long firstTick,
+        long lastTick,
+        boolean isListed,
+        OptionalInt lagTicks,
+        double metres,
+        int turns) {}

@@ -1,0 +1,101 @@
+package io.tailwatch.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RideEvidenceTest {
+    private final RideEvidence evidence = new RideEvidence();
+    private long tick;
+
+    /** Each vehicle's lag is its id. */
+    private void list(int ticks, Status status, long... vehicles) {
+        int[] lags = Arrays.stream(vehicles).mapToInt(Math::toIntExact).toArray();
+        for (int i = 0; i < ticks; i++) {
+            evidence.add(new Result(7, tick++, status, 0, vehicles, new long[lags.length], new int[lags.length], lags));
+        }
+    }
+
+    @Test
+    void theLongestListedComesFirstThoughItLeftTheListForAWhile() {
+        list(10, Status.EXACT, 1, 25);
+        list(5, Status.EXACT, 1);
+        list(6, Status.EXACT, 4, 3, 25);
+
+        assertThat(evidence.longestFirst())
+                .containsExactly(
+                        new Sighting(25, 16, 0, 20, true, OptionalInt.of(25), 0, 0),
+                        new Sighting(1, 15, 0, 14, false, OptionalInt.empty(), 0, 0),
+                        new Sighting(4, 6, 15, 20, true, OptionalInt.of(4), 0, 0),
+                        new Sighting(3, 6, 15, 20, true, OptionalInt.of(3), 0, 0));
+    }
+
+    @Test
+    void staleAndRepeatedTicksCountNeitherWay() {
+        list(3, Status.EXACT, 1, 2);
+        List<Sighting> before = evidence.longestFirst();
+        tick--;
+        list(1, Status.EXACT, 1, 2);
+        list(200, Status.INCOMPLETE, 2, 3);
+        list(200, Status.LATE, 2, 3);
+        assertThat(evidence.longestFirst()).isEqualTo(before);
+
+        list(119, Status.EXACT, 2);
+        assertThat(evidence.longestFirst()).map(Sighting::vehicle).containsExactly(2L, 1L);
+        list(1, Status.NO_PATH);
+        assertThat(evidence.longestFirst()).map(Sighting::vehicle).containsExactly(2L);
+    }
+
+    /** A staircase of 300 m steps at 10 m/s, with 3 m of noise and some wild fixes. The last one crosses the date line. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, 0", "3, 60, 20", "1, -17, 179.995"})
+    void countsTheRidersMetresAndTurnsSinceEachWasFirstListed(int period, double lat, double lon) {
+        Random noise = new Random(period);
+        double north = 0;
+        double east = 0;
+        while (tick < 300) {
+            north += tick / 30 % 2 == 0 ? 10 : 0;
+            east += tick / 30 % 2 == 0 ? 0 : 10;
+            if (tick % period == 0) {
+                riderAt(
+                        lat,
+                        lon,
+                        north + 3 * noise.nextGaussian(),
+                        east + (tick % 50 == 18 ? 300 : 3 * noise.nextGaussian()));
+            }
+            list(1, Status.EXACT, tick < 195 ? new long[] {1} : new long[] {1, 2});
+        }
+
+        List<Sighting> seen = evidence.longestFirst();
+        assertThat(seen).map(Sighting::turns).containsExactly(9, 3);
+        assertThat(seen.get(0).metres()).isCloseTo(3000, withinPercentage(10));
+        assertThat(seen.get(1).metres()).isCloseTo(1050, withinPercentage(10));
+    }
+
+    @Test
+    void neitherAStaleFirstFixNorStandingAddsAnything() {
+        Random noise = new Random(1);
+        while (tick < 600) {
+            riderAt(10, 20, (tick < 20 ? 5000 : 0) + 8 * noise.nextGaussian(), 8 * noise.nextGaussian());
+            list(1, Status.EXACT, 1);
+        }
+        assertThat(evidence.longestFirst())
+                .containsExactly(new Sighting(1, 600, 0, 599, true, OptionalInt.of(1), 0, 0));
+        assertThatThrownBy(() -> evidence.riderAt(tick, Double.NaN, 0)).hasMessageContaining("latitude");
+    }
+
+    private void riderAt(double lat, double lon, double north, double east) {
+        double degreesEast = east / 111_195 / Math.cos(Math.toRadians(lat));
+        evidence.riderAt(tick, lat + north / 111_195, Math.IEEEremainder(lon + degreesEast, 360));
+    }
+}
