@@ -60,7 +60,7 @@ final class RecordCommand implements Callable<Integer> {
                 traffic.vehicles,
                 traffic.queries,
                 traffic.seed,
-                Followers.DEFAULT,
+                Followers.of(traffic.scenario()),
                 0,
                 traffic.wrongPlace());
         Outputs.fill(out, force, draft -> Recorder.write(graph, generated, ticks, traffic.k, format, draft));

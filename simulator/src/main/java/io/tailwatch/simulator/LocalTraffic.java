@@ -62,6 +62,9 @@ final class LocalTraffic {
     /** Where the followed riders were, by [step modulo the longest lag + 1][follower]. */
     private final long[][] trails;
 
+    /** By follower, unless they are shadows. */
+    private final Tail[] tails;
+
     private final long[] positions;
     private final long parkingSpot;
     private int[] hotSpot = {};
@@ -127,6 +130,15 @@ final class LocalTraffic {
         if (misled != null) {
             misled.chooseRiders(riderCount, fleet::nodeAhead);
         }
+        tails = new Tail[followers.manner() == Followers.Manner.SHADOW ? 0 : followerCount];
+        Arrays.setAll(
+                tails,
+                follower -> new Tail(
+                        graph,
+                        followers.lagTicks(follower),
+                        followers.manner() == Followers.Manner.WANDERING_TAIL,
+                        position(follower * followers.oneRiderIn()),
+                        random.split()));
         // Followers need a trail to be on at the first tick.
         for (step = -followers.maxLagTicks(); step < 0; step++) {
             for (int rider = 0; rider < riderCount; rider++) {
@@ -222,7 +234,7 @@ final class LocalTraffic {
         recordTrails();
         for (int follower = 0; follower < followerCount; follower++) {
             int then = Math.floorMod(step - followers.lagTicks(follower), trails.length);
-            positions[riderCount + follower] = trails[then][follower];
+            positions[riderCount + follower] = tails.length == 0 ? trails[then][follower] : tails[follower].drive();
         }
         for (int twin = firstOrdinary;
                 scenario.has(Scenario.FLEET_CHURN) && twin < ids.length;
@@ -273,6 +285,9 @@ final class LocalTraffic {
         int now = Math.floorMod(step, trails.length);
         for (int follower = 0; follower < followerCount; follower++) {
             trails[now][follower] = position(follower * followers.oneRiderIn());
+        }
+        for (int follower = 0; follower < tails.length; follower++) {
+            tails[follower].see(trails[now][follower]);
         }
     }
 

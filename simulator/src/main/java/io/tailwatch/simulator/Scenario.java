@@ -41,7 +41,9 @@ public enum Scenario {
     /** Everyday traffic in each of the graph's cities and between them, a rush hour for each, and a wrong place in one. */
     COUNTRY_DAY,
     /** In each city and between them, phones share cars and report every 1 to 5 ticks. Crowds gather, and demand jumps. */
-    COUNTRY_NIGHT;
+    COUNTRY_NIGHT,
+    /** Followers stay 20 to 45 ticks back. Their lags wander, they wait at lights, and they take side streets. */
+    TAILS;
 
     boolean has(Scenario feature) {
         return this == feature

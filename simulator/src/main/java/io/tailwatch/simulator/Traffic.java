@@ -25,7 +25,7 @@ public final class Traffic {
     private final List<Part> parts = new ArrayList<>();
 
     public Traffic(RoadGraph graph, Scenario scenario, int vehicles, int queries, long seed) {
-        this(graph, scenario, vehicles, queries, seed, Followers.DEFAULT);
+        this(graph, scenario, vehicles, queries, seed, Followers.of(scenario));
     }
 
     /** Riders and followers count among the vehicles. If there are more queries than vehicles, they share riders. */
@@ -113,13 +113,13 @@ public final class Traffic {
                 .toArray();
     }
 
-    /** The vehicle that drives this rider's route a few ticks later, or {@link #NO_FOLLOWER}. */
+    /** The vehicle that drives this rider's route some ticks later, or {@link #NO_FOLLOWER}. */
     public long followerOf(int riderIndex) {
         Part part = partOf(riderIndex);
         return part.traffic().followerOf(riderIndex - part.firstSeat());
     }
 
-    /** The lag of {@link #followerOf} this rider, if there is one. */
+    /** The usual lag of {@link #followerOf} this rider, if there is one. */
     public int followerLagTicks(int riderIndex) {
         Part part = partOf(riderIndex);
         return part.traffic().followerLagTicks(riderIndex - part.firstSeat());

@@ -16,11 +16,13 @@ import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.testkit.OddGraphs;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoublePredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,61 @@ class TrafficTest {
                                 .get(traffic.riders()[rider]));
             }
         }
+    }
+
+    @Test
+    void aSteadyTailLetsItsRiderGetAheadAndThenKeepsItsLag() {
+        Followers followers = new Followers(1, 25, 25, Followers.Manner.STEADY_TAIL);
+        Traffic traffic = new Traffic(TOWN, Scenario.STEADY, 100, 1, 1, followers);
+        List<Map<Long, Long>> ticks = record(traffic, 100);
+        List<Long> rider = way(ticks, traffic.riders()[0]);
+        List<Long> tail = way(ticks, traffic.followerOf(0));
+        assertThat(tail.subList(0, 20)).containsOnly(tail.getFirst());
+        assertThat(tail.subList(25, 100)).isEqualTo(rider.subList(0, 75));
+    }
+
+    @Test
+    void tailsWanderInLagWaitAtLightsAndTakeSideStreets() {
+        Traffic traffic = new Traffic(TOWN, Scenario.TAILS, 1000, QUERIES, 1);
+        List<Map<Long, Long>> ticks = record(traffic, 600);
+        DoubleStream.Builder lagErrors = DoubleStream.builder();
+        int onSideStreets = 0;
+        int atOwnLights = 0;
+        for (int seat = 0; seat < QUERIES; seat += 10) {
+            List<Long> rider = way(ticks, traffic.riders()[seat]);
+            List<Long> tail = way(ticks, traffic.followerOf(seat));
+            for (int tick = 100; tick < 600; tick++) {
+                long point = tail.get(tick);
+                List<Long> trail = rider.subList(tick - 100, tick + 1).reversed();
+                int lag = IntStream.range(0, trail.size())
+                        .boxed()
+                        .min(Comparator.comparingLong(age -> Math.abs(trail.get(age) - point)))
+                        .orElseThrow();
+                if (Point.edge(trail.get(lag)) != Point.edge(point)) {
+                    onSideStreets++;
+                } else {
+                    lagErrors.add(lag - traffic.followerLagTicks(seat));
+                    boolean riderStood = trail.indexOf(point) != trail.lastIndexOf(point);
+                    atOwnLights += point == tail.get(tick - 3) && !riderStood ? 1 : 0;
+                }
+            }
+        }
+        double all = 50.0 * 500;
+        assertThat(onSideStreets / all).isBetween(0.03, 0.2);
+        assertThat(atOwnLights / all).isBetween(0.02, 0.15);
+        double[] errors = lagErrors.build().toArray();
+        assertThat(share(errors, error -> error < -5)).isBetween(0.05, 0.4);
+        assertThat(share(errors, error -> error > 10)).isBetween(0.05, 0.3);
+        assertThat(share(errors, error -> error > 50)).isLessThan(0.01);
+        for (int tick = 1; tick < 600; tick++) {
+            assertThat(share(steps(ticks, tick), metres -> metres > 45)).isZero();
+        }
+    }
+
+    private static List<Long> way(List<Map<Long, Long>> ticks, long vehicle) {
+        return ticks.stream()
+                .map(tick -> Objects.requireNonNull(tick.get(vehicle)))
+                .toList();
     }
 
     @Test

@@ -81,7 +81,7 @@ public final class PartTraffic {
                 vehicles,
                 queries,
                 workload.seed(),
-                Followers.DEFAULT,
+                Followers.of(workload.scenario()),
                 variant,
                 workload.wrongPlace());
     }
