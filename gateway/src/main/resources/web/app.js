@@ -3,7 +3,7 @@
 import { ClusterView } from './cluster.js';
 import { byId, showError } from './dom.js';
 import { IncidentView } from './incident.js';
-import { isId, RiderView } from './rider.js';
+import { addressOf, isId, RiderView } from './rider.js';
 import { createMap } from './roads.js';
 import { hasToken, setToken } from './servers.js';
 
@@ -41,7 +41,8 @@ function showAddress(afresh) {
     views?.[name].setVisible(name === shown);
   }
   const kind = ['query', 'rider'].find((name) => parameters.has(name));
-  views?.rider.watch(kind, parameters.get(kind), afresh);
+  const measure = kind === 'rider' && parameters.get('measure') === 'trail' ? 'trail' : undefined;
+  views?.rider.watch(kind, parameters.get(kind), measure, afresh);
 }
 
 /** Changes the address as a link would, so that Back and a reload come to the same place. Null removes a parameter. */
@@ -68,7 +69,7 @@ byId('pick').onsubmit = (event) => {
   event.preventDefault();
   const rider = byId('rider').value.trim();
   complain('rider', isId(rider) ? '' : `“${rider}” is not a vehicle id. Give a whole number from 0 to ${2n ** 63n - 1n}.`);
-  if (isId(rider)) go({ query: null, rider: String(BigInt(rider)) });
+  if (isId(rider)) go(addressOf(String(BigInt(rider))));
 };
 
 byId('change-token').hidden = !hasToken();

@@ -18,6 +18,14 @@ export function element(tag, className, ...children) {
 /** Past the palette, hues a golden angle apart stay distinct from their neighbours. */
 export const colour = (index) => PALETTE[index] ?? `hsl(${(index * 137.5) % 360} 70% 68%)`;
 
+/** The first index of a colour that none of these has as its `shade`. */
+export function freeShade(holders) {
+  const taken = new Set([...holders].map(({ shade }) => shade));
+  let shade = 0;
+  while (taken.has(shade)) shade++;
+  return shade;
+}
+
 export function badge(text, fill) {
   const made = element('span', 'badge', text);
   made.style.setProperty('--colour', fill);

@@ -36,9 +36,10 @@ export class IncidentView {
     byId('incident').hidden = !this.#incident;
     this.#layer.clearLayers();
     if (!this.#incident) return;
-    const { query, from, until, tickMs, rider } = this.#incident;
+    const { query, measure, from, until, tickMs, rider } = this.#incident;
     setText('incident-rider', `Rider ${rider.vehicle}`);
-    setText('incident-query', `query ${query}, ${tickMs ? `${timeOf(from, tickMs)} to ${timeOf(until, tickMs)}` : `ticks ${from} to ${until}`}`);
+    const asked = `${query === undefined ? '' : `query ${query}, `}${measure === 'trail' ? 'by trail, ' : ''}`;
+    setText('incident-query', `${asked}${tickMs ? `${timeOf(from, tickMs)} to ${timeOf(until, tickMs)}` : `ticks ${from} to ${until}`}`);
     Object.assign(byId('incident-tick'), { min: 0, max: until - from }).value = until - from;
     this.#frame();
     this.#draw();
@@ -86,7 +87,7 @@ const mark = ({ rank, number }) => badge(rank, colour(number - 1));
 
 /** Throws if the text is no such file. The rider comes first in it, and then the longest listed. */
 function read(text) {
-  const { query_text: query, from_tick: from, until_tick: until, window, tick_ms: tickMs, features } = JSON.parse(text);
+  const { query_text: query, measure, from_tick: from, until_tick: until, window, tick_ms: tickMs, features } = JSON.parse(text);
   const [rider, ...matches] = features.map(({ properties, geometry }, number) => ({
     number,
     vehicle: String(properties.vehicle_text),
@@ -98,5 +99,5 @@ function read(text) {
     places: (geometry?.type === 'Point' ? [geometry.coordinates] : geometry?.coordinates ?? []).map(([lon, lat]) => L.latLng(lat, lon)),
   }));
   if (!rider || ![from, until, window].every(Number.isInteger)) throw new TypeError('not an incident');
-  return { query, from, until, window, tickMs, rider, matches };
+  return { query, measure, from, until, window, tickMs, rider, matches };
 }

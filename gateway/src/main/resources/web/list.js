@@ -1,8 +1,8 @@
 // The table of a rider's matches, and how long each has been in it.
 
-import { badge, byId, colour, element, meter } from './dom.js';
+import { badge, byId, colour, element, freeShade, meter } from './dom.js';
 import { clock } from './servers.js';
-import { ALARMING_SILENCE_TICKS, duration } from './verdict.js';
+import { ALARMING_SILENCE_TICKS, duration, lagText } from './verdict.js';
 
 /** A fault or a reconnect hides a few ticks, in which a sum over the whole window hardly moves. */
 const BRIDGED_TICKS = 10;
@@ -24,18 +24,11 @@ export class Stays {
     }
     return matches.map((match, index) => {
       if (!this.#byVehicle.has(match.vehicle)) {
-        this.#byVehicle.set(match.vehicle, { since: tick, atLeast: !continues, shade: this.#freeShade() });
+        this.#byVehicle.set(match.vehicle, { since: tick, atLeast: !continues, shade: freeShade(this.#byVehicle.values()) });
       }
       const { since, atLeast, shade } = this.#byVehicle.get(match.vehicle);
       return { ...match, rank: index + 1, colour: colour(shade), ticks: tick - since + 1, atLeast, window };
     });
-  }
-
-  #freeShade() {
-    const taken = new Set([...this.#byVehicle.values()].map(({ shade }) => shade));
-    let shade = 0;
-    while (taken.has(shade)) shade++;
-    return shade;
   }
 }
 
@@ -81,7 +74,7 @@ export class MatchTable {
       () => { byId('copied').textContent = `Copied ${vehicle}`; },
       () => getSelection().selectAllChildren(link),
     );
-    const id = element('td', 'id', element('div', '', link, copy), element('small', 'silent'));
+    const id = element('td', 'id', element('div', '', link, copy), element('small', 'detail'), element('small', 'silent'));
     const row = element('tr', '', element('td', ''), id, element('td', 'number'), element('td', ''));
     ['mouseenter', 'focusin'].forEach((name) => row.addEventListener(name, () => this.#highlight(vehicle)));
     ['mouseleave', 'focusout'].forEach((name) => row.addEventListener(name, () => this.#highlight(null)));
@@ -90,13 +83,25 @@ export class MatchTable {
 }
 
 function fill(row, match) {
-  const [rank, id, gap, stay] = row.cells;
-  const { window = clock().window } = match;
+  const [rank, id, figure, stay] = row.cells;
+  const { window = clock().window, longest = 0, route } = match;
   const silent = match.silent_ticks >= ALARMING_SILENCE_TICKS;
   rank.replaceChildren(badge(match.rank, match.colour));
   id.lastChild.textContent = silent ? `silent for ${duration(match.silent_ticks)}` : '';
-  gap.textContent = `${Math.round(match.score_m / window).toLocaleString('en')} m`;
-  gap.title = `Score ${match.score_m} m`;
+  id.querySelector('.detail').textContent = whereabouts(match);
+  const gap = `${Math.round(match.score_m / window).toLocaleString('en')} m`;
+  figure.replaceChildren(...(route === undefined ? [gap] : routeText(route)));
+  figure.title = match.goneTicks ? '' : `Score ${match.score_m} m`;
   const time = (match.atLeast ? '≥ ' : '') + duration(match.ticks);
-  stay.replaceChildren(meter(match.ticks / window, match.colour, time));
+  stay.replaceChildren(meter(match.ticks / Math.max(window, longest), match.colour, time));
+}
+
+function whereabouts({ goneTicks, lag_ticks: lag }) {
+  if (goneTicks) return `last listed ${duration(goneTicks)} ago`;
+  return lag === undefined ? '' : lagText(lag);
+}
+
+function routeText(route) {
+  if (route === null) return ['–'];
+  return [`${(route.metres / 1000).toFixed(1)} km`, element('small', 'detail', route.turns === 1 ? '1 turn' : `${route.turns} turns`)];
 }

@@ -12,8 +12,8 @@ export const setting = { queries: [], ...JSON.parse(sessionStorage.getItem(SETTI
 export const recallRider = (id) => riders().find(({ rider }) => rider === id);
 export const recallQuery = (id) => setting.queries.find(({ query }) => query === id);
 
-export function rememberQuery({ query, rider }) {
-  setting.queries = [{ query, rider }, ...setting.queries.filter((other) => other.query !== query)].slice(0, REMEMBERED);
+export function rememberQuery({ query, rider, measure }) {
+  setting.queries = [{ query, rider, measure }, ...setting.queries.filter((other) => other.query !== query)].slice(0, REMEMBERED);
 }
 
 /** Paths are what fills the storage, so they give way until the rest fits: the oldest first, and a silent rider's last. */

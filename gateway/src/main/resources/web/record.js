@@ -11,7 +11,7 @@ export class RiderRecord {
   /** The latest run of ticks that are known to have none: `since` and `through`. */
   quiet;
   alarm;
-  /** The latest live list: its `tick`, `matches` and `source`, and whether it is `incomplete`. */
+  /** The latest live list: its `tick`, `matches`, `measure` and `source`, and whether it is `incomplete`. */
   latest;
   /** The last whole list from the ride. Once the rider is silent, later ones only say who passes the spot. */
   held;

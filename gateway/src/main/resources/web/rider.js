@@ -2,6 +2,7 @@
 
 import { call, LONGEST_SILENCE_MS, pastResults, persist, results, status as askStatus } from './api.js';
 import { byId, element, keepChecking, setText, showError } from './dom.js';
+import { Evidence } from './evidence.js';
 import { MatchTable, Stays } from './list.js';
 import { recallQuery, recallRider, remember, rememberQuery } from './memory.js';
 import { RiderRecord } from './record.js';
@@ -24,6 +25,9 @@ const STATUS_MS = 2000;
 
 export const isId = (text) => /^\d{1,19}$/.test(text) && BigInt(text) < 2n ** 63n;
 
+/** What watches any vehicle, by the measure that the form shows. */
+export const addressOf = (rider) => ({ query: null, rider, measure: byId('by-trail').checked ? 'trail' : null });
+
 export class RiderView {
   #trails;
   #table;
@@ -38,6 +42,8 @@ export class RiderView {
   #record = null;
   /** Whose results are awaited, in words. */
   #source = null;
+  /** Theirs, unless it is the default. */
+  #measure;
   /**
    * The watch's latest verdict, whether it came with a result, and the times at which it lapses without another result or
    * without any word from the server.
@@ -49,13 +55,14 @@ export class RiderView {
   constructor(map, bounds, go) {
     this.#go = go;
     this.#trails = new Trails(map, bounds, (paths) => this.#keep(paths));
-    this.#table = new MatchTable((rider) => go({ query: null, rider }), (vehicle) => this.#trails.highlight(vehicle));
+    this.#table = new MatchTable((rider) => go(addressOf(rider)), (vehicle) => this.#trails.highlight(vehicle));
     addEventListener('pagehide', () => {
       this.#watch.abort();
       if (this.#claim) this.#say(OVERDUE);
       if (this.#record) remember(this.#record);
     });
     addEventListener('pageshow', ({ persisted }) => persisted && this.watch(...this.#subject, true));
+    byId('by-trail').onchange = () => this.#record && go(addressOf(this.#record.rider));
     byId('alarm').onclick = () => go({ view: null });
     keepChecking(() => this.#showVerdict());
   }
@@ -77,14 +84,14 @@ export class RiderView {
 
   #pick(query) {
     this.#named.set(query.query, query);
-    this.#go({ rider: null, query: query.query });
+    this.#go({ rider: null, measure: null, query: query.query });
   }
 
-  /** Watches a `query` or a `rider`, or with no kind nothing. A watch that is already running goes on, unless `afresh`. */
-  async watch(kind, id, afresh) {
-    const same = this.#subject[0] === kind && this.#subject[1] === id;
+  /** Watches a `query`, a `rider` by a measure, or with no kind nothing. A watch that is already running goes on, unless `afresh`. */
+  async watch(kind, id, measure, afresh) {
+    const same = [kind, id, measure].every((part, i) => part === this.#subject[i]);
     if (same && !afresh) return;
-    this.#subject = [kind, id];
+    this.#subject = [kind, id, measure];
     this.#watch.abort();
     const { signal } = (this.#watch = new AbortController());
     showError(null);
@@ -100,14 +107,14 @@ export class RiderView {
       if (!isId(id)) throw new Refusal(400, `The address names the ${kind} “${id}”, but an id is a whole number.`);
       // What was said of the list stands, and lapses, until a new result replaces the list.
       if (!this.#claim) this.#await();
-      const known = kind === 'query' ? this.#named.get(id) : { rider: id, own: true };
+      const known = kind === 'query' ? this.#named.get(id) : { rider: id, measure, own: true };
       // After a reload the id may be another rider's, but until a server says so the last one's alarm stands.
       const expected = known ?? recallQuery(id);
       if (expected) this.#introduce(expected);
       await persist(askStatus, signal, onFailure);
       const query = kind === 'query'
         ? known ?? await persist(() => call(`v1/queries/${id}`), signal, onFailure)
-        : await addQuery(id, signal, onFailure);
+        : await addQuery(id, measure, signal, onFailure);
       signal.throwIfAborted();
       if (kind === 'query') {
         this.#named.set(id, query);
@@ -146,8 +153,10 @@ export class RiderView {
   }
 
   /** Names the rider, and brings back all that is known from earlier visits. It asks no server, since none may answer. */
-  #introduce({ query, rider, own }) {
-    this.#source = own ? "this page's own query" : `query ${query}`;
+  #introduce({ query, rider, measure, own }) {
+    this.#measure = measure;
+    byId('by-trail').checked = measure === 'trail';
+    this.#source = own ? `this page's own ${measure ? 'trail ' : ''}query` : `query ${query}`;
     setText('query-name', own ? '' : `query ${query}`);
     if (rider === this.#record?.rider) return;
     this.#clear();
@@ -157,22 +166,23 @@ export class RiderView {
   }
 
   async #run(query, signal) {
-    const { rider, own } = query;
+    const { rider, measure, own } = query;
     const record = this.#record;
     const inTicks = (ticks) => (clock().clock === 'manual' ? Infinity : now() + ticks * clock().tick_ms);
     const ahead = Math.max(0, (query.first_tick ?? 0) - closedTick());
     if (ahead > SOON_TICKS) this.#say(STARTS_LATER, inTicks(ahead + SOON_TICKS));
     else if (this.#claim.verdict === WAITING) this.#say(WAITING, inTicks(ahead + SOON_TICKS));
-    const stays = new Stays();
-    const standing = own ? await this.#likeQuery(rider) : query;
+    const standing = own ? await this.#likeQuery(rider, measure) : query;
+    const closed = closedTick();
+    const tally = measure === 'trail' ? new Evidence(closed) : new Stays();
     const listOf = (result) => ({
       tick: result.tick,
-      matches: stays.update(own ? { ...result, matches: result.matches.slice(0, OWN_K) } : result, clock().window),
+      matches: tally.update(own ? { ...result, matches: result.matches.slice(0, OWN_K) } : result, clock().window, record.paths[rider]),
+      measure,
       source: this.#source,
       incomplete: result.reason === 'incomplete',
     });
     const note = (result, list) => record.note(result, list, clock().window, standing !== undefined);
-    const closed = closedTick();
     const past = await pastOf(standing, closed, signal);
     if (signal.aborted) return;
     for (const result of past) {
@@ -196,9 +206,9 @@ export class RiderView {
   }
 
   /** A query of the page's own has no past, but another for the same rider may. */
-  async #likeQuery(rider) {
+  async #likeQuery(rider, measure) {
     const queries = await Promise.race([this.#standing, pause(STATUS_MS)]) ?? [];
-    return queries.find((other) => other.rider === rider && !other.measure && other.k >= OWN_K && !other.exclude?.length);
+    return queries.find((other) => other.rider === rider && other.measure === measure && other.k >= OWN_K && !other.exclude?.length);
   }
 
   #show() {
@@ -240,6 +250,7 @@ export class RiderView {
     const name = record ? `Rider ${record.rider}` : '';
     const isOld = record?.alarm || !this.#claim?.live || news === OVERDUE;
     byId('watching').hidden = !record;
+    byId('watching').dataset.measure = (record?.list ? record.list.measure : this.#measure) ?? 'same_tick';
     setText('rider-name', name);
     setText('list-age', listWarning(record?.list, isOld, this.#source));
 
@@ -265,15 +276,15 @@ function pastOf(query, closed, signal) {
   return query !== undefined && from < closed ? pastResults(query, from, closed - 1, signal) : [];
 }
 
-async function addQuery(rider, signal, onFailure) {
+async function addQuery(rider, measure, signal, onFailure) {
   const query = String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
   const until = clock().clock === 'manual' ? null : clock().fixed_through + OWN_QUERY_TICKS;
-  const body = JSON.stringify({ rider, k: OWN_K, feed: 'map', until_tick: until });
+  const body = JSON.stringify({ rider, k: OWN_K, measure, feed: 'map', until_tick: until });
   const added = await persist(() => call(`v1/queries/${query}`, { method: 'PUT', body }), signal, onFailure);
   const end = () => persist(() => call(`v1/queries/${query}`, { method: 'DELETE', keepalive: true })).catch(() => {});
   if (signal.aborted) end();
   signal.addEventListener('abort', end);
-  return { ...added, rider, own: true };
+  return { ...added, rider, measure, own: true };
 }
 
 /** Keeps the clock and the list of servers fresh, and leaves a server that has frozen with its connections open. */

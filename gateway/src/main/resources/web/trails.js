@@ -2,6 +2,7 @@
 
 import { call } from './api.js';
 import { badge, byId, element, showError } from './dom.js';
+import { LagMark } from './lag.js';
 import { clock, now, Refusal } from './servers.js';
 import { OVERDUE_TICKS, timeOf } from './verdict.js';
 
@@ -17,7 +18,9 @@ export class Trails {
   #onDrawn;
   #layer = L.layerGroup();
   #label = L.tooltip({ permanent: true, direction: 'bottom', offset: [0, 12], className: 'path-end' });
+  #lag = new LagMark(this.#layer);
   #drawn = new Map();
+  #highlighted = null;
   #following = true;
   #loading = false;
   #generation = 0;
@@ -87,6 +90,14 @@ export class Trails {
       if (!isRider) line.setStyle({ weight: id === vehicle ? 2 * WEIGHT : WEIGHT });
       if (id === vehicle) line.bringToFront();
     });
+    this.#highlighted = vehicle;
+    this.#showLag();
+  }
+
+  /** That of the vehicle pointed at, or else of the first. Several would hide each other. */
+  #showLag() {
+    const [first] = [...this.#drawn.values()].filter(({ isRider }) => !isRider).sort((one, other) => one.rank - other.rank);
+    this.#lag.show(this.#rider(), this.#drawn.get(this.#highlighted) ?? first);
   }
 
   isBehind() {
@@ -158,6 +169,7 @@ export class Trails {
     wanted.forEach((trail, i) => paths[i].length > 0 && this.#draw(trail, paths[i], i === 0));
     // Where paths share a road, the best match lies on top, and the rider's wide line under all of them.
     [...matches, rider].forEach(({ vehicle }) => this.#drawn.get(vehicle)?.line.bringToBack());
+    this.#showLag();
     if (!this.#rider()) this.#layer.removeLayer(this.#label);
     if (!this.#map.hasLayer(this.#layer)) return;
     if (paths[0].length > 0) {
@@ -170,7 +182,7 @@ export class Trails {
     }
   }
 
-  #draw({ vehicle, rank, colour, lastTick }, positions, isRider) {
+  #draw({ vehicle, rank, colour, lastTick, through, lag_ticks: lag }, positions, isRider) {
     const path = positions.map(({ lat, lon }) => [lat, lon]);
     if (!this.#drawn.has(vehicle)) {
       const style = isRider ? { color: '#fff', weight: 9, opacity: 0.85 } : { color: colour, weight: WEIGHT };
@@ -178,7 +190,7 @@ export class Trails {
       const marker = L.marker(path.at(-1), { icon: L.divIcon(), title: `Vehicle ${vehicle}`, keyboard: false }).addTo(this.#layer);
       this.#drawn.set(vehicle, { line, marker, isRider });
     }
-    const { line, marker } = Object.assign(this.#drawn.get(vehicle), { path, positions });
+    const { line, marker } = Object.assign(this.#drawn.get(vehicle), { path, positions, rank, colour, through, lag });
     const html = isRider ? element('span', 'rider-dot') : badge(rank, colour);
     line.setLatLngs(path);
     marker.setLatLng(path.at(-1)).setZIndexOffset(isRider ? 2000 : 1000 - 10 * rank);
@@ -214,8 +226,10 @@ export class Trails {
 
 const keyOf = ({ through, lastTick }, { tick }) => `${through} ${lastTick} ${tick}`;
 
-const wantedFor = (rider, { tick, matches }) =>
-  [rider, ...matches.map((match) => ({ ...match, through: tick, lastTick: tick - match.silent_ticks }))];
+const wantedFor = (rider, { tick, matches }) => [
+  rider,
+  ...matches.filter(({ goneTicks }) => !goneTicks).map((match) => ({ ...match, through: tick, lastTick: tick - match.silent_ticks })),
+];
 
 /**
  * A window of positions. Those newer than `through` are left out, so that the picture and the list agree. Kept ones supply

@@ -1,0 +1,27 @@
+// Draws how far behind one vehicle is: the stretch of the rider's path from where that vehicle is now.
+
+import { element } from './dom.js';
+import { lagText } from './verdict.js';
+
+export class LagMark {
+  #layer;
+  #stretch = L.polyline([], { weight: 20, opacity: 0.6, interactive: false, className: 'lag-stretch' });
+  #label = L.tooltip({ permanent: true, direction: 'top', offset: [0, -12], className: 'lag-label' });
+
+  constructor(layer) {
+    this.#layer = layer;
+  }
+
+  /** Both are as they are drawn. Without either, or without a lag, it shows nothing. */
+  show(rider, match) {
+    if (!rider || match?.lag === undefined) {
+      this.#layer.removeLayer(this.#stretch).removeLayer(this.#label);
+      return;
+    }
+    const then = rider.positions.findLastIndex(({ tick }) => tick <= match.through - match.lag);
+    this.#stretch.setLatLngs(rider.path.slice(Math.max(0, then))).setStyle({ color: match.colour });
+    this.#label.setLatLng(match.path.at(-1)).setContent(element('span', '', lagText(match.lag)));
+    this.#layer.addLayer(this.#stretch).addLayer(this.#label);
+    this.#stretch.bringToBack();
+  }
+}
