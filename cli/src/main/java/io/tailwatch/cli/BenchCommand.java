@@ -233,8 +233,7 @@ final class BenchCommand implements Callable<Integer> {
                 mobileDelay,
                 Objects.requireNonNullElse(samples, affordable),
                 Part.parse(part, start),
-                Measure.named(measure)
-                        .orElseThrow(() -> new BadInputException("--measure must be " + Measure.CHOICES)));
+                Names.measure(measure));
     }
 
     private Bench drive(RoadGraph graph, Workload workload, ClusterSettings settings)

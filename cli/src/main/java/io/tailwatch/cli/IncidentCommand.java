@@ -1,9 +1,14 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ResultJson;
 import io.tailwatch.runtime.disk.DurableFiles;
+import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.Incident;
 import java.io.ByteArrayOutputStream;
@@ -19,9 +24,11 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "incident",
-        description = "Writes a query's results again from an archive, with the paths of its rider and matches.",
+        description = "Works out a past ride's results from an archive, with the paths of its rider and matches.",
         footer = "  tailwatch incident --archive /srv/evidence --graph city --query 7 \\%n"
-                + "      --from 1790000000 --until 1790000600 --out case-7")
+                + "      --from 1790000000 --until 1790000600 --out case-7%n"
+                + "  tailwatch incident --archive /srv/evidence --graph city --rider 5 \\%n"
+                + "      --measure trail --from 1790000000 --until 1790000600 --out rider-5")
 final class IncidentCommand implements Callable<Integer> {
     @Option(names = "--archive", paramLabel = "DIR", required = true, description = "The folder written by archive.")
     private Path archive;
@@ -33,8 +40,26 @@ final class IncidentCommand implements Callable<Integer> {
             description = "The graph that the cluster had. Across a switch to another, give both.")
     private List<Path> graphs;
 
-    @Option(names = "--query", paramLabel = "ID", required = true, description = "The query's id.")
-    private long query;
+    @Option(names = "--query", paramLabel = "ID", description = "The id of the query that the ride had.")
+    private @Nullable Long query;
+
+    @Option(
+            names = "--rider",
+            paramLabel = "ID",
+            description = "In place of --query: any vehicle, with or without one.")
+    private @Nullable Long rider;
+
+    @Option(
+            names = "--k",
+            paramLabel = "K",
+            description = "With --rider: matches a tick (default: " + Query.DEFAULT_K + ").")
+    private @Nullable Integer k;
+
+    @Option(
+            names = "--measure",
+            paramLabel = "M",
+            description = "With --rider: " + Measure.CHOICES + " (default: same_tick).")
+    private @Nullable String measure;
 
     @Option(names = "--from", paramLabel = "TICK", required = true, description = "The first tick wanted.")
     private long from;
@@ -61,16 +86,10 @@ final class IncidentCommand implements Callable<Integer> {
             throw new BadInputException(
                     "--from and --until must be ticks, with --from first, not %d and %d".formatted(from, until));
         }
-        Incident incident = new Incident(
-                new Archive(archive),
-                history == null ? OptionalInt.empty() : OptionalInt.of(history),
-                graphs,
-                query,
-                from,
-                until);
+        Incident incident = find();
         DurableFiles.createFolder(out);
         List<Result> results = incident.results();
-        byte[] paths = incident.paths(results);
+        Incident.Findings findings = incident.findings(results);
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
         for (Result result : results) {
             lines.write(ResultJson.writeResult(result));
@@ -79,15 +98,50 @@ final class IncidentCommand implements Callable<Integer> {
         // So that a failure cannot leave these results beside an earlier incident's paths.
         Files.deleteIfExists(out.resolve("paths.geojson"));
         DurableFiles.replace(out.resolve("results.jsonl"), lines.toByteArray());
-        DurableFiles.replace(out.resolve("paths.geojson"), paths);
+        DurableFiles.replace(out.resolve("paths.geojson"), findings.geoJson());
         System.out.printf(
-                "Wrote results.jsonl and paths.geojson in %s: query %d, rider %d, ticks %d to %d%s.%n",
+                "Wrote results.jsonl and paths.geojson in %s: %srider %d, ticks %d to %d%s.%n",
                 out,
-                query,
+                query == null ? "" : "query " + query + ", ",
                 incident.rider(),
                 incident.fromTick(),
                 incident.untilTick(),
                 results.size() == until - from + 1 ? "" : ", which are all that it had of those asked for");
+        System.out.print(summary(results, findings.sightings()));
         return 0;
+    }
+
+    private Incident find() throws IOException {
+        OptionalInt number = history == null ? OptionalInt.empty() : OptionalInt.of(history);
+        if (query != null && rider == null) {
+            if (k != null || measure != null) {
+                throw new BadInputException(
+                        "a query has its own k and measure: to choose others, give --rider in place of --query");
+            }
+            return new Incident(new Archive(archive), number, graphs, query, from, until);
+        }
+        if (query != null || rider == null) {
+            throw new BadInputException("give either --query or --rider");
+        }
+        ClusterSettings.requireRange("--rider", rider, 0, Long.MAX_VALUE);
+        ClusterSettings.requireRange("--k", k, 1, Query.MAX_K);
+        Query supposed = Query.of(0, rider, k == null ? Query.DEFAULT_K : k).by(Names.measure(measure));
+        return new Incident(new Archive(archive), number, graphs, supposed, from, until);
+    }
+
+    private static String summary(List<Result> results, List<Sighting> sightings) {
+        long unseen = results.stream()
+                .filter(result -> result.status() == Status.NO_PATH)
+                .count();
+        if (unseen == results.size()) {
+            return "The rider has no position in these ticks. Check the id and the time: this is no all-clear.\n";
+        }
+        String listed = sightings.isEmpty()
+                ? "No vehicle was listed, which is no proof of safety.\n"
+                : EvidenceTable.of(sightings, seen -> "ticks %d to %d".formatted(seen.firstTick(), seen.lastTick()))
+                        + "Strangers who share the rider's route stay listed too.\n";
+        return unseen == 0
+                ? listed
+                : listed + "The rider had no path in %d of the %d ticks.%n".formatted(unseen, results.size());
     }
 }

@@ -1,9 +1,11 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Enum constants as users type them: in lower case, with hyphens. */
 final class Names {
@@ -18,6 +20,10 @@ final class Names {
                                 option,
                                 typed,
                                 Arrays.stream(choices).map(Names::of).collect(Collectors.joining(", ")))));
+    }
+
+    static Measure measure(@Nullable String typed) {
+        return Measure.named(typed).orElseThrow(() -> new BadInputException("--measure must be " + Measure.CHOICES));
     }
 
     private static String of(Enum<?> constant) {

@@ -125,6 +125,15 @@ class ArchiveCommandTest {
         assertThat(Files.readAllLines(folder.resolve("case/results.jsonl")))
                 .hasSize(5)
                 .isEqualTo(got);
+        assertThat(Run.succeeding(folder, INCIDENT + "--rider 6 --k 2 --from 0 --until 19"))
+                .contains("rider 6, ticks 0 to 19", "ticks listed");
+        assertThat(Files.readAllLines(folder.resolve("case/results.jsonl")))
+                .hasSize(20)
+                .allMatch(line -> line.split("score_m", -1).length == 3);
+        assertThat(Run.succeeding(folder, INCIDENT + "--rider 6 --measure trail --from 0 --until 19"))
+                .contains("No vehicle was listed");
+        assertThat(Run.succeeding(folder, INCIDENT + "--rider 999999 --from 0 --until 19"))
+                .contains("has no position", "no all-clear");
 
         long tick = 1000;
         do {

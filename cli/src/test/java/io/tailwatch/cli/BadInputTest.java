@@ -56,6 +56,11 @@ class BadInputTest {
             replay --graph @/g --positions @/positions.bin --queries @/queries.csv --out @/queries.csv | overwritten
             replay --graph @/g --positions @/swapped.csv --queries @/queries.csv --out @/r | may be swapped
             replay --graph @/g --positions @/millis.csv --queries @/stranger.csv --out @/r | milliseconds
+            incident --archive @/a --graph @/g --from 0 --until 1 --out @/i | either --query or --rider
+            incident --archive @/a --graph @/g --from 0 --until 1 --out @/i --query 1 --rider 1 | either --query or --rider
+            incident --archive @/a --graph @/g --from 0 --until 1 --out @/i --query 1 --k 3 | its own k and measure
+            incident --archive @/a --graph @/g --from 0 --until 1 --out @/i --rider 1 --k 101 | --k is 101
+            incident --archive @/a --graph @/g --from 0 --until 1 --out @/i --rider 1 --measure near | same_tick or trail
             cluster --graph @/g --data @/c --servers 0 | --servers is 0
             cluster --graph @/g --data @/c --clock sundial | wall or manual
             cluster --graph @/g --data @/made --window 30 | created with --window 20, not 30

@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.model.Measure;
@@ -31,7 +32,11 @@ public final class Incident {
     /** The ticks that one cluster served, with its roads and window. */
     private record Part(Run ticks, Evidence evidence, Origin origin, RoadGraph graph) {}
 
+    /** The paths that some results were made from, and every vehicle that they list, the longest listed first. */
+    public record Findings(byte[] geoJson, List<Sighting> sightings) {}
+
     private final Query query;
+    private final boolean stood;
     private final List<Part> parts = new ArrayList<>();
 
     /**
@@ -42,9 +47,20 @@ public final class Incident {
     public Incident(
             Archive archive, OptionalInt history, List<Path> graphFolders, long id, long fromTick, long untilTick)
             throws IOException {
+        this(Ride.find(archive, history, id, new Run(fromTick, untilTick)), true, graphFolders);
+    }
+
+    /** What this query would have given in those ticks, had it stood. */
+    public Incident(
+            Archive archive, OptionalInt history, List<Path> graphFolders, Query query, long fromTick, long untilTick)
+            throws IOException {
+        this(Ride.supposing(archive, history, query, new Run(fromTick, untilTick)), false, graphFolders);
+    }
+
+    private Incident(Ride ride, boolean stood, List<Path> graphFolders) throws IOException {
+        this.stood = stood;
         Map<String, Path> graphs = new HashMap<>();
         graphFolders.forEach(folder -> graphs.put(GraphFolder.fingerprint(folder), folder));
-        Ride ride = Ride.find(archive, history, id, new Run(fromTick, untilTick));
         query = ride.query();
         for (Ride.Leg leg : ride.legs()) {
             Origin origin = leg.folder().origin();
@@ -125,8 +141,7 @@ public final class Incident {
         return results;
     }
 
-    /** The paths that those results were made from, as GeoJSON. */
-    public byte[] paths(List<Result> results) throws IOException {
+    public Findings findings(List<Result> results) throws IOException {
         int longestWindow =
                 parts.stream().mapToInt(part -> part.origin().window()).max().orElseThrow();
         IncidentPaths paths = new IncidentPaths(longestWindow, query, results);
@@ -142,6 +157,6 @@ public final class Incident {
                     .forEach(ticks -> ticks.forEach(tick -> paths.add(part.graph(), tick)));
             first = part.ticks().last() + 1;
         }
-        return paths.toGeoJson(parts.getLast().origin());
+        return new Findings(paths.toGeoJson(parts.getLast().origin(), stood), paths.sightings());
     }
 }

@@ -2,6 +2,8 @@ package io.tailwatch.tools.archive;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tailwatch.client.RideEvidence;
+import io.tailwatch.client.Sighting;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -84,10 +86,23 @@ final class IncidentPaths {
         }
     }
 
-    /** Ticks get their length only if the origin says that they are times. */
-    byte[] toGeoJson(Origin origin) {
+    List<Sighting> sightings() {
+        RideEvidence evidence = new RideEvidence(Long.MAX_VALUE);
+        for (int i = 0; i < rider.ticks.size(); i++) {
+            evidence.riderAt(
+                    rider.ticks.getLong(i), rider.places.get(i)[1], rider.places.get(i)[0]);
+        }
+        results.forEach(evidence::add);
+        return evidence.longestFirst();
+    }
+
+    /** Ticks get their length only if the origin says that they are times, and the query its id only if it stood. */
+    byte[] toGeoJson(Origin origin, boolean stood) {
         ObjectNode collection = Json.MAPPER.createObjectNode().put("type", "FeatureCollection");
-        collection.put("query", query.id()).put("query_text", Long.toString(query.id()));
+        if (stood) {
+            collection.put("query", query.id()).put("query_text", Long.toString(query.id()));
+        }
+        collection.put("measure", query.measure().label());
         collection.put("from_tick", rider.firstListed).put("until_tick", rider.lastListed);
         if (origin.wallClock()) {
             collection.put("tick_ms", origin.tickMs());

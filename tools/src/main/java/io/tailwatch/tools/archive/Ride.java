@@ -15,11 +15,14 @@ import java.util.OptionalInt;
 import java.util.stream.Collectors;
 
 /**
- * The one query that had an id in some ticks, and the clusters that served it. Finding it refuses rather than guess.
+ * A query over some ticks, and the clusters that served those. Finding it refuses rather than guess.
  *
  * @param legs in order, with no tick between them
  */
 record Ride(Query query, List<Leg> legs) {
+    /** No query has this id. */
+    private static final long NO_ID = -1;
+
     record Leg(ArchiveFolder folder, Run ticks, Evidence evidence) {}
 
     /** A history, and those of the asked ticks that it is known to have served. */
@@ -32,12 +35,18 @@ record Ride(Query query, List<Leg> legs) {
         }
     }
 
-    /** Keeps to the ticks that the query had. */
+    /** For a query that never stood, and so has every tick. */
+    static Ride supposing(Archive archive, OptionalInt history, Query query, Run asked) throws IOException {
+        List<Served> serving = serving(archive, history, NO_ID, asked);
+        if (serving.isEmpty()) {
+            throw new BadInputException("%s is missing %s".formatted(archive.path(), asked));
+        }
+        return new Ride(query, legs(archive, serving, asked, query.measure()));
+    }
+
+    /** The one query that had the id. It keeps to the ticks in which that stood. */
     static Ride find(Archive archive, OptionalInt history, long id, Run asked) throws IOException {
-        var _ = archive.first().origin();
-        List<Served> serving = history.isPresent()
-                ? List.of(named(archive, history.getAsInt(), id, asked))
-                : serving(archive, id, asked);
+        List<Served> serving = serving(archive, history, id, asked);
         Map<Key, StandingQuery> lives = new HashMap<>();
         Map<Key, TickRanges> seenStanding = new HashMap<>();
         for (Served served : serving) {
@@ -92,6 +101,13 @@ record Ride(Query query, List<Leg> legs) {
             throw new BadInputException(archive.path() + " has no history " + number);
         }
         return Served.read(number, folder, id, asked, true);
+    }
+
+    private static List<Served> serving(Archive archive, OptionalInt history, long id, Run asked) throws IOException {
+        var _ = archive.first().origin();
+        return history.isPresent()
+                ? List.of(named(archive, history.getAsInt(), id, asked))
+                : serving(archive, id, asked);
     }
 
     /** The histories from which subscribers had these ticks, in order, if each tick has only one. */

@@ -329,7 +329,7 @@ class ArchiverTest {
 
         Incident incident = incident(OptionalInt.empty(), 80, 90);
 
-        JsonNode paths = Json.read(incident.paths(incident.results()), JsonNode.class);
+        JsonNode paths = Json.read(incident.findings(incident.results()).geoJson(), JsonNode.class);
         assertThat(paths.path("tick_ms").asLong()).isEqualTo(clock.equals("wall") ? 1000 : 0);
     }
 
@@ -400,8 +400,8 @@ class ArchiverTest {
         expected.addAll(otherTown.results(20, Town::traffic, 5, 100, 140));
         assertThat(results(80, 150)).isEqualTo(expected);
         Incident incident = incident(OptionalInt.empty(), 80, 150);
-        JsonNode rider =
-                Json.read(incident.paths(incident.results()), JsonNode.class).at("/features/0/properties");
+        JsonNode rider = Json.read(incident.findings(incident.results()).geoJson(), JsonNode.class)
+                .at("/features/0/properties");
         assertThat(rider.get("ticks").valueStream().map(JsonNode::asLong).toList())
                 .isSorted()
                 .doesNotHaveDuplicates()

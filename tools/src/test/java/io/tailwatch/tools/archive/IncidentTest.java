@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.Sighting;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.simulator.oracle.Oracle;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** From archives of formats 1 to 3. */
@@ -98,7 +102,8 @@ class IncidentTest {
         List<Result> results = incident.results();
 
         assertThat(results).map(Result::toString).isEqualTo(town.results(WINDOW, Town::traffic, 5, 100, 260));
-        JsonNode features = Json.read(incident.paths(results), JsonNode.class).get("features");
+        JsonNode features =
+                Json.read(incident.findings(results).geoJson(), JsonNode.class).get("features");
         assertThat(features.get(0).at("/properties/vehicle").asLong()).isEqualTo(5);
         assertThat(features.valueStream()
                         .skip(1)
@@ -128,6 +133,44 @@ class IncidentTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aRideWithoutAQueryIsAnsweredByEitherMeasureUnlessATickIsMissing(Measure measure) throws IOException {
+        write(100, 299);
+        Query query = Query.of(0, 5, 4).by(measure);
+        long first = 99 + measure.ticksNeeded(WINDOW);
+        assertThatThrownBy(() -> supposing(query, first - 1, 299)).hasMessageContaining("missing tick 99,");
+        assertThatThrownBy(() -> supposing(query, first, 300)).hasMessageContaining("missing tick 300");
+        assertThatThrownBy(() -> supposing(query, 400, 500)).hasMessageContaining("missing ticks 400 to 500");
+        assertThatThrownBy(() -> supposing(query, 0, 1L << 62)).hasMessageContaining("missing ticks 0 to 99");
+
+        Oracle oracle = new Oracle(town.graph(), WINDOW);
+        LongStream.range(0, 300).mapToObj(Town::traffic).forEach(oracle::add);
+        Incident incident = supposing(query, first, 299);
+        List<Result> results = incident.results();
+        assertThat(results)
+                .map(Result::toString)
+                .isEqualTo(LongStream.range(first, 300)
+                        .mapToObj(tick -> oracle.answer(query, tick).toString())
+                        .toList());
+
+        Incident.Findings findings = incident.findings(results);
+        JsonNode paths = Json.read(findings.geoJson(), JsonNode.class);
+        assertThat(paths.has("query")).isFalse();
+        assertThat(paths.get("measure").asText()).isEqualTo(measure.label());
+        assertThat(findings.sightings())
+                .isNotEmpty()
+                .map(Sighting::ticksListed)
+                .isEqualTo(paths.findValues("ticks_listed").stream()
+                        .map(JsonNode::asLong)
+                        .toList());
+    }
+
+    private Incident supposing(Query query, long from, long until) throws IOException {
+        return new Incident(
+                new Archive(archive.path()), OptionalInt.empty(), List.of(town.folder()), query, from, until);
+    }
+
     @Test
     void thePathsSayWhoWasListedAtEachTickAndWhoWasSilent() throws IOException {
         write(0, 299, query(11, 0, null));
@@ -135,7 +178,7 @@ class IncidentTest {
         List<Result> results = incident.results();
 
         List<JsonNode> vehicles =
-                Json.read(incident.paths(results), JsonNode.class).findValues("properties");
+                Json.read(incident.findings(results).geoJson(), JsonNode.class).findValues("properties");
 
         assertThat(results).anyMatch(result -> result.riderSilentTicks() == Result.NOT_LIVE);
         for (int i = 0; i < results.size(); i++) {
