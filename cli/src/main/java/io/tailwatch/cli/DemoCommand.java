@@ -2,11 +2,13 @@ package io.tailwatch.cli;
 
 import io.tailwatch.client.Subscription;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.simulator.Followers;
 import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
 import io.tailwatch.tools.ClusterSettings;
@@ -25,15 +27,19 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "demo",
-        description = "Starts three servers and a generated city, and shows a followed rider's live top 10.",
+        description = "Starts three servers and a generated city, and shows who keeps to a followed rider's trail.",
         footer = {"  tailwatch demo", "  tailwatch demo --seconds 30"})
 final class DemoCommand implements Callable<Integer> {
     private static final int SERVERS = 3;
     private static final int INTERSECTIONS = 3000;
-    private static final int VEHICLES = 1500;
+    private static final int VEHICLES = 9000;
     private static final int RIDERS = 50;
     private static final int BATCH_SIZE = 1000;
     private static final long SEED = 1;
+    private static final int LAG_TICKS = 25;
+
+    /** Strangers lead this rider's list at first, so that there is something to watch. */
+    static final int SHOWN_RIDER = 30;
 
     @Option(
             names = "--seconds",
@@ -51,12 +57,21 @@ final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ClusterSettings.requireRange("--seconds", seconds, 1, Integer.MAX_VALUE);
         Progress.note("Generating a city and starting " + SERVERS + " servers...");
-        RoadGraph graph = CityGenerator.generate(INTERSECTIONS, SEED);
+        RoadGraph graph = city();
         try (LocalCluster cluster = LocalCluster.startTemporary(graph, settings(), 1);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
-            show(client, new Traffic(graph, Scenario.STEADY, VEHICLES, RIDERS, SEED));
+            show(client, graph);
         }
         return 0;
+    }
+
+    static RoadGraph city() {
+        return CityGenerator.generate(INTERSECTIONS, SEED);
+    }
+
+    static Traffic traffic(RoadGraph city) {
+        Followers followers = new Followers(10, LAG_TICKS, LAG_TICKS, Followers.Manner.STEADY_TAIL);
+        return new Traffic(city, Scenario.STEADY, VEHICLES, RIDERS, SEED, followers);
     }
 
     private ClusterSettings settings() {
@@ -68,20 +83,17 @@ final class DemoCommand implements Callable<Integer> {
         return IntStream.range(usual, usual + SERVERS).allMatch(Ports::isFree) ? settings.withPort(usual) : settings;
     }
 
-    private void show(TailwatchClient client, Traffic traffic) throws InterruptedException {
+    private void show(TailwatchClient client, RoadGraph graph) throws InterruptedException {
+        Traffic traffic = traffic(graph);
         long[] riders = traffic.riders();
-        int followed = IntStream.range(0, riders.length)
-                .filter(i -> traffic.followerOf(i) >= 0)
-                .findFirst()
-                .orElseThrow();
         List<Query> queries = IntStream.range(0, riders.length)
-                .mapToObj(i -> Query.of(i + 1L, riders[i], Query.DEFAULT_K))
+                .mapToObj(i -> Query.of(i + 1L, riders[i], Query.DEFAULT_K).by(Measure.TRAIL))
                 .toList();
-        StandingQuery shown = client.addQueries(queries).get(followed);
+        StandingQuery shown = client.addQueries(queries).get(SHOWN_RIDER);
         long firstTick = Math.max(shown.firstTick(), Schedule.WALL.tickAt(System.currentTimeMillis()) + 1);
         long lastTick = seconds == null ? Query.FOREVER : firstTick + seconds - 1;
         String map = client.servers().getFirst() + "/?query=" + shown.query().id();
-        DemoView view = new DemoView(shown.query(), traffic.followerOf(followed), map);
+        DemoView view = new DemoView(shown.query(), traffic.followerOf(SHOWN_RIDER), LAG_TICKS, map);
         try (Subscription results = client.subscribeToFeed(Query.DEFAULT_FEED, firstTick, lastTick, view)) {
             new PositionLoad(
                             client::send,
@@ -90,7 +102,7 @@ final class DemoCommand implements Callable<Integer> {
                             BATCH_SIZE,
                             false,
                             new PositionLoad.Observer() {})
-                    .run(traffic::next, firstTick, lastTick);
+                    .run(tick -> view.noting(traffic.next(tick), graph), firstTick, lastTick);
             results.done().join();
         }
     }

@@ -1,32 +1,41 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.ResultListener;
+import io.tailwatch.client.RideEvidence;
+import io.tailwatch.client.Sighting;
 import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
-import io.tailwatch.model.Status;
-import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.tools.Progress;
-import java.util.HashMap;
-import java.util.Locale;
-import java.util.Map;
 
-/** Draws one query's list each tick: in place on a terminal, otherwise one below the other. */
+/** Draws one query's evidence each tick: in place on a terminal, otherwise one below the other. */
 final class DemoView implements ResultListener {
-    private static final int WINDOW = ClusterSettings.DEFAULT_WINDOW;
-
     private final Query query;
     private final long follower;
     private final boolean terminal = Progress.isTerminal();
-    private Map<Long, Integer> ticksListed = new HashMap<>();
+    private final RideEvidence evidence = new RideEvidence();
     private long linesDrawn;
 
-    DemoView(Query query, long follower, String mapAddress) {
+    DemoView(Query query, long follower, int lagTicks, String mapAddress) {
         this.query = query;
         this.follower = follower;
         System.out.printf(
-                "%nLive map: %s%nVehicle %d was planted to follow rider %d. Press Ctrl-C to stop.%n",
-                mapAddress, follower, query.rider());
+                "%nLive map: %s%nVehicle %d was planted to follow rider %d from %d s behind. Strangers soon leave the rider's trail,%n"
+                        + "so watch it rise to the top. Press Ctrl-C to stop.%n",
+                mapAddress, follower, query.rider(), lagTicks);
+    }
+
+    /** Takes the rider's place from a tick's positions, and returns them. */
+    PositionBatch noting(PositionBatch sent, RoadGraph graph) {
+        for (int i = 0; i < sent.size(); i++) {
+            if (sent.vehicles()[i] == query.rider()) {
+                long point = graph.point(sent.edgeIds()[i], sent.offsetsDm()[i]);
+                evidence.riderAt(sent.tick(), graph.pointLat(point), graph.pointLon(point));
+            }
+        }
+        return sent;
     }
 
     @Override
@@ -35,28 +44,17 @@ final class DemoView implements ResultListener {
     }
 
     private void draw(Result result) {
-        StringBuilder text = new StringBuilder("\nTick %d: %s\n".formatted(result.tick(), describe(result)));
-        text.append("rank  vehicle   mean gap   in the list\n");
-        Map<Long, Integer> listed = new HashMap<>();
-        for (int i = 0; i < result.vehicles().length; i++) {
-            long vehicle = result.vehicles()[i];
-            int ticks = ticksListed.getOrDefault(vehicle, 0) + 1;
-            listed.put(vehicle, ticks);
-            text.append(String.format(
-                    Locale.ROOT,
-                    "%4d %8d %8.1f m %11d s%s\n",
-                    i + 1,
-                    vehicle,
-                    result.scoresDm()[i] / 10.0 / WINDOW,
-                    ticks,
-                    vehicle == follower ? "  <- the planted follower" : ""));
-        }
-        if (result.status() != Status.INCOMPLETE) {
-            ticksListed = listed;
-        }
+        evidence.add(result);
+        String text = "\nTick %d: %s\n".formatted(result.tick(), describe(result))
+                + EvidenceTable.of(evidence.longestFirst(), this::remark);
         String eraseLast = terminal && linesDrawn > 0 ? "\033[" + linesDrawn + "F\033[J" : "";
         linesDrawn = text.chars().filter(c -> c == '\n').count();
         System.out.print(eraseLast + text);
+    }
+
+    private String remark(Sighting seen) {
+        String lag = seen.isListed() ? "%2d s behind".formatted(seen.lagTicks().orElseThrow()) : "not listed";
+        return seen.vehicle() == follower ? lag + "  <- the planted follower" : lag;
     }
 
     private static String describe(Result result) {
