@@ -3,6 +3,12 @@
 import { element } from './dom.js';
 import { lagText } from './verdict.js';
 
+/** Both are as they are drawn. Without either, or without a lag, it is empty. */
+export function stretchOf(rider, match) {
+  if (!rider || match?.lag === undefined) return [];
+  return rider.path.slice(Math.max(0, rider.positions.findLastIndex(({ tick }) => tick <= match.through - match.lag)));
+}
+
 export class LagMark {
   #layer;
   #stretch = L.polyline([], { weight: 20, opacity: 0.6, interactive: false, className: 'lag-stretch' });
@@ -12,14 +18,13 @@ export class LagMark {
     this.#layer = layer;
   }
 
-  /** Both are as they are drawn. Without either, or without a lag, it shows nothing. */
   show(rider, match) {
-    if (!rider || match?.lag === undefined) {
+    const stretch = stretchOf(rider, match);
+    if (stretch.length === 0) {
       this.#layer.removeLayer(this.#stretch).removeLayer(this.#label);
       return;
     }
-    const then = rider.positions.findLastIndex(({ tick }) => tick <= match.through - match.lag);
-    this.#stretch.setLatLngs(rider.path.slice(Math.max(0, then))).setStyle({ color: match.colour });
+    this.#stretch.setLatLngs(stretch).setStyle({ color: match.colour });
     this.#label.setLatLng(match.path.at(-1)).setContent(element('span', '', lagText(match.lag)));
     this.#layer.addLayer(this.#stretch).addLayer(this.#label);
     this.#stretch.bringToBack();

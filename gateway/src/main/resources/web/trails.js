@@ -2,11 +2,13 @@
 
 import { call } from './api.js';
 import { badge, byId, element, showError } from './dom.js';
-import { LagMark } from './lag.js';
+import { LagMark, stretchOf } from './lag.js';
 import { clock, now, Refusal } from './servers.js';
 import { OVERDUE_TICKS, timeOf } from './verdict.js';
 
 const CLOSEST_ZOOM = 17;
+/** A fix further than this from the rider is a wild one, and not worth zooming out for. */
+const LONGEST_STRETCH_M = 2000;
 const WEIGHT = 3;
 const UNSURE_OPACITY = 0.35;
 const LONGEST_LAG_MS = 2000;
@@ -31,6 +33,8 @@ export class Trails {
   #drawnTick = null;
   #loaded = null;
   #framed = null;
+  /** The zoom that the page chose last. Any other is the user's, and stays. */
+  #ownZoom = null;
   #forbidden = false;
 
   /** `onDrawn` gets the positions of each loaded picture, by vehicle. */
@@ -96,8 +100,11 @@ export class Trails {
 
   /** That of the vehicle pointed at, or else of the first. Several would hide each other. */
   #showLag() {
-    const [first] = [...this.#drawn.values()].filter(({ isRider }) => !isRider).sort((one, other) => one.rank - other.rank);
-    this.#lag.show(this.#rider(), this.#drawn.get(this.#highlighted) ?? first);
+    this.#lag.show(this.#rider(), this.#drawn.get(this.#highlighted) ?? this.#first());
+  }
+
+  #first() {
+    return [...this.#drawn.values()].filter(({ isRider }) => !isRider).sort((one, other) => one.rank - other.rank)[0];
   }
 
   isBehind() {
@@ -209,8 +216,16 @@ export class Trails {
   /** Only what the banner leaves free counts as in sight. On a phone an alarm takes over a third of the map. */
   #frame(path, first) {
     const corner = [0, byId('banner').offsetTop + byId('banner').offsetHeight];
+    const fit = (places) => {
+      this.#map.fitBounds(L.latLngBounds(places).pad(0.3), { paddingTopLeft: corner, maxZoom: CLOSEST_ZOOM, animate: false });
+      this.#ownZoom = this.#map.getZoom();
+    };
+    const isHidden = (place) => !L.bounds(corner, this.#map.getSize()).contains(this.#map.latLngToContainerPoint(place));
+    const lag = stretchOf(this.#rider(), this.#first()).filter((place) => this.#map.distance(place, path.at(-1)) < LONGEST_STRETCH_M);
     if (first) {
-      this.#map.fitBounds(L.latLngBounds(path).pad(0.3), { paddingTopLeft: corner, maxZoom: CLOSEST_ZOOM, animate: false });
+      fit(path);
+    } else if (this.#following && this.#map.getZoom() === this.#ownZoom && lag.some(isHidden)) {
+      fit(lag);
     } else if (this.#following) {
       const middle = L.bounds(corner, this.#map.getSize()).pad(-0.2);
       const end = this.#map.latLngToContainerPoint(path.at(-1));

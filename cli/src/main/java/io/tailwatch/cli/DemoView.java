@@ -9,6 +9,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.tools.Progress;
+import java.util.List;
 
 /** Draws one query's evidence each tick: in place on a terminal, otherwise one below the other. */
 final class DemoView implements ResultListener {
@@ -45,8 +46,12 @@ final class DemoView implements ResultListener {
 
     private void draw(Result result) {
         evidence.add(result);
-        String text = "\nTick %d: %s\n".formatted(result.tick(), describe(result))
-                + EvidenceTable.of(evidence.longestFirst(), this::remark);
+        List<Sighting> rows = evidence.longestFirst();
+        String text =
+                "\nTick %d: %s\n".formatted(result.tick(), describe(result)) + EvidenceTable.of(rows, this::remark);
+        if (rows.stream().limit(EvidenceTable.ROWS).noneMatch(seen -> seen.vehicle() == follower)) {
+            text += "%13d is not among these  <- the planted follower\n".formatted(follower);
+        }
         String eraseLast = terminal && linesDrawn > 0 ? "\033[" + linesDrawn + "F\033[J" : "";
         linesDrawn = text.chars().filter(c -> c == '\n').count();
         System.out.print(eraseLast + text);

@@ -7,7 +7,7 @@ import java.util.function.Function;
 
 /** The vehicles that were listed longest, as text. */
 final class EvidenceTable {
-    private static final int ROWS = 10;
+    static final int ROWS = 10;
     private static final String ROW = "%4s %8s %12s %7s %5s  %s%n";
 
     private EvidenceTable() {}

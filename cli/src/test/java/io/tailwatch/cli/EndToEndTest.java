@@ -155,7 +155,8 @@ class EndToEndTest {
     @Test
     void demoShowsThePlantedFollower() {
         assertThat(Run.succeeding(folder, "demo --seconds 6 --port " + Ports.freeRun(3, 0, 0)))
-                .contains("/?query=", "<- the planted follower");
+                .contains("/?query=", "<- the planted follower")
+                .containsPattern("(?m)^ +1 +\\d+ .* s behind");
     }
 
     @Test
