@@ -1,5 +1,7 @@
 # One voter of two vouched for itself
 
+Its rule was too narrow: see [former voters](bug-former-voters-proved-a-snapshot.md).
+
 Found by the simulation, in one of 500 seeds with emptied and rolled-back disks. A disk went back to a time when its group had two voters. Its partner of that time had no files, and the server with the later log was down.
 The old disk's word was taken for proof, so the group would have gone on without acknowledged entries. One rolled-back disk is enough for this, since a partner that has been dropped deletes its files.
 

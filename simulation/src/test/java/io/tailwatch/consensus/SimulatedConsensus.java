@@ -100,16 +100,35 @@ public final class SimulatedConsensus {
 
     /** Empties a stopped server's disk, unless another's is still being refilled: that could lose what was saved. */
     public boolean wipe(int server) {
-        return ifSafe(group -> group.survivesLossOf(server, false), group -> group.wipe(server));
+        return ifSafe(server, group -> group.wipe(server));
     }
 
     /** Puts back an earlier state of a stopped server's disk, on the same condition. */
     public void rollBack(int server) {
-        var _ = ifSafe(group -> group.survivesLossOf(server, true), group -> group.rollBack(server));
+        var _ = ifSafe(server, group -> group.rollBack(server));
     }
 
-    private boolean ifSafe(Predicate<SimulatedGroup> survives, Consumer<SimulatedGroup> loss) {
-        boolean safe = groups.values().stream().allMatch(survives);
+    /** Makes the files of the server's replicas unreadable, on the same condition. */
+    public void damage(int server) {
+        var _ = ifSafe(server, group -> group.damage(server));
+    }
+
+    /** Returns what puts back this state of one replica, with no sign of it, once its server has stopped. */
+    public Runnable snapshot(int server, int group) {
+        return groups.get(group).snapshot(server);
+    }
+
+    public boolean hasFiles(int server, int group) {
+        return groups.get(group).hasFilesAt(server);
+    }
+
+    /** Whether the server is one of a group's two voters, and has no files that work. */
+    public boolean stallsAPair(int server) {
+        return groups.values().stream().anyMatch(group -> group.isAPairStalledBy(server));
+    }
+
+    private boolean ifSafe(int server, Consumer<SimulatedGroup> loss) {
+        boolean safe = groups.values().stream().allMatch(group -> group.survivesLossOf(server));
         if (safe) {
             groups.values().forEach(loss);
         }

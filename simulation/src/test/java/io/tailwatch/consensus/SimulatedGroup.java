@@ -2,6 +2,7 @@ package io.tailwatch.consensus;
 
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.proof.ReplicaStatus;
+import io.tailwatch.consensus.repair.Upkeep;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
@@ -109,17 +110,40 @@ final class SimulatedGroup {
         return world.millis() - stuckAtMillis;
     }
 
-    /** An emptied voter of two waits 3 s before it fetches a snapshot, which is longer than a run allows after a fault. */
-    boolean survivesLossOf(int server, boolean rollsBack) {
+    boolean survivesLossOf(int server) {
         if (forgotten || !hasFilesAt(server)) {
             return true;
         }
         List<Integer> voters = voters();
-        boolean keepsFiles = rollsBack && replicas.get(server).hadFilesEarlier();
-        return (keepsFiles || voters.size() > 2 || !voters.contains(server))
-                && replicas.values().stream().noneMatch(replica -> replica.rolledBack)
+        return replicas.values().stream().noneMatch(replica -> replica.rolledBack)
                 && voters.stream().allMatch(voter -> replicas.get(voter).isSound())
                 && (!voters.contains(server) || voters.stream().anyMatch(other -> other != server && isWhole(other)));
+    }
+
+    boolean isAPairStalledBy(int server) {
+        return !forgotten
+                && voters().size() == 2
+                && voters().contains(server)
+                && (!hasFilesAt(server) || replicas.get(server).damaged);
+    }
+
+    boolean awaitsDiskAt(int server) {
+        return hasFilesAt(server) && replicas.get(server).upkeep.state() == Upkeep.State.AWAITING_DISK;
+    }
+
+    void damage(int server) {
+        if (!forgotten && hasFilesAt(server)) {
+            replicas.get(server).damaged = true;
+        }
+    }
+
+    Runnable snapshot(int server) {
+        return replicas.get(server).snapshot();
+    }
+
+    /** Whether files that work have the log so far. */
+    boolean keeps(long index) {
+        return forgotten || replicas.values().stream().anyMatch(replica -> !replica.damaged && replica.held >= index);
     }
 
     boolean awaitsRefillAt(int server) {
@@ -143,17 +167,21 @@ final class SimulatedGroup {
     }
 
     void fetchSnapshot(SimulatedGroups server, int source) {
-        if (areInTouch(server.id(), source) && hasFilesAt(source)) {
+        if (areInTouch(server.id(), source) && hasFilesAt(source) && replicas.get(source).isOpen()) {
             replicas.get(server.id()).installIfBehind(replicas.get(source), server);
         }
     }
 
-    ReplicaStatus statusAt(int server) {
-        if (!hasFilesAt(server)) {
-            return ReplicaStatus.ABSENT;
-        }
+    /** Empty while its files are closed, and may yet open. */
+    Optional<ReplicaStatus> statusAt(int server) {
         SimulatedReplica replica = replicas.get(server);
-        return new ReplicaStatus(
+        if (!hasFilesAt(server) || replica.upkeep.state() == Upkeep.State.DAMAGED) {
+            return Optional.of(ReplicaStatus.ABSENT);
+        }
+        if (!replica.isOpen()) {
+            return Optional.empty();
+        }
+        return Optional.of(new ReplicaStatus(
                 replica.doubt,
                 replica.highestTerm(),
                 log.place(replica.held).term(),
@@ -164,7 +192,7 @@ final class SimulatedGroup {
                 consensus.running(server).leads(number),
                 false,
                 replica.isReplaying(),
-                log.restartsThrough(replica.held));
+                log.restartsThrough(replica.held)));
     }
 
     long keptUpMillis(int follower) {
@@ -328,7 +356,7 @@ final class SimulatedGroup {
 
     private boolean follows(Reign leader, int server) {
         SimulatedReplica replica = replicaAt(server);
-        return replica.fence != null
+        return replica.takesPart()
                 && replica.fence.admitsLeader(leader.term)
                 && replica.term <= leader.term
                 && areInTouch(leader.server.id(), server);
@@ -343,7 +371,7 @@ final class SimulatedGroup {
         long votes = voters().stream()
                 .filter(voter -> areInTouch(candidate, voter))
                 .map(replicas::get)
-                .filter(voter -> voter.fence != null
+                .filter(voter -> voter.takesPart()
                         && voter.fence.admitsCandidate(term, log.place(own.held), false)
                         && own.held >= voter.held)
                 .count();
@@ -354,7 +382,7 @@ final class SimulatedGroup {
     private boolean meetsLaterTerm() {
         for (int joiner : reign.moves.joining()) {
             SimulatedReplica replica = replicaAt(joiner);
-            if (replica.fence != null && replica.term > reign.term && areInTouch(leader(), joiner)) {
+            if (replica.takesPart() && replica.term > reign.term && areInTouch(leader(), joiner)) {
                 replicas.get(leader()).term = replica.term;
             }
         }
@@ -365,7 +393,7 @@ final class SimulatedGroup {
         long highest = 0;
         for (int voter : voters()) {
             SimulatedReplica replica = replicas.get(voter);
-            if (replica.fence != null && replica.highestTerm() > highest && areInTouch(server, voter)) {
+            if (replica.takesPart() && replica.highestTerm() > highest && areInTouch(server, voter)) {
                 highest = replica.highestTerm();
             }
         }

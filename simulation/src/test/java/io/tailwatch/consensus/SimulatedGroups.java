@@ -160,7 +160,7 @@ final class SimulatedGroups implements HostedGroups {
 
     @Override
     public boolean diskFails() {
-        return false;
+        return hosted.stream().anyMatch(group -> consensus.groups.get(group).awaitsDiskAt(id()));
     }
 
     @Override

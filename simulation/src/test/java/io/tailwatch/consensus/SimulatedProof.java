@@ -4,6 +4,7 @@ import io.tailwatch.consensus.proof.Fence;
 import io.tailwatch.consensus.proof.OwnReplica;
 import io.tailwatch.consensus.proof.Proof;
 import io.tailwatch.consensus.proof.ReplicaStatus;
+import io.tailwatch.consensus.repair.Upkeep;
 import io.tailwatch.simulation.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +52,7 @@ final class SimulatedProof implements OwnReplica {
         Map<Integer, ReplicaStatus> answers = new TreeMap<>();
         for (int other : survey.servers()) {
             if (other != server.id() && group.areInTouch(server.id(), other)) {
-                answers.put(other, group.statusAt(other));
+                group.statusAt(other).ifPresent(status -> answers.put(other, status));
             }
         }
         asking = true;
@@ -76,8 +77,14 @@ final class SimulatedProof implements OwnReplica {
             case Proof.Step.Replay _ -> replica.replay();
             case Proof.Step.FetchSnapshot fetch -> group.fetchSnapshot(server, fetch.source());
             case Proof.Step.Delete _ -> group.delete(server.id());
-            case Proof.Step.SetAside _, Proof.Step.DeleteExpired _, Proof.Step.Stop _ ->
-                fail("is told to " + step + ", though there is one history and no file is damaged");
+            case Proof.Step.SetAside _ -> {
+                if (!replica.damaged || !group.keeps(replica.acknowledged)) {
+                    fail("is set aside, though its files are sound or no others have all that it acknowledged");
+                }
+                group.delete(server.id());
+            }
+            case Proof.Step.DeleteExpired _, Proof.Step.Stop _ ->
+                fail("is told to " + step + ", though there is one history");
         }
     }
 
@@ -87,7 +94,7 @@ final class SimulatedProof implements OwnReplica {
 
     @Override
     public boolean isOpen() {
-        return !isEmpty();
+        return replica.isOpen();
     }
 
     @Override
@@ -97,7 +104,7 @@ final class SimulatedProof implements OwnReplica {
 
     @Override
     public boolean isDamaged() {
-        return false;
+        return replica.upkeep.state() == Upkeep.State.DAMAGED;
     }
 
     @Override
@@ -117,7 +124,7 @@ final class SimulatedProof implements OwnReplica {
 
     @Override
     public Optional<ReplicaStatus> status() {
-        return Optional.of(group.statusAt(server.id()));
+        return group.statusAt(server.id());
     }
 
     @Override

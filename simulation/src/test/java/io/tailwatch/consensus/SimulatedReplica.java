@@ -2,9 +2,11 @@ package io.tailwatch.consensus;
 
 import io.tailwatch.consensus.proof.Doubt;
 import io.tailwatch.consensus.proof.Fence;
+import io.tailwatch.consensus.repair.Upkeep;
 import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.simulation.world.World;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** One server's copy of a group: what is on its disk and, while its process runs, the real machine. */
 final class SimulatedReplica {
@@ -42,6 +44,12 @@ final class SimulatedReplica {
     /** Null from each opening or deletion until it is next tended. */
     SimulatedProof proof;
 
+    /** Its files cannot be loaded, whether its server knows that yet or not. */
+    boolean damaged;
+
+    /** That of its server's newest process. */
+    Upkeep upkeep;
+
     long heardMillis;
     long steadySinceMillis;
 
@@ -58,6 +66,15 @@ final class SimulatedReplica {
         this.held = held;
         doubt = isEmpty() ? Doubt.LOST : Doubt.NONE;
         earlier = volume();
+        upkeep = new Upkeep(group.number, world.millis());
+    }
+
+    boolean isOpen() {
+        return upkeep.state() == Upkeep.State.OPEN;
+    }
+
+    boolean takesPart() {
+        return isOpen() && fence != null;
     }
 
     boolean isEmpty() {
@@ -66,11 +83,11 @@ final class SimulatedReplica {
 
     /** Whether its disk has all that it may have promised. */
     boolean isSound() {
-        return doubt == Doubt.NONE && !rolledBack;
+        return doubt == Doubt.NONE && !rolledBack && !damaged;
     }
 
     boolean caughtUp() {
-        return fence != null && fence.reachedBy(group.log.place(held));
+        return takesPart() && fence.reachedBy(group.log.place(held));
     }
 
     long highestTerm() {
@@ -82,6 +99,7 @@ final class SimulatedReplica {
     }
 
     void tend(SimulatedGroups server) {
+        SimulatedUpkeep.tend(this, server);
         if (proof == null || proof.server != server) {
             proof = new SimulatedProof(group, this, server);
         }
@@ -94,7 +112,7 @@ final class SimulatedReplica {
     }
 
     void replay() {
-        if (fence != null) {
+        if (takesPart()) {
             learn(committedAtStart);
         }
     }
@@ -115,8 +133,11 @@ final class SimulatedReplica {
         fence = null;
         followed = null;
         copy = null;
-        if (!isEmpty()) {
-            open(server);
+        upkeep = new Upkeep(group.number, world.millis());
+        if (isEmpty()) {
+            upkeep.emptied();
+        } else {
+            SimulatedUpkeep.tend(this, server);
             committedAtStart = world.chance(0.5) ? 0 : world.random().nextLong(held + 1);
         }
     }
@@ -124,7 +145,9 @@ final class SimulatedReplica {
     /** Starts afresh from the other's checkpoint, if it has no files or the log before that may be gone. */
     void installIfBehind(SimulatedReplica source, SimulatedGroups server) {
         long index = source.saved == null ? 0 : source.saved.checkpoint.index();
-        if (held < index) {
+        if (held < index && (isEmpty() || isOpen()) && server.jvm.host.diskErrors == 0) {
+            upkeep.installing();
+            upkeep.installed();
             saved = source.saved;
             held = index;
             term = Math.max(term, group.log.place(index).term());
@@ -170,14 +193,27 @@ final class SimulatedReplica {
 
     /** The other servers have sometimes heard a later counter of the disk, and so expose it. */
     void rollBack() {
-        close();
-        load(earlier);
+        goBackTo(earlier);
         doubt = world.chance(0.3) ? Doubt.LOST : doubt;
+    }
+
+    Runnable snapshot() {
+        Volume taken = volume();
+        return () -> goBackTo(taken);
+    }
+
+    private void goBackTo(Volume volume) {
+        close();
+        load(volume);
         rolledBack = !isEmpty();
     }
 
-    boolean hadFilesEarlier() {
-        return earlier.held != EMPTY;
+    /** As when a write fails. It keeps its fence. */
+    void stop(SimulatedGroups server) {
+        Optional.ofNullable(server.reigns.get(group.number)).ifPresent(Reign::stepDown);
+        committedAtStart = knownCommitted();
+        followed = null;
+        close();
     }
 
     private Volume volume() {
@@ -193,17 +229,23 @@ final class SimulatedReplica {
         fence = null;
         proof = null;
         followed = null;
+        damaged = false;
+        if (isEmpty()) {
+            upkeep.emptied();
+        }
     }
 
-    private void open(SimulatedGroups server) {
+    void open(SimulatedGroups server) {
         SimulatedLoop thread = copy == null ? server.jvm.newLoop("replica") : copy.thread;
         close();
+        upkeep.opened();
         proof = null;
         copy = new Copy(server, thread, saved);
     }
 
     private void close() {
         if (copy != null) {
+            upkeep.closed();
             copy.close();
             copy = null;
         }

@@ -64,7 +64,7 @@ record Scenario(
         // Long enough for ticks to leave the log, and for results and ended queries to be forgotten.
         boolean lasting = servers <= 5 && random.nextInt(40) == 0;
         double share = random.nextDouble(0.1, 0.7);
-        List<Fault> kinds = Arrays.stream(Fault.values())
+        List<Fault> kinds = Fault.usual().stream()
                 .filter(_ -> random.nextDouble() < share)
                 .toList();
         return new Scenario(
@@ -77,7 +77,7 @@ record Scenario(
                 random.nextInt(8, 40),
                 servers >= 5 && seed % 2 == 0 ? 3 : 0,
                 new RandomFaults(
-                        kinds.isEmpty() ? List.of(Fault.values()) : kinds,
+                        kinds.isEmpty() ? Fault.usual() : kinds,
                         random.nextInt(1, lasting ? 60 : 13),
                         lasting ? random.nextInt(120, 200) : random.nextInt(4, 15)));
     }
@@ -98,12 +98,14 @@ record Scenario(
                 new Disastrous(disaster, random.nextInt(4)));
     }
 
-    /** Many restarts, with disks that are whole, empty or rolled back, while some of their witnesses are out of reach. */
+    /** Many restarts, with disks that are whole, empty, damaged or rolled back, while some of their witnesses are out of reach. */
     static Scenario ofDisks(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
         List<Fault> kinds = List.of(
                 Fault.ROLLED_BACK_DISK,
                 Fault.EMPTY_DISK,
+                Fault.DAMAGED_FILES,
+                Fault.DISK_ERRORS,
                 Fault.CRASH,
                 Fault.BLACKOUT,
                 Fault.PAUSE,

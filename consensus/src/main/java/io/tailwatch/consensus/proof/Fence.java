@@ -19,34 +19,25 @@ public record Fence(long term, LogPlace last) {
      *
      * <p>The voters are those of the longest log: had a later set been committed, a majority of this one would hold it.
      * During a change each set counts apart, since the old alone committed what came before and the new alone commits
-     * what follows. A disk with no witness may be from before other voters came, so every server must show that it
-     * holds no later log.
+     * what follows. A dropped voter has no files, so with one disk that was rolled back it can hide later voters. Unless
+     * the answers would do without that disk, every server must show that it holds no later log.
      */
     static Optional<Fence> from(int self, List<Integer> members, Map<Integer, ReplicaStatus> statuses) {
         ReplicaStatus newest = newest(statuses.values());
         List<Integer> alone = List.of(self);
         boolean sole = newest.voters().equals(alone);
-        boolean unwitnessed = sole || restsOnOneOfTwo(newest.voters(), statuses);
-        if (newest.voters().isEmpty() || (unwitnessed && !statuses.keySet().containsAll(members))) {
+        boolean allServers = statuses.keySet().containsAll(members);
+        if (newest.voters().isEmpty() || (sole && !allServers)) {
             return Optional.empty();
         }
         // A log that has the change away from a sole voter has all that it committed.
         boolean proven = newest.voterSets().stream()
                 .filter(voters -> sole || !voters.equals(alone))
-                .allMatch(voters -> new Witnesses(self, voters, statuses).prove());
+                .map(voters -> new Witnesses(self, voters, statuses))
+                .allMatch(witnesses -> witnesses.prove() && (allServers || witnesses.outlastARollback()));
         long term =
                 statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
         return proven ? Optional.of(new Fence(term, newest.last())) : Optional.empty();
-    }
-
-    /** One has no files, and the other has restarted. */
-    private static boolean restsOnOneOfTwo(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
-        List<ReplicaStatus> told = voters.stream()
-                .map(voter -> statuses.getOrDefault(voter, ReplicaStatus.ABSENT))
-                .toList();
-        return told.size() == 2
-                && told.stream().noneMatch(ReplicaStatus::fenced)
-                && told.stream().anyMatch(status -> status.doubt() == Doubt.LOST);
     }
 
     /** What one set of voters has answered. */
@@ -56,12 +47,21 @@ public record Fence(long term, LogPlace last) {
          * answered. So does that of a copy or a torn log, as after a move or a power cut, unless some copy is outdated.
          */
         boolean prove() {
-            int enough = (voters.size() + 1) / 2;
             if (!statuses.keySet().containsAll(voters)) {
-                return count(voter -> voter != self && doubtOf(voter) == Doubt.NONE) >= enough;
+                return count(voter -> voter != self && doubtOf(voter) == Doubt.NONE) >= enough();
             }
             Doubt worst = count(voter -> doubtOf(voter) == Doubt.OLD_COPY) == 0 ? Doubt.UNPROVEN : Doubt.NONE;
-            return count(voter -> doubtOf(voter).compareTo(worst) <= 0) >= enough;
+            return count(voter -> doubtOf(voter).compareTo(worst) <= 0) >= enough();
+        }
+
+        /** Only the disk of one that has restarted can have gone back. */
+        boolean outlastARollback() {
+            Predicate<Integer> hasFiles = voter -> doubtOf(voter) != Doubt.LOST;
+            return count(hasFiles) > enough() || count(hasFiles.and(voter -> statusOf(voter).fenced())) >= enough();
+        }
+
+        private int enough() {
+            return (voters.size() + 1) / 2;
         }
 
         private long count(Predicate<Integer> test) {
@@ -69,7 +69,11 @@ public record Fence(long term, LogPlace last) {
         }
 
         private Doubt doubtOf(int voter) {
-            return statuses.getOrDefault(voter, ReplicaStatus.ABSENT).doubt();
+            return statusOf(voter).doubt();
+        }
+
+        private ReplicaStatus statusOf(int voter) {
+            return statuses.getOrDefault(voter, ReplicaStatus.ABSENT);
         }
     }
 

@@ -332,12 +332,13 @@ public final class Proof {
         }
     }
 
-    /** The voters whose word is missing, or, where there is no other voter, the servers that do not answer. */
+    /** The voters whose word is missing or, where theirs is not what it lacks, the servers that do not answer. */
     private List<Integer> unheard(List<Integer> voters, Map<Integer, ReplicaStatus> statuses) {
-        if (voters.size() <= 1) {
-            return ids(liveness.counted()).stream()
-                    .filter(server -> !statuses.containsKey(server))
-                    .toList();
+        List<Integer> counted = ids(liveness.counted());
+        Map<Integer, ReplicaStatus> ofAll = new HashMap<>(statuses);
+        counted.forEach(server -> ofAll.putIfAbsent(server, ReplicaStatus.ABSENT));
+        if (voters.size() <= 1 || (statuses.keySet().containsAll(voters) && Fence.from(self, counted, ofAll).isPresent())) {
+            return counted.stream().filter(server -> !statuses.containsKey(server)).toList();
         }
         return voters.stream()
                 .filter(voter -> voter != self)

@@ -51,6 +51,22 @@ class FenceTest {
         assertThat(Fence.from(1, MEMBERS, Map.of(0, working, 1, none))).contains(fence);
     }
 
+    /** The second may have been dead while the group moved, and the third dropped. */
+    @Test
+    void twoVotersOfThreeHearEveryServerFirstIfOneOfThemHasRestarted() {
+        List<List<Integer>> three = List.of(List.of(0, 1, 2));
+        ReplicaStatus restarted = status(Doubt.NONE, 20, three);
+        ReplicaStatus working = new ReplicaStatus(Doubt.NONE, 3, 3, 20, three, 0, true, false, false, false, List.of());
+        ReplicaStatus none = ReplicaStatus.ABSENT;
+
+        for (ReplicaStatus second : List.of(restarted, working)) {
+            assertThat(Fence.from(0, MEMBERS, Map.of(0, restarted, 1, second, 2, none))).isEmpty();
+            assertThat(Fence.from(0, MEMBERS, Map.of(0, restarted, 1, second, 2, none, 3, none))).isPresent();
+            assertThat(Fence.from(0, MEMBERS, Map.of(0, restarted, 1, second, 2, restarted))).isPresent();
+        }
+        assertThat(Fence.from(2, MEMBERS, Map.of(0, working, 1, working, 2, none))).isPresent();
+    }
+
     @Test
     void copiesGoOnOnlyIfEveryVoterAnswersAndNoneIsOutdated() {
         List<List<Integer>> voters = List.of(List.of(0, 1, 2));

@@ -25,7 +25,7 @@ public final class Disasters {
             Fault.STALE_VIEW,
             Fault.SILENT_CONTROL);
 
-    private static final List<Fault> ANY = List.of(Fault.values());
+    private static final List<Fault> ANY = Fault.usual();
 
     /** Every position must be saved again so long after the last fault. */
     private static final long SAVING_MILLIS = 45_000;

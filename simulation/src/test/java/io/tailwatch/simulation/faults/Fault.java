@@ -1,5 +1,8 @@
 package io.tailwatch.simulation.faults;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** What can go wrong. Any number may overlap. */
 public enum Fault {
     CRASH,
@@ -48,7 +51,16 @@ public enum Fault {
     SILENT_CONTROL,
     SILENT_SHARD,
     /** A crash, after which the replicas' files are as they were some seconds before. */
-    ROLLED_BACK_DISK;
+    ROLLED_BACK_DISK,
+    /** Its replicas stop and cannot be loaded again, on a disk that works. */
+    DAMAGED_FILES,
+    /** Its replicas stop, though their files are sound. The disk passes some probes meanwhile. */
+    DISK_ERRORS;
+
+    /** The rest are drawn only by the seeds for disks. */
+    public static List<Fault> usual() {
+        return List.copyOf(EnumSet.range(CRASH, ROLLED_BACK_DISK));
+    }
 
     /** Whether it may cost any position or result while it lasts. A crash at work is injected as a crash. */
     boolean disturbs() {

@@ -52,9 +52,10 @@ public final class Injector {
         inject(fault, target(), millis);
     }
 
-    public void inject(Fault fault, SimulatedServer target, double millis) {
+    /** Returns what ends it sooner. */
+    public Runnable inject(Fault fault, SimulatedServer target, double millis) {
         if (healed) {
-            return;
+            return () -> {};
         }
         world.trace("FAULT %s at server %d for %.0f ms".formatted(fault, target.host.id, millis));
         Disturbance period = fault.disturbs() ? witness.disturbance(fault.name(), Disturbance.EVERY_SERVER) : null;
@@ -69,11 +70,13 @@ public final class Injector {
         };
         cures.add(cure);
         witness.look();
-        world.after(millis, () -> {
+        Runnable end = () -> {
             if (cures.remove(cure)) {
                 cure.run();
             }
-        });
+        };
+        world.after(millis, end);
+        return end;
     }
 
     /** Makes matching so many times dearer on every server. */
@@ -135,6 +138,7 @@ public final class Injector {
             case EMPTY_DISK -> {
                 Runnable restart = stop(List.of(target), false);
                 target.wipeDiskIfSafe();
+                witness.disturbedWhileItStallsAPair(host.id);
                 witness.awayUntilItVotes(host.id);
                 yield restart;
             }
@@ -143,9 +147,18 @@ public final class Injector {
                 if (!host.isRunning()) {
                     cluster.consensus.rollBack(host.id);
                 }
+                witness.disturbedWhileItStallsAPair(host.id);
                 witness.awayUntilItVotes(host.id);
                 yield restart;
             }
+            case DAMAGED_FILES -> {
+                cluster.consensus.damage(host.id);
+                witness.disturbedWhileItStallsAPair(host.id);
+                witness.awayUntilItVotes(host.id);
+                yield () -> {};
+            }
+            case DISK_ERRORS ->
+                during(List.of(host.id), set(List.of(target), h -> h.diskErrors++, h -> h.diskErrors--));
             case FULL_DISK -> set(List.of(target), h -> h.diskFull = true, h -> h.diskFull = false);
             case PAUSE -> pause(host, false);
             case SUSPEND -> withWrongClock(host, () -> pause(host, true));

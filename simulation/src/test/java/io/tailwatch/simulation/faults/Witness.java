@@ -57,6 +57,21 @@ final class Witness {
         return () -> crew.record(new Event.Outage(servers, from, crew.world.millis()));
     }
 
+    /** A group of two has no leader until its emptied voter has fetched a snapshot, for which that waits some seconds. */
+    void disturbedWhileItStallsAPair(int server) {
+        if (cluster.consensus.stallsAPair(server)) {
+            endOnceRefilled(server, disturbance("an emptied voter of two", Disturbance.EVERY_SERVER));
+        }
+    }
+
+    private void endOnceRefilled(int server, Disturbance period) {
+        if (cluster.consensus.stallsAPair(server)) {
+            crew.world.after(100, () -> endOnceRefilled(server, period));
+        } else {
+            period.toMs = crew.world.millis();
+        }
+    }
+
     void awayUntilItVotes(int server) {
         recordOnceItVotes(server, outage(List.of(server)));
     }

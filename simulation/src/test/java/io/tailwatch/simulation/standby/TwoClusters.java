@@ -89,7 +89,7 @@ final class TwoClusters {
 
     private static final List<Integer> WINDOWS = List.of(1, 2, 3, 6, 12);
 
-    private static final List<Fault> FAULTS = Arrays.stream(Fault.values())
+    private static final List<Fault> FAULTS = Fault.usual().stream()
             .filter(fault -> fault != Fault.ADD_SERVER && fault != Fault.RETIRE_SERVER)
             .toList();
 

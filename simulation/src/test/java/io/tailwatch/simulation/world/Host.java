@@ -22,6 +22,9 @@ public final class Host {
     /** How many faults keep it from hearing news of the control log. */
     public int staleViews;
 
+    /** How many faults make its disk fail. */
+    public int diskErrors;
+
     /** How many times as long as usual matching takes. */
     public double overload = 1;
 
