@@ -15,4 +15,6 @@ Clients that had both addresses spread their positions, and 236 `exact` results 
 
 **What is left.** In the check, a returning site accepted 5 or 6 positions, and once a query, before it was told. A site that clients reach and the successor does not goes on. Only a third party could prevent that, so the manual has its addresses taken away first.
 
+A Java client that sees the takeover [shuns the old site](bug-last-tick-sent-to-the-successor.md).
+
 **Tests.** `SwitchCommandTest`, `SuccessionTest`, and the seeds of `SwitchSeedsTest` that lose a site.

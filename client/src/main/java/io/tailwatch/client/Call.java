@@ -32,9 +32,13 @@ record Call(String method, String path, String contentType, byte[] body, long ti
         return "/v1/feeds/" + URLEncoder.encode(feed, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
+    boolean savesPositions() {
+        return tick != OwnedTicks.PRESENT;
+    }
+
     /** Any cluster shows its status, or takes an operator's order. */
     boolean needsTheOwner() {
-        return tick != OwnedTicks.PRESENT || path.startsWith("/v1/queries") || path.startsWith("/v1/feeds");
+        return savesPositions() || path.startsWith("/v1/queries") || path.startsWith("/v1/feeds");
     }
 
     Call with(String parameter, long value) {

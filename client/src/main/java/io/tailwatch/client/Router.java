@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Chooses servers, and takes a request to another when one fails it.
@@ -46,7 +47,8 @@ final class Router implements AutoCloseable {
     final ClientOptions options;
 
     private final List<Endpoint> endpoints;
-    private final Map<String, OwnedTicks> ownedByCluster = new ConcurrentHashMap<>();
+    private final Map<String, Cluster> clusters = new ConcurrentHashMap<>();
+    private final Takeovers takeovers;
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicInteger requests = new AtomicInteger();
     private final AtomicLong usualReplyNanos = new AtomicLong();
@@ -68,15 +70,16 @@ final class Router implements AutoCloseable {
         endpoints = options.servers().stream()
                 .map(url -> new Endpoint(url, options.servers().size(), nanos))
                 .toList();
+        takeovers = new Takeovers(this, endpoints);
     }
 
     /** A blocking job that stops when the client is closed. */
-    private interface Job {
+    interface Job {
         void run() throws InterruptedException;
     }
 
     /** Runs the job on a thread of its own. False if the client is closed, or the process has no thread left. */
-    private boolean start(Job job) {
+    boolean start(Job job) {
         try {
             var unused = threads.submit(() -> {
                 job.run();
@@ -101,39 +104,58 @@ final class Router implements AutoCloseable {
         return new ClientException(ClientException.NO_REPLY, CLOSED);
     }
 
-    /** The next server in turn that may own the tick, and is neither suspect nor among these. */
+    /** The next server in turn that may stream the tick, and is neither suspect nor among these. */
     Optional<Endpoint> healthy(long tick, Collection<Endpoint> except) {
-        return healthy(tick, except, turn.getAndIncrement());
+        return healthy(tick, false, except, turn.getAndIncrement());
     }
 
-    private Optional<Endpoint> healthy(long tick, Collection<Endpoint> except, int number) {
-        List<Endpoint> choices = endpoints.stream()
-                .filter(endpoint ->
-                        !endpoint.isSuspect() && endpoint.owned.mayInclude(tick) && !except.contains(endpoint))
-                .toList();
+    private Optional<Endpoint> healthy(long tick, boolean saves, Collection<Endpoint> except, int number) {
+        return pick(number, one -> !one.isSuspect() && one.cluster.ticks(saves).mayInclude(tick) && !except.contains(one));
+    }
+
+    private Optional<Endpoint> pick(int number, Predicate<Endpoint> test) {
+        List<Endpoint> choices = endpoints.stream().filter(one -> !one.shunned && test.test(one)).toList();
         return choices.isEmpty() ? Optional.empty() : Optional.of(choices.get(Math.floorMod(number, choices.size())));
     }
 
-    /** A healthy server that may own the tick if there is one, otherwise any. */
+    /** A healthy server that may stream the tick if there is one, otherwise any. */
     Endpoint best(long tick) {
-        return best(tick, turn.getAndIncrement());
+        return best(tick, false, turn.getAndIncrement());
     }
 
     Endpoint best() {
         return best(OwnedTicks.PRESENT);
     }
 
-    private Endpoint best(long tick, int number) {
-        return healthy(tick, List.of(), number).orElseGet(() -> endpoints.get(Math.floorMod(number, endpoints.size())));
+    private Endpoint best(long tick, boolean saves, int number) {
+        return healthy(tick, saves, List.of(), number).orElseGet(() -> {
+            synchronized (takeovers) {
+                // The server that told of the newest takeover is never shunned.
+                return pick(number, any -> true).orElseThrow();
+            }
+        });
     }
 
-    /** Takes in the reply to a request that only the tick's owner can serve. */
+    /** A server of none of these servers' clusters, and if possible one that is known to be. */
+    private Optional<Endpoint> ofAnotherCluster(List<Endpoint> tried) {
+        Predicate<Endpoint> other =
+                one -> !one.isSuspect() && tried.stream().noneMatch(earlier -> earlier.cluster.equals(one.cluster));
+        int number = turn.getAndIncrement();
+        return pick(number, other.and(one -> !one.cluster.id.isEmpty())).or(() -> pick(number, other));
+    }
+
+    /** Takes in the reply to a request for a stream from that tick. */
     void learnOfOwner(Endpoint endpoint, long tick, Reply reply) {
+        learnOfOwner(endpoint, tick, false, reply);
+    }
+
+    private void learnOfOwner(Endpoint endpoint, long tick, boolean saves, Reply reply) {
         if (reply.isOfNoOwner()) {
-            endpoint.owned = ownedByCluster.computeIfAbsent(reply.notOwner(), cluster -> new OwnedTicks());
-            endpoint.owned.refused(tick);
-        } else if (reply.isSuccess() && !endpoint.owned.mayInclude(tick)) {
-            endpoint.owned.took(tick);
+            endpoint.cluster = clusters.computeIfAbsent(reply.notOwner(), Cluster::new);
+            endpoint.cluster.ticks(saves).refused(tick);
+        } else if (reply.isSuccess() && !endpoint.cluster.ticks(saves).mayInclude(tick)) {
+            endpoint.cluster.ticks(saves).took(tick);
+            takeovers.inquire(endpoint);
         }
     }
 
@@ -141,9 +163,9 @@ final class Router implements AutoCloseable {
      * A server that holds any positions at the end of a round calls every shard, however few they are. So in a large cluster
      * each gets a run of requests, of at most half as many as it has connections.
      */
-    private Endpoint bestForRequest(long tick) {
+    private Endpoint bestForRequest(Call call) {
         int run = Math.min(endpoints.size() / SERVERS_FOR_EACH_IN_A_RUN, Endpoint.mostInFlight(endpoints.size()) / 2);
-        return best(tick, requests.getAndIncrement() / Math.max(1, run));
+        return best(call.tick(), call.savesPositions(), requests.getAndIncrement() / Math.max(1, run));
     }
 
     /** A certificate that is not trusted is one server's fault, unless no other's is trusted or still may be. */
@@ -235,8 +257,9 @@ final class Router implements AutoCloseable {
         List<Endpoint> tried = new ArrayList<>();
         long patienceNanos = options.patience().toNanos();
         long triedNanos = 0;
+        int passedOn = 0;
         try {
-            for (Optional<Endpoint> next = Optional.of(bestForRequest(call.tick())); ; ) {
+            for (Optional<Endpoint> next = Optional.of(bestForRequest(call)); ; ) {
                 if (next.isPresent()) {
                     Endpoint endpoint = next.get();
                     tried.add(endpoint);
@@ -251,14 +274,20 @@ final class Router implements AutoCloseable {
                 long leftNanos = TimeUnit.NANOSECONDS.convert(backoff.leftForAttempt());
                 Reply reply = replies.poll(Math.min(patienceNanos / 4, leftNanos), TimeUnit.NANOSECONDS);
                 if (reply != null) {
-                    return tried.size() > 1 ? reply.hidingOutcome() : reply;
+                    // With no pause, since the tick may be about to close at its owner.
+                    next = reply.isOfNoOwner() ? ofAnotherCluster(tried) : Optional.empty();
+                    if (next.isEmpty()) {
+                        return tried.size() - passedOn > 1 ? reply.hidingOutcome() : reply;
+                    }
+                    passedOn++;
+                    continue;
                 }
                 Endpoint latest = tried.get(tried.size() - 1);
                 if (leftNanos <= 0 || isClosed()) {
                     return Reply.problem(latest.url, ClientException.NO_REPLY, "it did not answer in time", true);
                 }
                 judgeSilence(latest, triedNanos);
-                next = latest.isSuspect() ? healthy(call.tick(), tried) : Optional.empty();
+                next = latest.isSuspect() ? healthy(call.tick(), call.savesPositions(), tried, turn.getAndIncrement()) : Optional.empty();
             }
         } finally {
             wanted.set(false);
@@ -288,7 +317,7 @@ final class Router implements AutoCloseable {
         long sentNanos = nanos.getAsLong();
         Reply reply = judgeTrust(endpoint, http.send(endpoint.url, call, timeout));
         if (reply.isOfNoOwner() || call.needsTheOwner()) {
-            learnOfOwner(endpoint, call.tick(), reply);
+            learnOfOwner(endpoint, call.tick(), call.savesPositions(), reply);
         }
         if (reply.blamesServer()) {
             suspect(endpoint);

@@ -34,6 +34,13 @@ class SwitchTest {
     private final TailwatchClient client;
     private volatile LongPredicate isOldOnes = tick -> true;
 
+    /** The new cluster took over by force at tick 10, and the old one has not heard of it. */
+    private volatile boolean forced;
+
+    private volatile String down = "";
+    private volatile String oldStatus = "{'tenure':{'first_tick':0,'known_from':0}}";
+    private final Set<String> askedForStatus = ConcurrentHashMap.newKeySet();
+
     SwitchTest() throws IOException {
         for (String cluster : List.of("old", "new")) {
             for (int i = 0; i < SERVERS; i++) {
@@ -52,11 +59,22 @@ class SwitchTest {
     }
 
     private boolean owns(String cluster, long tick) {
-        return isOldOnes.test(tick) == cluster.equals("old");
+        return forced || isOldOnes.test(tick) == cluster.equals("old");
     }
 
     private void answer(String cluster, String name, HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
+        if (path.equals("/v1/status")) {
+            askedForStatus.add(name);
+            String newStatus = "{'tenure':{'first_tick':10,'known_from':%d}}".formatted(forced ? 13 : 1);
+            FakeServer.reply(exchange, 200, cluster.equals("old") ? oldStatus : newStatus);
+            return;
+        }
+        if (cluster.equals(down)) {
+            refusals.incrementAndGet();
+            FakeServer.reply(exchange, 503, "{}");
+            return;
+        }
         long tick = path.equals("/v1/positions")
                 ? PositionBatchCodec.read(exchange.getRequestBody())
                         .orElseThrow()
@@ -84,7 +102,7 @@ class SwitchTest {
         savers.clear();
         for (long tick = fromTick; tick <= untilTick; tick++) {
             for (int batch = 0; batch < 14; batch++) {
-                var one = new PositionBatch(tick - batch % 2, new long[1], new int[1], new int[1]);
+                var one = batchOf(tick - batch % 2);
                 assertThat(client.send(one).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
             }
         }
@@ -105,6 +123,57 @@ class SwitchTest {
         send(20, 20);
         assertThat(send(21, 29)).containsExactlyInAnyOrder("old0", "old1", "old2");
         assertThat(refusals.get()).isLessThanOrEqualTo(2 * SERVERS);
+    }
+
+    @Test
+    void theLastTickGoesStraightToTheOldClusterThoughTheNewOneTakesQueries() throws InterruptedException {
+        send(1, 9);
+        isOldOnes = tick -> tick < 10;
+        for (int i = 0; i < 2 * SERVERS; i++) {
+            client.endFeed("f");
+        }
+        refusals.set(0);
+
+        send(9, 9);
+
+        assertThat(refusals).hasValue(0);
+    }
+
+    @Test
+    void aRefusedBatchReachesItsOwnerWithinOneAttempt() {
+        ClientOptions once = FakeServer.options(servers.toArray(FakeServer[]::new))
+                .withPatience(Duration.ofSeconds(20))
+                .withGiveUpAfter(Duration.ZERO);
+        isOldOnes = tick -> tick < 20;
+        try (var hurried = new TailwatchClient(once)) {
+            for (long tick = 1; tick < 30; tick++) {
+                refusals.set(0);
+                assertThat(hurried.send(batchOf(tick)).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+                assertThat(refusals.get()).isLessThanOrEqualTo(tick < 20 ? SERVERS : 1);
+            }
+        }
+    }
+
+    @Test
+    void aClusterThatWasReplacedByForceGetsNothingUntilItsAddressesHaveALaterOne() throws InterruptedException {
+        send(1, 9);
+        down = "old";
+        forced = true;
+        send(11, 11);
+        FakeCluster.await(() -> askedForStatus.containsAll(List.of("old0", "old1", "old2")));
+
+        down = "new";
+        refusals.set(0);
+        var waiting = client.send(batchOf(12));
+        FakeCluster.await(() -> waiting.isDone() || refusals.get() > 2 * SERVERS);
+        assertThat(waiting).isNotDone();
+
+        oldStatus = "{'tenure':{'first_tick':50,'known_from':20}}";
+        assertThat(waiting.join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+    }
+
+    private static PositionBatch batchOf(long tick) {
+        return new PositionBatch(tick, new long[1], new int[1], new int[1]);
     }
 
     @Test
