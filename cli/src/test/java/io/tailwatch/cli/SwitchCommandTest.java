@@ -150,6 +150,22 @@ class SwitchCommandTest {
     }
 
     @Test
+    void aStandbyWhoseClusterHasHandedOverToAnotherSaysSo() throws InterruptedException {
+        RoadGraph graph = CityGenerator.generate(300, 1);
+        start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+        start("new", graph, "--standby-of @/old");
+        start("spare", graph, "--standby-of @/old");
+
+        String cause = "at tick %d. Found a new standby".formatted(tickIn(Run.succeeding(folder, "switch --to @/new")));
+
+        while (!Run.of(folder, "status --cluster @/spare").out().contains(cause)) {
+            Thread.sleep(200);
+        }
+        assertRefused("switch --to @/spare", cause);
+        assertRefused("switch --to @/spare --force", cause);
+    }
+
+    @Test
     void whatCannotBeFollowedIsRefused() {
         Run.succeeding(folder, init("wall", "--window 4"));
         Run.succeeding(folder, init("manual", "--clock manual"));

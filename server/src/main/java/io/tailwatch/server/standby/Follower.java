@@ -201,6 +201,15 @@ public final class Follower {
 
     /** For any thread. */
     public Optional<String> problem() {
+        return stranding().or(this::stall);
+    }
+
+    Optional<String> stranding() {
+        // A server that is starting may show an old handover, but then ticks still come.
+        return status().filter(_ -> !hasJustCopied()).map(_ -> source).flatMap(known -> known.strands(parts.config.clusterId()));
+    }
+
+    private Optional<String> stall() {
         long patience = STALLED_MILLIS + parts.config.schedule().tickMillis();
         Optional<String> cause = Optional.ofNullable(trouble)
                 .or(() -> Optional.ofNullable(leading).flatMap(Succession::trouble));

@@ -138,6 +138,11 @@ public final class Switchover {
     }
 
     private CompletableFuture<Switch.Report> claim(Switch.Order order) {
+        if (!order.onlyFollow()) {
+            follower.stranding().ifPresent(why -> {
+                throw new BadInputException(why);
+            });
+        }
         Follower.Status status = follower.status().orElse(null);
         Source source = follower.source();
         String problem = follower.problem().orElse(null);
@@ -188,7 +193,9 @@ public final class Switchover {
                         Stage.FORCED,
                         first,
                         ("The positions and changes of queries that cluster %s took after tick %d may be lost. %s"
-                                        + " Take its addresses from clients and the load balancer, and disable its servers: they stand down only once this cluster reaches them.")
+                                        + " Take its addresses from clients and the load balancer, and disable its servers."
+ + " If they run, they are a second owner until this cluster reaches them:"
+ + " what they accept is lost, and results that either calls exact can lack positions.")
                                 .formatted(copy.source(), copy.through(), gapOf(parts.tenure()))));
     }
 
