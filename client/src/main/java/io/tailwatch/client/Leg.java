@@ -100,7 +100,9 @@ final class Leg implements Runnable {
                 return reply;
             }
             EventReader events = EventReader.of(connection.body(), router.options.json());
-            for (byte[] bytes = events.next(); !dropped && !endpoint.shunned && !subscription.isOver(); bytes = events.next()) {
+            for (byte[] bytes = events.next();
+                    !dropped && !endpoint.shunned && !subscription.isOver();
+                    bytes = events.next()) {
                 long receivedMillis = router.options.clock().millis();
                 subscription.keptAlive(this);
                 if (bytes.length > 0 && !deliver(events.decode(bytes), receivedMillis)) {

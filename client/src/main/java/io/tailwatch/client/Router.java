@@ -110,11 +110,13 @@ final class Router implements AutoCloseable {
     }
 
     private Optional<Endpoint> healthy(long tick, boolean saves, Collection<Endpoint> except, int number) {
-        return pick(number, one -> !one.isSuspect() && one.cluster.ticks(saves).mayInclude(tick) && !except.contains(one));
+        return pick(
+                number, one -> !one.isSuspect() && one.cluster.ticks(saves).mayInclude(tick) && !except.contains(one));
     }
 
     private Optional<Endpoint> pick(int number, Predicate<Endpoint> test) {
-        List<Endpoint> choices = endpoints.stream().filter(one -> !one.shunned && test.test(one)).toList();
+        List<Endpoint> choices =
+                endpoints.stream().filter(one -> !one.shunned && test.test(one)).toList();
         return choices.isEmpty() ? Optional.empty() : Optional.of(choices.get(Math.floorMod(number, choices.size())));
     }
 
@@ -287,7 +289,9 @@ final class Router implements AutoCloseable {
                     return Reply.problem(latest.url, ClientException.NO_REPLY, "it did not answer in time", true);
                 }
                 judgeSilence(latest, triedNanos);
-                next = latest.isSuspect() ? healthy(call.tick(), call.savesPositions(), tried, turn.getAndIncrement()) : Optional.empty();
+                next = latest.isSuspect()
+                        ? healthy(call.tick(), call.savesPositions(), tried, turn.getAndIncrement())
+                        : Optional.empty();
             }
         } finally {
             wanted.set(false);

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Stands in for Raft, in every group. It sends no messages, but does only what the wires and the servers would allow. Which
@@ -122,9 +121,13 @@ public final class SimulatedConsensus {
         return groups.get(group).hasFilesAt(server);
     }
 
-    /** Whether the server is one of a group's two voters, and has no files that work. */
-    public boolean stallsAPair(int server) {
-        return groups.values().stream().anyMatch(group -> group.isAPairStalledBy(server));
+    public boolean hasDamagedFiles(int server) {
+        return groups.values().stream().anyMatch(group -> group.isDamagedAt(server));
+    }
+
+    /** Whether the server is a voter whose files are not yet known to be damaged, or one of two with no files that work. */
+    public boolean mayStallAGroup(int server) {
+        return groups.values().stream().anyMatch(group -> group.mayBeStalledBy(server));
     }
 
     private boolean ifSafe(int server, Consumer<SimulatedGroup> loss) {

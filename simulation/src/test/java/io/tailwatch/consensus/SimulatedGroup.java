@@ -120,11 +120,18 @@ final class SimulatedGroup {
                 && (!voters.contains(server) || voters.stream().anyMatch(other -> other != server && isWhole(other)));
     }
 
-    boolean isAPairStalledBy(int server) {
-        return !forgotten
-                && voters().size() == 2
-                && voters().contains(server)
-                && (!hasFilesAt(server) || replicas.get(server).damaged);
+    boolean mayBeStalledBy(int server) {
+        if (forgotten || !voters().contains(server)) {
+            return false;
+        }
+        SimulatedReplica replica = replicas.get(server);
+        return voters().size() == 2
+                ? replica.isEmpty() || replica.damaged
+                : replica.damaged && replica.upkeep.state() != Upkeep.State.DAMAGED;
+    }
+
+    boolean isDamagedAt(int server) {
+        return hasFilesAt(server) && replicas.get(server).damaged;
     }
 
     boolean awaitsDiskAt(int server) {
@@ -167,7 +174,9 @@ final class SimulatedGroup {
     }
 
     void fetchSnapshot(SimulatedGroups server, int source) {
-        if (areInTouch(server.id(), source) && hasFilesAt(source) && replicas.get(source).isOpen()) {
+        if (areInTouch(server.id(), source)
+                && hasFilesAt(source)
+                && replicas.get(source).isOpen()) {
             replicas.get(server.id()).installIfBehind(replicas.get(source), server);
         }
     }

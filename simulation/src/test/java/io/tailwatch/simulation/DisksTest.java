@@ -87,11 +87,15 @@ class DisksTest {
             var consensus = crew.cluster.consensus;
             crew.world.run(6000);
             hold(crew, injector, Fault.CRASH, 2);
-            await(crew, () -> voters(crew).size() == 2 && consensus.votersOf(Groups.CONTROL).size() == 2);
+            await(
+                    crew,
+                    () -> voters(crew).size() == 2
+                            && consensus.votersOf(Groups.CONTROL).size() == 2);
 
             injector.inject(loss, crew.cluster.server(0), 100);
-            assertThat(consensus.stallsAPair(0)).isTrue();
-            assertThat(crew.world.runUntil(() -> !consensus.stallsAPair(0), 7000)).isTrue();
+            assertThat(consensus.mayStallAGroup(0)).isTrue();
+            assertThat(crew.world.runUntil(() -> !consensus.mayStallAGroup(0), 7000))
+                    .isTrue();
             crew.world.run(5000);
         };
     }

@@ -9,7 +9,6 @@ import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -64,9 +63,8 @@ record Scenario(
         // Long enough for ticks to leave the log, and for results and ended queries to be forgotten.
         boolean lasting = servers <= 5 && random.nextInt(40) == 0;
         double share = random.nextDouble(0.1, 0.7);
-        List<Fault> kinds = Fault.usual().stream()
-                .filter(_ -> random.nextDouble() < share)
-                .toList();
+        List<Fault> kinds =
+                Fault.usual().stream().filter(_ -> random.nextDouble() < share).toList();
         return new Scenario(
                 seed,
                 servers,

@@ -57,7 +57,8 @@ public record Fence(long term, LogPlace last) {
         /** Only the disk of one that has restarted can have gone back. */
         boolean outlastARollback() {
             Predicate<Integer> hasFiles = voter -> doubtOf(voter) != Doubt.LOST;
-            return count(hasFiles) > enough() || count(hasFiles.and(voter -> statusOf(voter).fenced())) >= enough();
+            return count(hasFiles) > enough()
+                    || count(hasFiles.and(voter -> statusOf(voter).fenced())) >= enough();
         }
 
         private int enough() {

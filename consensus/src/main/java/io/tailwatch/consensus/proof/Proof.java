@@ -337,8 +337,12 @@ public final class Proof {
         List<Integer> counted = ids(liveness.counted());
         Map<Integer, ReplicaStatus> ofAll = new HashMap<>(statuses);
         counted.forEach(server -> ofAll.putIfAbsent(server, ReplicaStatus.ABSENT));
-        if (voters.size() <= 1 || (statuses.keySet().containsAll(voters) && Fence.from(self, counted, ofAll).isPresent())) {
-            return counted.stream().filter(server -> !statuses.containsKey(server)).toList();
+        if (voters.size() <= 1
+                || (statuses.keySet().containsAll(voters)
+                        && Fence.from(self, counted, ofAll).isPresent())) {
+            return counted.stream()
+                    .filter(server -> !statuses.containsKey(server))
+                    .toList();
         }
         return voters.stream()
                 .filter(voter -> voter != self)

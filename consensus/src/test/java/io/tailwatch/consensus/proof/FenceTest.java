@@ -60,11 +60,15 @@ class FenceTest {
         ReplicaStatus none = ReplicaStatus.ABSENT;
 
         for (ReplicaStatus second : List.of(restarted, working)) {
-            assertThat(Fence.from(0, MEMBERS, Map.of(0, restarted, 1, second, 2, none))).isEmpty();
-            assertThat(Fence.from(0, MEMBERS, Map.of(0, restarted, 1, second, 2, none, 3, none))).isPresent();
-            assertThat(Fence.from(0, MEMBERS, Map.of(0, restarted, 1, second, 2, restarted))).isPresent();
+            assertThat(Fence.from(0, MEMBERS, Map.of(0, restarted, 1, second, 2, none)))
+                    .isEmpty();
+            assertThat(Fence.from(0, MEMBERS, Map.of(0, restarted, 1, second, 2, none, 3, none)))
+                    .isPresent();
+            assertThat(Fence.from(0, MEMBERS, Map.of(0, restarted, 1, second, 2, restarted)))
+                    .isPresent();
         }
-        assertThat(Fence.from(2, MEMBERS, Map.of(0, working, 1, working, 2, none))).isPresent();
+        assertThat(Fence.from(2, MEMBERS, Map.of(0, working, 1, working, 2, none)))
+                .isPresent();
     }
 
     @Test

@@ -206,7 +206,9 @@ public final class Follower {
 
     Optional<String> stranding() {
         // A server that is starting may show an old handover, but then ticks still come.
-        return status().filter(_ -> !hasJustCopied()).map(_ -> source).flatMap(known -> known.strands(parts.config.clusterId()));
+        return status().filter(_ -> !hasJustCopied())
+                .map(_ -> source)
+                .flatMap(known -> known.strands(parts.config.clusterId()));
     }
 
     private Optional<String> stall() {

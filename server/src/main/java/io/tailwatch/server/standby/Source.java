@@ -13,9 +13,10 @@ record Source(OtherCluster calls, LogDescription description) {
     /** Why that standby will get no more ticks, if the cluster has handed them to another. */
     Optional<String> strands(String standby) {
         return Optional.ofNullable(description.tenure().limit())
-                .filter(limit -> description.tenure().hasHandedOver() && !limit.successor().equals(standby))
+                .filter(limit -> description.tenure().hasHandedOver()
+                        && !limit.successor().equals(standby))
                 .map(limit -> ("this standby is stranded: cluster %s handed over to cluster %s at tick %d."
-                        + " Found a new standby of that one. Forcing this one would make two owners")
+                                + " Found a new standby of that one. Forcing this one would make two owners")
                         .formatted(id(), limit.successor(), limit.tick()));
     }
 

@@ -194,8 +194,8 @@ public final class Switchover {
                         first,
                         ("The positions and changes of queries that cluster %s took after tick %d may be lost. %s"
                                         + " Take its addresses from clients and the load balancer, and disable its servers."
- + " If they run, they are a second owner until this cluster reaches them:"
- + " what they accept is lost, and results that either calls exact can lack positions.")
+                                        + " If they run, they are a second owner until this cluster reaches them:"
+                                        + " what they accept is lost, and results that either calls exact can lack positions.")
                                 .formatted(copy.source(), copy.through(), gapOf(parts.tenure()))));
     }
 

@@ -138,7 +138,7 @@ public final class Injector {
             case EMPTY_DISK -> {
                 Runnable restart = stop(List.of(target), false);
                 target.wipeDiskIfSafe();
-                witness.disturbedWhileItStallsAPair(host.id);
+                witness.watchFilesOf(host.id);
                 witness.awayUntilItVotes(host.id);
                 yield restart;
             }
@@ -147,13 +147,13 @@ public final class Injector {
                 if (!host.isRunning()) {
                     cluster.consensus.rollBack(host.id);
                 }
-                witness.disturbedWhileItStallsAPair(host.id);
+                witness.watchFilesOf(host.id);
                 witness.awayUntilItVotes(host.id);
                 yield restart;
             }
             case DAMAGED_FILES -> {
                 cluster.consensus.damage(host.id);
-                witness.disturbedWhileItStallsAPair(host.id);
+                witness.watchFilesOf(host.id);
                 witness.awayUntilItVotes(host.id);
                 yield () -> {};
             }

@@ -57,19 +57,17 @@ final class Witness {
         return () -> crew.record(new Event.Outage(servers, from, crew.world.millis()));
     }
 
-    /** A group of two has no leader until its emptied voter has fetched a snapshot, for which that waits some seconds. */
-    void disturbedWhileItStallsAPair(int server) {
-        if (cluster.consensus.stallsAPair(server)) {
-            endOnceRefilled(server, disturbance("an emptied voter of two", Disturbance.EVERY_SERVER));
+    /**
+     * Lost files have no cure but their repair. A damaged voter gives no word until its disk has worked for some seconds, and a group
+     * of two has no leader until its emptied voter has fetched a snapshot.
+     */
+    void watchFilesOf(int server) {
+        if (cluster.consensus.mayStallAGroup(server)) {
+            disturbance("lost files", Disturbance.EVERY_SERVER).toMs = crew.world.millis() + 100;
+        } else if (!cluster.consensus.hasDamagedFiles(server)) {
+            return;
         }
-    }
-
-    private void endOnceRefilled(int server, Disturbance period) {
-        if (cluster.consensus.stallsAPair(server)) {
-            crew.world.after(100, () -> endOnceRefilled(server, period));
-        } else {
-            period.toMs = crew.world.millis();
-        }
+        crew.world.after(100, () -> watchFilesOf(server));
     }
 
     void awayUntilItVotes(int server) {
