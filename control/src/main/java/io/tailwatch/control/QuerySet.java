@@ -1,8 +1,7 @@
 package io.tailwatch.control;
 
 import io.tailwatch.model.Query;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 
@@ -39,18 +38,18 @@ public final class QuerySet {
     }
 
     public boolean hasRider(long vehicle) {
-        return !ofRider(vehicle).isEmpty();
+        return table.hasRider(vehicle, tick);
     }
 
     public List<Query> ofRider(long vehicle) {
         return table.ofRider(vehicle, tick);
     }
 
-    /** At least the riders whose queries are not the same in both. Between ticks of one cluster, about only those. */
-    public LongSet ridersChangedSince(QuerySet other) {
-        LongSet riders = new LongLinkedOpenHashSet();
+    /** At least the riders whose queries are not the same in both. Between ticks of one cluster, about only those. Some may come twice. */
+    public long[] ridersChangedSince(QuerySet other) {
+        LongArrayList riders = new LongArrayList();
         if (equals(other)) {
-            return riders;
+            return riders.toLongArray();
         }
         // Only the table of the later tick is sure to be from after both were fixed.
         QuerySet earlier = other.tick <= tick ? other : this;
@@ -59,6 +58,6 @@ public final class QuerySet {
             table.forEachRider(tick, riders::add);
             other.table.forEachRider(other.tick, riders::add);
         }
-        return riders;
+        return riders.toLongArray();
     }
 }

@@ -230,6 +230,15 @@ final class QueryTable {
         return found;
     }
 
+    boolean hasRider(long rider, long tick) {
+        boolean[] found = {false};
+        byRider.scan(query -> Long.compare(query.rider(), rider), query -> {
+            found[0] = query.covers(tick);
+            return !found[0];
+        });
+        return found[0];
+    }
+
     /** Of a query that stands, or whose last tick is the one under way. */
     boolean hasRider(long rider) {
         StoredQuery lastToEnd = byRider.lastIn(query -> Long.compare(query.rider(), rider));

@@ -84,8 +84,8 @@ class QueryTableTest {
                                 .filter(query -> query.rider() == rider)
                                 .toList());
                 if (!set.ofRider(rider).equals(before.ofRider(rider))) {
-                    assertThat(set.ridersChangedSince(before).contains(rider)).isTrue();
-                    assertThat(before.ridersChangedSince(set).contains(rider)).isTrue();
+                    assertThat(set.ridersChangedSince(before)).contains(rider);
+                    assertThat(before.ridersChangedSince(set)).contains(rider);
                 }
             }
             before = random.nextInt(3) == 0 ? before : set;
@@ -100,17 +100,13 @@ class QueryTableTest {
         log.add(101, Query.of(20_000, 77_777, 10));
         log.apply(new Command.Fix(102));
         QuerySet old = new QuerySet(log.state.queries(), 101);
-        assertThat(new QuerySet(log.state.queries(), 102)
-                        .ridersChangedSince(old)
-                        .toLongArray())
+        assertThat(new QuerySet(log.state.queries(), 102).ridersChangedSince(old))
                 .containsExactlyInAnyOrder(3, 77_777);
 
         LongStream.range(103, 300).forEach(tick -> log.apply(new Command.Fix(tick)));
         assertThat(log.state.queries().lives(3)).isEmpty();
-        assertThat(new QuerySet(log.state.queries(), 299)
-                        .ridersChangedSince(old)
-                        .contains(3))
-                .isTrue();
+        assertThat(new QuerySet(log.state.queries(), 299).ridersChangedSince(old))
+                .contains(3);
     }
 
     @Test

@@ -3,8 +3,12 @@ package io.tailwatch.region;
 import io.tailwatch.paths.map.Cover;
 import io.tailwatch.paths.map.RegionMap;
 
-/** Which regions own which paths and queries in an epoch. A query must have its rider's centre for that epoch. */
-record Owners(Cover cover, RegionMap queryOwners, long epoch) {
+/**
+ * Which regions own which paths and queries in an epoch. A query must have its rider's centre for that epoch.
+ *
+ * @param serial positive, and different for each that a region makes
+ */
+record Owners(int serial, Cover cover, RegionMap queryOwners, long epoch) {
     /** The server that answers the query. */
     int of(LocalQuery local) {
         return queryOwners.owner(local.centres.key(epoch), local.query.rider());

@@ -36,6 +36,10 @@ final class RiderCentres {
         return isFirst(wanted) ? centre : otherCentre;
     }
 
+    long newestKey() {
+        return key;
+    }
+
     long key(long wanted) {
         return isFirst(wanted) ? key : otherKey;
     }

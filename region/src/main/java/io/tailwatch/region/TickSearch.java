@@ -4,13 +4,22 @@ import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Measure;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.handoff.RiderTrails;
+import io.tailwatch.region.Findings.Batch;
+import io.tailwatch.region.LocalQueries.Survey;
+import io.tailwatch.region.results.ResultRun;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +28,10 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +42,12 @@ import org.jspecify.annotations.Nullable;
 public final class TickSearch {
     /** A small region's searches are spread over at least this many steps. */
     private static final int LEAST_STEPS = 32;
+
+    /** Of results that need no search. */
+    private static final int LONGEST_RUN = 1024;
+
+    /** In the place of a rank. */
+    private static final int LACKS_TRAIL = Survey.SKIPPED - 1;
 
     /** Bounds a message, and what a shard does before its next reader's turn. */
     private static final int PLACES_A_REQUEST = 1 << 15;
@@ -62,9 +76,13 @@ public final class TickSearch {
 
     private final Scope here;
     private final Agenda agenda;
-    private final List<LocalQuery> queries;
+    private final LocalQuery[] queries;
+
+    /** By a query's index. Those that are not this region's are {@link Survey#SKIPPED}. */
     private final int[] ranks;
-    private final AtomicReferenceArray<Result> results;
+
+    private final int size;
+    private final Findings findings;
     private final Queue<PendingMerge> unsent = new ConcurrentLinkedQueue<>();
     /** The indexes of the queries whose riders' trails have yet to be asked for. */
     private final Queue<Integer> trailless = new ConcurrentLinkedQueue<>();
@@ -72,14 +90,24 @@ public final class TickSearch {
     private final Map<Integer, ByteWriter> notices = new TreeMap<>();
     private final AtomicInteger openSteps = new AtomicInteger();
 
-    TickSearch(Scope here, Agenda agenda, List<LocalQuery> inCurveOrder) {
+    /** @param ranked by {@link #rankOf} */
+    TickSearch(Scope here, Agenda agenda, Survey ranked) {
         this.here = here;
         this.agenda = agenda;
-        queries = List.copyOf(inCurveOrder);
-        ranks = queries.stream()
-                .mapToInt(local -> local.rankAt(here.watches, here.tick))
-                .toArray();
-        results = new AtomicReferenceArray<>(ranks.length);
+        queries = ranked.queries();
+        ranks = ranked.marks();
+        int own = 0;
+        for (int rank : ranks) {
+            own += rank == Survey.SKIPPED ? 0 : 1;
+        }
+        size = own;
+        findings = new Findings(here.tick);
+    }
+
+    static int rankOf(LocalQuery local, Scope here) {
+        return local.trail != null && !local.trail.reaches(here.tick)
+                ? LACKS_TRAIL
+                : local.rankAt(here.watches, here.tick);
     }
 
     /** Puts every query on the agenda, but for those whose exact results are known. */
@@ -87,31 +115,52 @@ public final class TickSearch {
         Map<Long, Result> byQuery = known.stream()
                 .filter(result -> result.status() == Status.EXACT)
                 .collect(Collectors.toMap(Result::query, result -> result));
-        for (int index = 0; index < ranks.length && !known.isEmpty(); index++) {
-            results.set(index, byQuery.get(queries.get(index).query.id()));
-        }
-        Map<Boolean, List<Integer>> waiting = IntStream.range(0, ranks.length)
-                .filter(index -> results.get(index) == null)
-                .boxed()
-                .collect(Collectors.partitioningBy(this::lacksTrail));
-        trailless.addAll(Objects.requireNonNull(waiting.get(true)));
-        schedule(Objects.requireNonNull(waiting.get(false)));
-    }
-
-    private boolean lacksTrail(int index) {
-        RiderTrail trail = queries.get(index).trail;
-        return trail != null && !trail.reaches(here.tick);
-    }
-
-    private void schedule(List<Integer> ready) {
-        Map<Integer, List<Integer>> byRank = ready.stream().collect(Collectors.groupingBy(index -> ranks[index]));
-        byRank.forEach((rank, due) -> {
-            int run = Math.clamp(due.size() / LEAST_STEPS, 1, Agenda.runLength(rank));
-            for (int from = 0; from < due.size(); from += run) {
-                List<Integer> indexes = due.subList(from, Math.min(due.size(), from + run));
-                agenda.addSearch(rank, step(() -> searchAll(indexes)));
+        IntArrayList ready = new IntArrayList(size);
+        IntArrayList repeated = new IntArrayList();
+        for (int index = 0; index < ranks.length; index++) {
+            if (ranks[index] == Survey.SKIPPED) {
+                continue;
             }
+            if (!byQuery.isEmpty() && byQuery.containsKey(queries[index].id)) {
+                repeated.add(index);
+            } else if (ranks[index] == LACKS_TRAIL) {
+                trailless.add(index);
+            } else {
+                ready.add(index);
+            }
+        }
+        schedule(ready);
+        inRuns(repeated, LONGEST_RUN, indexes -> {
+            Batch batch = batchFor(indexes);
+            indexes.forEach(index -> batch.add(index, Objects.requireNonNull(byQuery.get(queries[index].id))));
+            findings.add(batch);
         });
+    }
+
+    private void schedule(IntArrayList ready) {
+        Int2ObjectMap<IntArrayList> byRank = new Int2ObjectArrayMap<>();
+        ready.forEach(index ->
+                byRank.computeIfAbsent(ranks[index], _ -> new IntArrayList()).add(index));
+        byRank.forEach((rank, due) -> inRuns(
+                due,
+                Math.clamp(due.size() / LEAST_STEPS, 1, Agenda.runLength(rank)),
+                indexes -> agenda.addSearch(rank, step(() -> searchAll(indexes)))));
+    }
+
+    private static void inRuns(IntList indexes, int length, Consumer<IntList> each) {
+        for (int from = 0; from < indexes.size(); from += length) {
+            each.accept(indexes.subList(from, Math.min(indexes.size(), from + length)));
+        }
+    }
+
+    /** How many queries the region owns. */
+    public int size() {
+        return size;
+    }
+
+    /** Gives it each result as soon as that is found, from any thread. */
+    public void passTo(Consumer<ResultRun> outlet) {
+        findings.passTo(outlet);
     }
 
     /** What must be read from the shards before some queries can be searched. It is all there once the search has begun. */
@@ -136,26 +185,27 @@ public final class TickSearch {
     }
 
     private long riderOf(int index) {
-        return queries.get(index).query.rider();
+        return queries[index].query.rider();
     }
 
     /** For a request that the shard could not answer, as its ticks have left the log. */
     public void goWithout(TrailRequest request) {
         agenda.addMerge(step(
-                () -> Arrays.stream(request.indexes()).forEach(index -> finish(index, Matches.NONE, false))));
+                batch -> Arrays.stream(request.indexes()).forEach(index -> finish(index, Matches.NONE, false, batch))));
     }
 
     public void acceptTrails(TrailRequest request, byte[] reply) {
-        agenda.addMerge(step(() -> {
+        agenda.addMerge(step(batch -> {
             long[][] trails = RiderTrails.read(reply);
-            List<Integer> ready = new ArrayList<>();
+            IntArrayList ready = new IntArrayList();
             for (int i = 0; i < trails.length; i++) {
-                LocalQuery local = queries.get(request.indexes()[i]);
+                LocalQuery local = queries[request.indexes()[i]];
                 if (Objects.requireNonNull(local.trail)
                         .begin(trails[i], here.engine.path(local.slot).points(), here.tick)) {
+                    ranks[request.indexes()[i]] = rankOf(local, here);
                     ready.add(request.indexes()[i]);
                 } else {
-                    finish(request.indexes()[i], Matches.NONE, false);
+                    finish(request.indexes()[i], Matches.NONE, false, batch);
                 }
             }
             schedule(ready);
@@ -187,14 +237,14 @@ public final class TickSearch {
     }
 
     /** The queries that the reply leaves out get no result. */
-    public void accept(ProbeBatch batch, byte[] reply) {
-        agenda.addMerge(step(() -> {
+    public void accept(ProbeBatch probes, byte[] reply) {
+        agenda.addMerge(step(batch -> {
             ByteReader in = new ByteReader(reply);
             boolean whole = in.hasMore() && in.unsignedInt() == 1;
             while (in.hasMore()) {
-                PendingMerge pending = batch.merges().get(in.unsignedInt());
+                PendingMerge pending = probes.merges().get(in.unsignedInt());
                 long extraNanos = in.unsigned();
-                merge(pending, Matches.read(in), extraNanos, whole);
+                merge(pending, Matches.read(in), extraNanos, whole, batch);
             }
         }));
     }
@@ -206,7 +256,7 @@ public final class TickSearch {
 
     /** Whether every query has its result. */
     public boolean complete() {
-        return IntStream.range(0, ranks.length).allMatch(index -> results.get(index) != null);
+        return findings.indexes().cardinality() == size;
     }
 
     /** Whether its own region has every position that the tick needs. If not, no result is exact. */
@@ -216,24 +266,26 @@ public final class TickSearch {
 
     /** The results so far: exact ones, and best efforts. */
     public List<Result> results() {
-        return IntStream.range(0, ranks.length)
-                .mapToObj(results::get)
-                .filter(Objects::nonNull)
-                .toList();
+        return findings.results();
     }
 
-    /** A result for every query: those that have none yet are incomplete. */
+    /** No result is added or passed on after this. */
+    public void close() {
+        findings.close();
+    }
+
+    /** Closes it, and gives an incomplete result for each query that has none. */
     public List<Result> giveUp() {
-        List<Result> all = new ArrayList<>(ranks.length);
-        for (int index = 0; index < ranks.length; index++) {
-            LocalQuery local = queries.get(index);
-            Result result = results.get(index);
-            if (result == null) {
-                local.missed();
+        close();
+        BitSet found = findings.indexes();
+        List<Result> missing = new ArrayList<>();
+        for (int index = found.nextClearBit(0); index < ranks.length; index = found.nextClearBit(index + 1)) {
+            if (ranks[index] != Survey.SKIPPED) {
+                queries[index].missed();
+                missing.add(Result.incomplete(queries[index].id, here.tick));
             }
-            all.add(result == null ? Result.incomplete(local.query.id(), here.tick) : result);
         }
-        return all;
+        return missing;
     }
 
     private Runnable step(Runnable job) {
@@ -244,66 +296,90 @@ public final class TickSearch {
         };
     }
 
-    private void searchAll(List<Integer> indexes) {
-        here.engine.expect(indexes.stream()
-                .map(index -> queries.get(index).watch())
-                .filter(Objects::nonNull)
-                .toList());
-        for (int index : indexes) {
-            if (ranks[index] == 0 && queries.get(index).noticesLeap()) {
-                ranks[index] = queries.get(index).rankAt(here.watches, here.tick);
-                agenda.addSearch(ranks[index], step(() -> search(index)));
-            } else {
-                search(index);
-            }
-        }
+    private Runnable step(Consumer<Batch> job) {
+        return step(() -> {
+            Batch batch = new Batch(1, Query.DEFAULT_K);
+            job.accept(batch);
+            findings.add(batch);
+        });
     }
 
-    private void search(int index) {
-        LocalQuery local = queries.get(index);
+    /** Its loop also fetches the queries, with their cache misses side by side. */
+    private Batch batchFor(IntList indexes) {
+        int matches = 0;
+        for (int i = 0; i < indexes.size(); i++) {
+            matches += queries[indexes.getInt(i)].k;
+        }
+        return new Batch(indexes.size(), matches);
+    }
+
+    private void searchAll(IntList indexes) {
+        Batch batch = batchFor(indexes);
+        List<Watch> watches = new ArrayList<>(indexes.size());
+        for (int i = 0; i < indexes.size(); i++) {
+            Watch watch = queries[indexes.getInt(i)].watch();
+            if (watch != null) {
+                watches.add(watch);
+            }
+        }
+        here.engine.expect(watches);
+        for (int i = 0; i < indexes.size(); i++) {
+            int index = indexes.getInt(i);
+            if (ranks[index] < Agenda.FIRST_COSTLY_RANK && queries[index].noticesLeap(here.tick)) {
+                ranks[index] = rankOf(queries[index], here);
+                agenda.addSearch(ranks[index], step(own -> search(index, own)));
+            } else {
+                search(index, batch);
+            }
+        }
+        findings.add(batch);
+    }
+
+    private void search(int index, Batch batch) {
+        LocalQuery local = queries[index];
         if (local.trail != null) {
-            searchTrail(index, local.trail);
+            searchTrail(index, local.trail, batch);
             return;
         }
         if (local.extraNanos > 0) {
             local.follow(here.engine.path(local.slot).points(), here.distance);
         }
-        search(index, local.guess(here.watches, here.tick));
+        search(index, local.guess(here.watches, here.tick), batch);
     }
 
-    private void search(int index, long guessDm) {
-        LocalQuery local = queries.get(index);
-        int k = local.query.k();
+    private void search(int index, long guessDm, Batch batch) {
+        LocalQuery local = queries[index];
+        int k = local.k;
         Matches foundHere = local.search(here.watches, here.tick, guessDm);
         PendingMerge pending = probe(index, foundHere.bar(k, guessDm));
         if (pending != null) {
-            merge(pending, foundHere, 0, here.whole);
+            merge(pending, foundHere, 0, here.whole, batch);
         } else if (foundHere.size() == k || guessDm == Watch.NO_LIMIT) {
             local.found(Watch.NO_LIMIT, 0);
-            finish(index, foundHere, here.whole);
+            finish(index, foundHere, here.whole, batch);
         } else {
-            search(index, Watch.NO_LIMIT);
+            search(index, Watch.NO_LIMIT, batch);
         }
     }
 
     /** It needs no guess, since the measure's own limit keeps it near the trail. */
-    private void searchTrail(int index, RiderTrail trail) {
-        LocalQuery local = queries.get(index);
+    private void searchTrail(int index, RiderTrail trail, Batch batch) {
+        LocalQuery local = queries[index];
         trail.moveOn(here.engine.path(local.slot).points(), here.tick);
         Matches foundHere = local.searchTrail(here.watches, here.tick, trail.places());
         boolean whole = here.whole && here.trailsWhole;
-        PendingMerge pending = probe(index, foundHere.bar(local.query.k(), Measure.trailLimitDm(here.window)));
+        PendingMerge pending = probe(index, foundHere.bar(local.k, Measure.trailLimitDm(here.window)));
         if (pending != null) {
-            merge(pending, foundHere, 0, whole);
+            merge(pending, foundHere, 0, whole, batch);
         } else {
             local.found(Watch.NO_LIMIT, 0);
-            finish(index, foundHere, whole);
+            finish(index, foundHere, whole, batch);
         }
     }
 
     /** Null if the limit reaches no other region. */
     private @Nullable PendingMerge probe(int index, long limitDm) {
-        LocalQuery local = queries.get(index);
+        LocalQuery local = queries[index];
         int[] reached = local.trail == null
                 ? here.owners.reached(local, limitDm)
                 : here.owners.reached(local.trail.places(), here.tick, limitDm);
@@ -321,10 +397,10 @@ public final class TickSearch {
 
     private Probe probeOf(LocalQuery local, long limitDm) {
         return new Probe(
-                local.query.id(),
+                local.id,
                 local.extraNanos,
                 local.query.measure(),
-                local.query.k(),
+                local.k,
                 local.leftOut,
                 limitDm,
                 local.trail == null ? here.engine.path(local.slot).points() : local.trail.places());
@@ -347,31 +423,31 @@ public final class TickSearch {
         }
     }
 
-    private void merge(PendingMerge pending, Matches matches, long extraNanos, boolean whole) {
+    private void merge(PendingMerge pending, Matches matches, long extraNanos, boolean whole, Batch batch) {
         if (!pending.merge(matches, extraNanos, whole)) {
             return;
         }
         int index = pending.index;
-        LocalQuery local = queries.get(index);
+        LocalQuery local = queries[index];
         if (pending.settled()) {
-            local.found(pending.best.bar(local.query.k(), Watch.NO_LIMIT), pending.remoteNanos);
-            finish(index, pending.best, pending.whole);
+            local.found(pending.best.bar(local.k, Watch.NO_LIMIT), pending.remoteNanos);
+            finish(index, pending.best, pending.whole, batch);
         } else {
             long raisedDm = local.raise(pending.limitDm);
-            agenda.addSearch(ranks[index], step(() -> search(index, raisedDm)));
+            agenda.addSearch(ranks[index], step(own -> search(index, raisedDm, own)));
         }
     }
 
-    private void finish(int index, Matches best, boolean whole) {
-        LocalQuery local = queries.get(index);
+    private void finish(int index, Matches best, boolean whole, Batch batch) {
+        LocalQuery local = queries[index];
         if (here.next != null && local.extraNanos > 0 && local.trail == null) {
-            giveNotice(local, here.next, best.bar(local.query.k(), Watch.NO_LIMIT));
+            giveNotice(local, here.next, best.bar(local.k, Watch.NO_LIMIT));
         }
         int silentTicks = here.engine.silentTicks(local.slot);
-        results.setRelease(
+        batch.add(
                 index,
                 new Result(
-                        local.query.id(),
+                        local.id,
                         here.tick,
                         whole ? Status.EXACT : Status.INCOMPLETE,
                         silentTicks,

@@ -4,10 +4,14 @@ import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.model.Measure;
+import io.tailwatch.paths.Workers;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * A region's watches, by query id. A watch serves its query whether the rider is here or in another region, so it
@@ -23,9 +27,12 @@ final class Watches {
     /** A cold search ranks behind every warm one. Ahead of them, it would make them cold in their turn, and an overload would never end. */
     private static final int COLD_NANOS = Integer.MAX_VALUE;
 
+    private static final int PAGE_ENTRIES = 1024;
+
     /** Lock it while searching: a repeated probe may overlap the first. */
     static final class Entry {
         final Watch watch;
+        private final long query;
         private final Measure measure;
         private final int k;
         private final long[] leftOut;
@@ -40,7 +47,8 @@ final class Watches {
         /** The watch's {@link Watch#extraNanos} after that probe. Asking the watch takes several cache misses. */
         private int lastNanos;
 
-        private Entry(Watch watch, Measure measure, int k, long[] leftOut, long tick) {
+        private Entry(long query, Watch watch, Measure measure, int k, long[] leftOut, long tick) {
+            this.query = query;
             this.watch = watch;
             this.measure = measure;
             this.k = k;
@@ -52,9 +60,8 @@ final class Watches {
             return measure == otherMeasure && k == otherK && Arrays.equals(leftOut, otherLeftOut);
         }
 
-        Watch at(long tick) {
+        void use(long tick) {
             usedTick = tick;
-            return watch;
         }
 
         void probedBy(Probe probe) {
@@ -64,7 +71,8 @@ final class Watches {
 
         Matches answer(Probe probe, long tick) {
             probedBy(probe);
-            Matches matches = at(tick).search(probe.riderPoints(), probe.limitDm());
+            use(tick);
+            Matches matches = watch.search(probe.riderPoints(), probe.limitDm());
             lastNanos = watch.extraNanos();
             return matches;
         }
@@ -84,6 +92,9 @@ final class Watches {
 
     private final Engine engine;
     private final Map<Long, Entry> byQuery = new ConcurrentHashMap<>();
+
+    /** In order of opening, which is about their order in memory. In pages, which workers sweep side by side. */
+    private final List<List<Entry>> pages = new ArrayList<>();
 
     Watches(Engine engine) {
         this.engine = engine;
@@ -115,18 +126,38 @@ final class Watches {
                 known.watch.close();
             }
             Watch watch = measure == Measure.TRAIL ? engine.watchTrail(k, leftOut) : engine.watch(k, leftOut);
-            return new Entry(watch, measure, k, leftOut, tick);
+            return listed(new Entry(query, watch, measure, k, leftOut, tick));
         }));
     }
 
-    /** Closes the idle ones. An entry that is not {@link Entry#idleAt idle} is still open. */
-    void sweep(long tick) {
-        byQuery.values().removeIf(entry -> {
-            boolean idle = entry.idleAt(tick);
-            if (idle) {
-                entry.watch.close();
+    private synchronized Entry listed(Entry entry) {
+        if (pages.isEmpty() || pages.getLast().size() >= PAGE_ENTRIES) {
+            pages.add(new ArrayList<>());
+        }
+        pages.getLast().add(entry);
+        return entry;
+    }
+
+    /** Closes idle ones until it is told to hurry. An entry that is not {@link Entry#idleAt idle} is still open. */
+    void sweep(long tick, Workers workers, BooleanSupplier hurry) {
+        workers.run(pages.size(), page -> {
+            // Some go however late the region is, or a lasting overload would fill the heap.
+            if (!hurry.getAsBoolean() || (page + tick) % IDLE_TICKS == 0) {
+                pages.get(page).removeIf(entry -> closeIfIdle(entry, tick));
             }
-            return idle;
         });
+        for (int page = pages.size() - 1; page > 0; page--) {
+            if (pages.get(page - 1).size() + pages.get(page).size() <= PAGE_ENTRIES) {
+                pages.get(page - 1).addAll(pages.remove(page));
+            }
+        }
+    }
+
+    private boolean closeIfIdle(Entry entry, long tick) {
+        // One whose id went to another query is closed already.
+        if (entry.idleAt(tick) && byQuery.remove(entry.query, entry)) {
+            entry.watch.close();
+        }
+        return entry.idleAt(tick);
     }
 }

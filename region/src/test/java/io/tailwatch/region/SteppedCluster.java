@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Shards and regions in one thread, with messages passed by hand. */
 final class SteppedCluster {
@@ -130,7 +131,7 @@ final class SteppedCluster {
                     regions.get(other).notice(heldTick, notices);
                 }
             });
-            search.giveUp()
+            Stream.concat(search.giveUp().stream(), search.results().stream())
                     .forEach(result -> assertThat(results.put(result.query(), result))
                             .as("a second owner")
                             .isNull());

@@ -31,7 +31,7 @@ final class Archive {
     private static final Duration HUNG = Duration.ofSeconds(5);
 
     /** Each costs a little heap. */
-    private static final int MOST_IN_FILES = 4096;
+    private static final int MOST_IN_FILES = 8192;
 
     private final Platform platform;
     private final Loop loop;
@@ -114,7 +114,7 @@ final class Archive {
     }
 
     private static double searchesIn(Collection<Part> parts) {
-        return parts.stream().mapToDouble(part -> 1.0 / part.label.count()).sum();
+        return parts.stream().mapToDouble(part -> part.label.share()).sum();
     }
 
     /** Starts at a quarter of the heap's share, so that the rest can absorb a slow disk. */

@@ -1,51 +1,46 @@
 package io.tailwatch.region.results;
 
-import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.paths.store.HeapBytes;
 import io.tailwatch.paths.store.Scratch;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 
 /**
- * Results that can be found without being decoded: a head that is the caller's, {@link ResultCodec} records, a
- * half-empty hash table with linear probing, and its number of slots. A slot is 0, or else this little-endian int64:
+ * Results that can be found without being decoded: a head that is the caller's, the records of some {@link ResultRun}s, a hash
+ * table with linear probing, and its number of slots. A slot is 0, or else this little-endian int64:
  *
  * <pre>
- * 32 bits where the record starts | 16 bits of its query's key | 16 bits its length
+ * a set bit | 31 bits its query's key | 32 bits where the record's length is
  * </pre>
  *
  * @param bytes on the heap or in a mapped file
  */
 record PackedResults(Scratch.Copy bytes) {
     private static final int FIXED_BYTES = 512;
+    private static final int SLOTS_A_READ = 512;
 
-    /** Gateways ask by key, which halves a request. They ignore the rare record of another query with the same key. */
-    static int keyOf(long query) {
-        return (int) HashCommon.murmurHash3(query) & Integer.MAX_VALUE;
+    static long slotOf(int key, int start) {
+        return Long.MIN_VALUE | (long) key << Integer.SIZE | start;
     }
 
-    static PackedResults of(byte[] head, List<Result> results) {
-        long[] slots = new long[2 * results.size() + 1];
+    private static int keyIn(long slot) {
+        return (int) (slot >>> Integer.SIZE) & Integer.MAX_VALUE;
+    }
+
+    /** @param leastBytes the table is made larger if need be */
+    static PackedResults of(byte[] head, List<ResultRun> runs, int leastBytes) {
+        int results = runs.stream().mapToInt(ResultRun::size).sum();
+        long[] slots = new long[Math.max(results * 3 / 2 + 1, leastBytes / Long.BYTES)];
         int tableBytes = (slots.length + 1) * Long.BYTES;
-        int size = head.length + tableBytes;
-        for (Result result : results) {
-            size += ResultCodec.sizeOf(result);
-        }
-        ByteWriter out = ByteWriter.ofSize(size).raw(head, 0, head.length);
-        for (Result result : results) {
-            long start = out.size();
-            ResultCodec.write(result, out);
-            int key = keyOf(result.query());
-            int slot = firstSlot(key, slots.length);
-            while (slots[slot] != 0) {
-                slot = next(slot, slots.length);
-            }
-            slots[slot] = start << Integer.SIZE | (long) (char) key << Character.SIZE | (out.size() - start);
+        int recordBytes = runs.stream().mapToInt(run -> run.records.size()).sum();
+        ByteWriter out =
+                ByteWriter.ofSize(head.length + recordBytes + tableBytes).raw(head, 0, head.length);
+        for (ResultRun run : runs) {
+            enter(run.slots, out.size(), slots);
+            out.raw(run.records.array(), 0, run.records.size());
         }
         int table = out.extend(tableBytes);
         ByteBuffer.wrap(out.array())
@@ -57,63 +52,84 @@ record PackedResults(Scratch.Copy bytes) {
         return new PackedResults(new HeapBytes(out.toArray()));
     }
 
-    private static int firstSlot(int key, int slots) {
-        return (int) (((long) key * slots) >>> (Integer.SIZE - 1));
+    private static void enter(LongArrayList ofRun, int runStart, long[] slots) {
+        for (int i = 0; i < ofRun.size(); i++) {
+            int at = QueryKeys.placeOf(keyIn(ofRun.getLong(i)), slots.length);
+            while (slots[at] != 0) {
+                at = next(at, slots.length);
+            }
+            slots[at] = ofRun.getLong(i) + runStart;
+        }
     }
 
     private static int next(int slot, int slots) {
         return slot + 1 == slots ? 0 : slot + 1;
     }
 
-    /** Finds the records with these keys. */
-    Selection select(int[] keys) {
+    /** Finds at least the records with these keys. It goes through the keys or the slots, whichever is less work. */
+    Selection select(QueryKeys keys) {
         int slots = (int) bytes.longAt(bytes.length() - Long.BYTES);
         int table = bytes.length() - (slots + 1) * Long.BYTES;
-        LongArrayList found = new LongArrayList(Math.min(keys.length, slots / 2));
-        for (int key : keys) {
+        LongArrayList found = keys.isAll() || keys.size() > slots / 4
+                ? sift(keys.filter(), table, slots)
+                : lookUp(keys, table, slots);
+        int size = 0;
+        // A loop of its own, so that the records' cache misses overlap.
+        for (int i = 0; i < found.size(); i++) {
+            int start = (int) found.getLong(i);
+            int length = ResultRun.LENGTH_BYTES + (char) bytes.longAt(start);
+            found.set(i, (long) length << Integer.SIZE | start);
+            size += length;
+        }
+        return new Selection(bytes, found, size);
+    }
+
+    private LongArrayList lookUp(QueryKeys keys, int table, int slots) {
+        LongArrayList found = new LongArrayList(keys.size());
+        for (int i = 0; i < keys.size(); i++) {
+            int key = keys.get(i);
             long slot;
-            for (int at = firstSlot(key, slots);
+            for (int at = QueryKeys.placeOf(key, slots);
                     (slot = bytes.longAt(table + at * Long.BYTES)) != 0;
                     at = next(at, slots)) {
-                if ((char) (slot >>> Character.SIZE) == (char) key) {
+                if (keyIn(slot) == key) {
                     found.add(slot);
                 }
             }
         }
-        return new Selection(bytes, found);
+        return found;
     }
 
-    Selection selectAll() {
-        int slots = (int) bytes.longAt(bytes.length() - Long.BYTES);
-        int table = bytes.length() - (slots + 1) * Long.BYTES;
-        LongArrayList found = new LongArrayList(slots / 2);
-        for (int at = 0; at < slots; at++) {
-            long slot = bytes.longAt(table + at * Long.BYTES);
-            if (slot != 0) {
-                found.add(slot);
+    private LongArrayList sift(long[] filter, int table, int slots) {
+        LongArrayList found = new LongArrayList(slots / 4);
+        HeapBytes read = new HeapBytes(new byte[Math.min(slots, SLOTS_A_READ) * Long.BYTES]);
+        long[] passed = new long[Math.min(slots, SLOTS_A_READ)];
+        for (int from = 0; from < slots; from += SLOTS_A_READ) {
+            int count = Math.min(SLOTS_A_READ, slots - from);
+            bytes.read(table + from * Long.BYTES, read.array(), 0, count * Long.BYTES);
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+                long slot = read.longAt(i * Long.BYTES);
+                passed[kept] = slot;
+                kept += QueryKeys.passes(keyIn(slot), filter) ? (int) (slot >>> (Long.SIZE - 1)) : 0;
             }
+            found.addElements(found.size(), passed, 0, kept);
         }
-        return new Selection(bytes, found);
+        return found;
     }
 
-    record Selection(Scratch.Copy bytes, LongArrayList slots) {
-        /** How many bytes {@link #write} adds. */
-        int size() {
-            int size = 0;
-            for (int i = 0; i < slots.size(); i++) {
-                int length = (char) slots.getLong(i);
-                size += ByteWriter.unsignedBytes(length) + length;
-            }
-            return size;
-        }
-
+    /**
+     * @param spans for each record, its length and then where it starts, in 32 bits each
+     * @param size how many bytes {@link #write} adds
+     */
+    record Selection(Scratch.Copy bytes, LongArrayList spans, int size) {
         /** Copies out the records, each behind its length. */
         void write(ByteWriter out) {
-            for (int i = 0; i < slots.size(); i++) {
-                long slot = slots.getLong(i);
-                int length = (char) slot;
-                int start = out.unsigned(length).extend(length);
-                bytes.read((int) (slot >>> Integer.SIZE), out.array(), start, length);
+            int at = out.extend(size);
+            for (int i = 0; i < spans.size(); i++) {
+                int length = (int) (spans.getLong(i) >>> Integer.SIZE);
+                bytes.read((int) spans.getLong(i), out.array(), at, length);
+                at += length;
             }
         }
     }

@@ -5,22 +5,35 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Some of the results of one search. A large search has several, so that their copies can travel side by side. */
+/** Some of the results of one search. A large or long search has several, and each leaves as soon as it is made. */
 final class Part {
     static final long NO_TWIN = 0;
+
+    /** In the place of a search's number, for a tick with no live vehicle. */
+    static final long SILENCE = 0;
 
     /**
      * The same on every server that holds the part.
      *
      * @param origin the server that searched
      * @param search a number that no other search has
-     * @param count how many parts the search has
-     * @param coverage holds for all of those together
+     * @param last whether the search has no part with a higher index
+     * @param share of the search's queries
+     * @param coverage in the last part, for all of them together
      * @param whole whether the region had every position, so that a rider whom it did not find is not there
      */
-    record Label(long tick, int origin, long search, int index, int count, Coverage coverage, boolean whole) {
+    record Label(
+            long tick,
+            int origin,
+            long search,
+            int index,
+            boolean last,
+            float share,
+            Coverage coverage,
+            boolean whole) {
         ByteWriter write(ByteWriter out) {
-            out.signed(tick).unsigned(origin).signed(search).unsigned(index).unsigned(count);
+            out.signed(tick).unsigned(origin).signed(search).unsigned(index);
+            out.unsigned(last ? 1 : 0).unsigned(Float.floatToIntBits(share));
             out.unsigned(coverage.map).signed(coverage.epoch).unsigned(coverage.regions);
             return out.unsigned(whole ? 1 : 0);
         }
@@ -31,7 +44,8 @@ final class Part {
                     in.unsignedInt(),
                     in.signed(),
                     in.unsignedInt(),
-                    in.unsignedInt(),
+                    in.unsignedInt() == 1,
+                    Float.intBitsToFloat(in.unsignedInt()),
                     new Coverage(in.unsigned(), in.signed(), in.unsignedInt()),
                     in.unsignedInt() == 1);
         }

@@ -4,9 +4,7 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.store.Scratch;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,16 +19,14 @@ final class ResultReply {
 
     private record Section(byte[] head, PackedResults.Selection records) {}
 
+    private static final byte[] NO_MORE = new byte[ResultRun.LENGTH_BYTES];
+
     private ResultReply() {}
 
     /** A damaged part is left out. */
     static byte[] encode(
-            ResultRequest request,
-            long nextHeldTick,
-            Set<Integer> missed,
-            List<Part> parts,
-            List<PackedResults> results) {
-        Map<Integer, int[][]> keys = new HashMap<>();
+            QueryKeys queries, long nextHeldTick, Set<Integer> missed, List<Part> parts, List<PackedResults> results) {
+
         List<Section> sections = new ArrayList<>(parts.size());
         ByteWriter opening = new ByteWriter(16).unsigned(nextHeldTick).unsigned(missed.size());
         missed.forEach(opening::unsigned);
@@ -39,15 +35,13 @@ final class ResultReply {
             Part.Label label = parts.get(i).label;
             try {
                 PackedResults part = results.get(i);
-                PackedResults.Selection wanted = request.queries().length == 0
-                        ? part.selectAll()
-                        : part.select(keys.computeIfAbsent(label.count(), request::keysByPart)[label.index()]);
+                PackedResults.Selection wanted = part.select(queries);
                 byte[] head = label.write(new ByteWriter(48))
                         .unsigned(part.bytes().length())
                         .toArray();
                 var section = new Section(head, wanted);
                 sections.add(section);
-                size += section.head.length + section.records.size() + 1;
+                size += section.head.length + section.records.size() + ResultRun.LENGTH_BYTES;
             } catch (Scratch.DamagedException _) {
                 // Its twin has it.
             }
@@ -57,7 +51,7 @@ final class ResultReply {
             int start = out.size();
             try {
                 section.records.write(out.raw(section.head, 0, section.head.length));
-                out.unsigned(0);
+                out.raw(NO_MORE, 0, NO_MORE.length);
             } catch (Scratch.DamagedException _) {
                 out.truncate(start);
             }

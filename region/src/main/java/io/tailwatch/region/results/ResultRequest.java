@@ -2,55 +2,64 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.stream.LongStream;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a store for results. It answers once it has news, or after the wait once it has no more to come.
  *
- * @param seenParts how many parts its last reply had
- * @param queries as {@link #encodeQueries} gives them, since one list goes to every store, or else {@link #ALL}
+ * @param origins the servers whose parts are wanted, or none for all. In a healthy tick copies would only repeat their origins.
+ * @param seen by search, the parts that the gateway has had
+ * @param fetch names all of a gateway's requests for these ticks
+ * @param queries null if the store has just sent parts for them, and so keeps them under that name
  */
-record ResultRequest(long fromTick, int ticks, int seenParts, long waitMillis, byte[] queries) {
-    static final byte[] ALL = {};
+record ResultRequest(
+        long fromTick,
+        int ticks,
+        long waitMillis,
+        Set<Integer> origins,
+        Map<Long, BitSet> seen,
+        long fetch,
+        @Nullable QueryKeys queries) {
 
-    static byte[] encodeQueries(long[] ids) {
-        ByteBuffer keys = ByteBuffer.allocate(Integer.BYTES * ids.length);
-        LongStream.of(ids).forEach(id -> keys.putInt(PackedResults.keyOf(id)));
-        return keys.array();
-    }
-
-    /** A first request that waits gets no copies, since in a healthy tick their origins send the same results. */
-    boolean wantsOnlyOwnParts() {
-        return seenParts == 0 && waitMillis > 0;
-    }
-
-    /** The keys of the wanted queries, for each of so many parts of a search. */
-    int[][] keysByPart(int parts) {
-        IntArrayList[] keys = new IntArrayList[parts];
-        Arrays.setAll(keys, _ -> new IntArrayList(queries.length / Integer.BYTES / parts * 9 / 8));
-        for (ByteBuffer in = ByteBuffer.wrap(queries); in.hasRemaining(); ) {
-            int key = in.getInt();
-            keys[key % parts].add(key);
-        }
-        return Stream.of(keys).map(IntArrayList::toIntArray).toArray(int[][]::new);
+    boolean wants(Part.Label part) {
+        BitSet had = seen.get(part.search());
+        return (origins.isEmpty() || origins.contains(part.origin())) && (had == null || !had.get(part.index()));
     }
 
     byte[] encode() {
-        return new ByteWriter(queries.length + 32)
-                .unsigned(fromTick)
-                .unsigned(ticks)
-                .unsigned(seenParts)
-                .unsigned(waitMillis)
-                .block(queries)
-                .toArray();
+        ByteWriter out = new ByteWriter(64).unsigned(fromTick).unsigned(ticks).unsigned(waitMillis);
+        out.unsigned(origins.size());
+        origins.forEach(out::unsigned);
+        out.unsigned(seen.size());
+        seen.forEach((search, parts) -> out.signed(search).block(parts.toByteArray()));
+        out.signed(fetch);
+        return (queries == null ? out : out.block(queries.encoded())).toArray();
     }
 
     static ResultRequest decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        return new ResultRequest(in.unsigned(), in.unsignedInt(), in.unsignedInt(), in.unsigned(), in.block());
+        long fromTick = in.unsigned();
+        int ticks = in.unsignedInt();
+        long waitMillis = in.unsigned();
+        Set<Integer> origins =
+                Stream.generate(in::unsignedInt).limit(in.unsignedInt()).collect(Collectors.toSet());
+        Map<Long, BitSet> seen = new HashMap<>();
+        for (int left = in.unsignedInt(); left > 0; left--) {
+            seen.put(in.signed(), BitSet.valueOf(in.block()));
+        }
+        return new ResultRequest(
+                fromTick,
+                ticks,
+                waitMillis,
+                origins,
+                seen,
+                in.signed(),
+                in.hasMore() ? new QueryKeys(in.block()) : null);
     }
 }

@@ -1,10 +1,8 @@
 package io.tailwatch.region.results;
 
 import io.tailwatch.model.Result;
-import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.results.Part.Coverage;
-import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
@@ -14,6 +12,7 @@ import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +21,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /** Recent results of this server's region, and copies of another's, for the gateways that ask. Any thread may call. */
 public final class ResultStore {
@@ -33,23 +32,25 @@ public final class ResultStore {
     /** How long after its wait a request is held for a search that is ending, or for a copy that is on its way. */
     private static final Duration LONGEST_HOLD = Duration.ofMillis(140);
 
-    /** A request of this size is answered in about the time that it takes to wake a worker. */
-    private static final int BRIEF_REQUEST_BYTES = 16 << 10;
+    /** Records of this size are gathered in about the time that it takes to wake a worker. */
+    private static final int BRIEF_BYTES = 1 << 20;
 
+    /** The same for so many queries, however large the parts. */
+    private static final int BRIEF_QUERIES = 1 << 10;
+
+    private static final int RESULTS_A_RUN = 16;
     private static final long NO_TICK = Long.MIN_VALUE;
 
     private static final class Waiter {
         final ResultRequest request;
-        final CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        final QueryKeys queries;
+        final CompletableFuture<byte[]> reply;
         Loop.Timer timer = () -> {};
         boolean waited;
 
-        /** The reply that was made while these parts were being copied. */
-        List<Part> preparedFor = List.of();
-
-        CompletableFuture<byte[]> prepared = new CompletableFuture<>();
-
-        Waiter(ResultRequest request) {
+        Waiter(ResultRequest request, QueryKeys queries, CompletableFuture<byte[]> reply) {
+            this.queries = queries;
+            this.reply = reply;
             this.request = request;
             waited = request.waitMillis() == 0;
         }
@@ -66,6 +67,9 @@ public final class ResultStore {
     private final ResultCopies copies;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
+    /** By fetch, for as long as it waits, so that a gateway sends its list once for all the parts. */
+    private final Map<Long, QueryKeys> lists = new HashMap<>();
+
     /** By their first ticks. */
     private final TreeMap<Long, Silence> silences = new TreeMap<>();
 
@@ -79,52 +83,43 @@ public final class ResultStore {
         archive = new Archive(platform, loop, space);
         copies = new ResultCopies(platform, loop, peers, liveness, archive, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
-            Waiter waiter = new Waiter(ResultRequest.decode(request));
-            loop.execute(() -> serve(waiter));
-            return waiter.reply;
+            var reply = new CompletableFuture<byte[]>();
+            ResultRequest decoded = ResultRequest.decode(request);
+            loop.execute(() -> take(decoded, reply));
+            return reply;
         });
-    }
-
-    /** A search of the tick has begun, and {@link #add} will follow. Gateways wait for no other. */
-    public void expect(long tick) {
-        loop.execute(() -> expectedTick = tick);
     }
 
     /**
-     * Packs a search's results, with the help of other workers, and keeps them.
+     * Says that a search has begun, which must be {@link ResultOutlet#end ended}. Gateways wait for no other.
      *
-     * @param complete whether every query whose rider the region owns is in this list, if only as incomplete
-     * @param whole whether the region had every position that the tick needs
+     * @param whole whether the region has every position that the tick needs
      */
-    public void add(RegionView searched, List<Result> results, boolean complete, boolean whole) {
-        RegionMap map = searched.map();
-        Coverage coverage =
-                complete ? new Coverage(map.number(), searched.epoch(), map.servers().length) : Coverage.NONE;
-        int count = copies.partsFor(results);
-        long search = copies.newSearch();
-        Part[] parts = new Part[count];
-        platform.forEach(
-                Priority.LIVE,
-                count,
-                i -> parts[i] = copies.pack(
-                        new Part.Label(searched.tick(), self, search, i, count, coverage, whole),
-                        shareOf(results, i, count)));
-        loop.execute(() -> {
-            List.of(parts).forEach(copies::keepNew);
-            expectedTick = expectedTick == searched.tick() ? NO_TICK : expectedTick;
-            answerWaiters();
-        });
+    public ResultOutlet begin(RegionView searched, int queries, boolean whole) {
+        loop.execute(() -> expectedTick = searched.tick());
+        return new ResultOutlet(
+                searched,
+                self,
+                copies.newSearch(),
+                queries,
+                whole,
+                (label, runs) -> loop.execute(() -> keep(label, runs)));
     }
 
-    /** Each worker looks through all the results, which is sooner done than if one shared them out first. */
-    private static List<Result> shareOf(List<Result> results, int part, int parts) {
-        List<Result> share = new ArrayList<>(results.size() / parts * 9 / 8);
-        for (Result result : results) {
-            if (PackedResults.keyOf(result.query()) % parts == part) {
-                share.add(result);
-            }
-        }
-        return share;
+    /** For a search that is over already. */
+    public void add(RegionView searched, List<Result> results, boolean complete, boolean whole) {
+        ResultOutlet outlet = begin(searched, results.size(), whole);
+        results.stream()
+                .gather(Gatherers.windowFixed(RESULTS_A_RUN))
+                .map(ResultRun::of)
+                .forEach(outlet::add);
+        outlet.end(complete);
+    }
+
+    private void keep(Part.Label label, List<ResultRun> runs) {
+        copies.keepNew(label, runs);
+        expectedTick = label.last() && expectedTick == label.tick() ? NO_TICK : expectedTick;
+        answerWaiters();
     }
 
     /** The log has no live vehicle from one tick until before another. Only for a whole tick does that mean that there is none. */
@@ -148,6 +143,19 @@ public final class ResultStore {
 
     public long fileBytes() {
         return archive.fileBytes();
+    }
+
+    /** A request for a list that is not here gets no parts, and so its gateway sends the list again. */
+    private void take(ResultRequest request, CompletableFuture<byte[]> reply) {
+        QueryKeys queries = request.queries() != null ? request.queries() : lists.get(request.fetch());
+        if (queries == null) {
+            answer(new Waiter(request, QueryKeys.ALL, reply), List.of());
+            return;
+        }
+        if (request.waitMillis() > 0 && lists.put(request.fetch(), queries) == null) {
+            loop.after(Duration.ofMillis(request.waitMillis()), () -> lists.remove(request.fetch()));
+        }
+        serve(new Waiter(request, queries, reply));
     }
 
     private void serve(Waiter waiter) {
@@ -177,15 +185,13 @@ public final class ResultStore {
     private boolean answerIfReady(Waiter waiter) {
         ResultRequest request = waiter.request;
         List<Part> parts = partsFor(request);
-        boolean copied = parts.stream().allMatch(Part::wasCopied);
-        parts.removeIf(part -> request.wantsOnlyOwnParts() && part.label.origin() != self);
-        boolean ready = waiter.waited ? expectedTick != request.fromTick() : parts.size() > request.seenParts();
-        if (ready && copied) {
-            answer(waiter, parts);
-        } else if (ready) {
-            prepare(waiter, parts);
+        List<Part> copied = parts.stream().filter(Part::wasCopied).toList();
+        boolean isAll = waiter.waited && expectedTick != request.fromTick() && copied.size() == parts.size();
+        boolean ready = isAll || (!waiter.waited && !copied.isEmpty());
+        if (ready) {
+            answer(waiter, copied);
         }
-        return ready && copied;
+        return ready;
     }
 
     private List<Part> partsFor(ResultRequest request) {
@@ -198,14 +204,16 @@ public final class ResultStore {
                 var label = new Part.Label(
                         tick,
                         self,
+                        Part.SILENCE,
                         0,
-                        0,
+                        true,
                         1,
                         Coverage.SILENCE,
                         silence.getValue().isWhole.test(tick));
-                parts.add(new Part(label, PackedResults.of(new byte[0], List.of()), ~Part.NO_TWIN));
+                parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_TWIN));
             }
         }
+        parts.removeIf(part -> !request.wants(part.label));
         return parts;
     }
 
@@ -228,25 +236,18 @@ public final class ResultStore {
 
     private void answer(Waiter waiter, List<Part> parts) {
         waiter.timer.cancel();
-        prepare(waiter, parts);
-        Futures.ifSucceeds(waiter.prepared, waiter.reply::complete);
-    }
-
-    private void prepare(Waiter waiter, List<Part> parts) {
-        if (parts.isEmpty() || !parts.equals(waiter.preparedFor)) {
-            ResultRequest request = waiter.request;
-            long nextHeld = nextHeldTick(request.fromTick() + request.ticks());
-            // Only a gateway that waits for nothing more asks itself who is missed.
-            Set<Integer> missed = request.waitMillis() == 0 ? missedServers(liveness) : Set.of();
-            var prepared = new CompletableFuture<byte[]>();
-            waiter.preparedFor = parts;
-            waiter.prepared = prepared;
-            Executor ifOnHeap =
-                    request.queries().length > BRIEF_REQUEST_BYTES ? platform.workers(Priority.LIVE) : Runnable::run;
-            archive.read(
-                    parts,
-                    ifOnHeap,
-                    results -> prepared.complete(ResultReply.encode(request, nextHeld, missed, parts, results)));
-        }
+        ResultRequest request = waiter.request;
+        long nextHeld = nextHeldTick(request.fromTick() + request.ticks());
+        // Only a gateway that waits for nothing more asks itself who is missed.
+        Set<Integer> missed = request.waitMillis() == 0 ? missedServers(liveness) : Set.of();
+        boolean brief = waiter.queries.size() <= BRIEF_QUERIES
+                || parts.stream()
+                                .mapToLong(part -> part.results.bytes().length())
+                                .sum()
+                        <= BRIEF_BYTES;
+        archive.read(
+                parts,
+                brief ? Runnable::run : platform.workers(Priority.LIVE),
+                results -> waiter.reply.complete(ResultReply.encode(waiter.queries, nextHeld, missed, parts, results)));
     }
 }

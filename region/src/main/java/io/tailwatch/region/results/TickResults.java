@@ -10,10 +10,28 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One tick's results for some queries, as the stores' replies come in. Records stay in those replies until an event is packed. */
 public final class TickResults {
+    /** What has come of one search. */
+    private static final class Search {
+        final int origin;
+        final BitSet parts = new BitSet();
+        Part.@Nullable Label last;
+
+        Search(int origin) {
+            this.origin = origin;
+        }
+
+        boolean isAllHere() {
+            return last != null && parts.cardinality() == last.index() + 1;
+        }
+    }
+
     private final long tick;
     private final WantedQueries queries;
 
@@ -23,7 +41,7 @@ public final class TickResults {
     private final char[] lengths;
 
     private final BitSet answered = new BitSet();
-    private final Map<Long, BitSet> partsBySearch = new HashMap<>();
+    private final Map<Long, Search> searches = new HashMap<>();
     private final Map<Part.Coverage, BitSet> completeRegions = new HashMap<>();
     private final Map<Part.Coverage, BitSet> wholeRegions = new HashMap<>();
     private int answeredCount;
@@ -51,15 +69,36 @@ public final class TickResults {
 
     /** Takes records that are each behind their length, as far as a zero. */
     void accept(Part.Label part, ByteReader in) {
-        for (int length = in.unsignedInt(); length > 0; length = in.unsignedInt()) {
+        for (int length = ResultRun.readLength(in); length > 0; length = ResultRun.readLength(in)) {
             add(in.array(), in.skip(length), length);
         }
-        BitSet parts = partsBySearch.computeIfAbsent(part.search(), _ -> new BitSet());
-        parts.set(part.index());
-        if (parts.cardinality() == part.count()) {
-            everyRegionComplete |= isLastOf(completeRegions, part);
-            everyRegionWhole |= part.whole() && isLastOf(wholeRegions, part);
+        Search search = searches.computeIfAbsent(part.search(), _ -> new Search(part.origin()));
+        search.parts.set(part.index());
+        search.last = part.last() ? part : search.last;
+        if (search.isAllHere()) {
+            Part.Label last = Objects.requireNonNull(search.last);
+            everyRegionComplete |= isLastOf(completeRegions, last);
+            everyRegionWhole |= last.whole() && isLastOf(wholeRegions, last);
         }
+    }
+
+    /** By search, the parts that it has had of those servers, or of all if none is named. */
+    Map<Long, BitSet> seenOf(Set<Integer> origins) {
+        Map<Long, BitSet> seen = new HashMap<>();
+        searches.forEach((number, search) -> {
+            if (number != Part.SILENCE && (origins.isEmpty() || origins.contains(search.origin))) {
+                seen.put(number, search.parts);
+            }
+        });
+        return seen;
+    }
+
+    /** Whether that server has searched, and no part is known to be missing. */
+    boolean hasAllOf(int origin) {
+        List<Search> own = searches.values().stream()
+                .filter(search -> search.origin == origin)
+                .toList();
+        return !own.isEmpty() && own.stream().allMatch(Search::isAllHere);
     }
 
     private static boolean isLastOf(Map<Part.Coverage, BitSet> heard, Part.Label part) {

@@ -1,0 +1,65 @@
+package io.tailwatch.region.results;
+
+import io.tailwatch.model.Result;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.ResultCodec;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/**
+ * Results that one thread has found in a row, in the form in which they are kept, copied and sent. Each is a little-endian
+ * uint16 length and a {@link ResultCodec} record. Once it has been handed on, it is only read.
+ */
+public final class ResultRun {
+    static final int LENGTH_BYTES = Character.BYTES;
+
+    /** Of a result without its matches, or of a match, if ids are long. */
+    private static final int USUAL_BYTES = 14;
+
+    final ByteWriter records;
+
+    /** A {@link PackedResults#slotOf slot} for each, as if the part began with this run. */
+    final LongArrayList slots;
+
+    /** One for each result, and one for each match. */
+    private int weight;
+
+    public ResultRun(int expectedResults, int expectedMatches) {
+        records = new ByteWriter(USUAL_BYTES * (expectedResults + expectedMatches));
+        slots = new LongArrayList(expectedResults);
+    }
+
+    public static ResultRun of(List<Result> results) {
+        ResultRun run = new ResultRun(results.size(), 0);
+        results.forEach(run::add);
+        return run;
+    }
+
+    public void add(Result result) {
+        int start = records.extend(LENGTH_BYTES);
+        ResultCodec.write(result, records);
+        int length = records.size() - start - LENGTH_BYTES;
+        records.array()[start] = (byte) length;
+        records.array()[start + 1] = (byte) (length >>> Byte.SIZE);
+        slots.add(PackedResults.slotOf(QueryKeys.keyOf(result.query()), start));
+        weight += 1 + result.vehicles().length;
+    }
+
+    static int readLength(ByteReader in) {
+        int at = in.skip(LENGTH_BYTES);
+        return (in.array()[at] & 0xFF) | (in.array()[at + 1] & 0xFF) << Byte.SIZE;
+    }
+
+    public int size() {
+        return slots.size();
+    }
+
+    int weight() {
+        return weight;
+    }
+
+    public Result decode(int index, long tick) {
+        return ResultCodec.read(tick, new ByteReader(records.array(), (int) slots.getLong(index) + LENGTH_BYTES));
+    }
+}
