@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * The way of sharing a spot that lost to cutting it; see journal/sharing-a-spot.md. The balancer cuts the spot as usual, but that
  * only deals out its queries. Every server with a part holds all of the spot's paths, and so probes no other for them.
  */
-record SharedSpot(RegionMap map, BitSet ranges) {
+record SharedSpot(RegionMap map, BitSet ranges) implements Holding {
     /** A range belongs to the spot if its paths cost this many times the city's mean. */
     private static final double LEAST_DENSITY = 6;
 
@@ -49,8 +49,9 @@ record SharedSpot(RegionMap map, BitSet ranges) {
         return new SharedSpot(map, ranges);
     }
 
-    /** The map by which a server holds paths and sends probes. One that has no part of the spot asks one that has. */
-    RegionMap seenBy(int server) {
+    /** A server that has no part of the spot asks one that has. */
+    @Override
+    public RegionMap seenBy(int server) {
         int[] holders =
                 ranges.stream().map(range -> map.owners()[range]).distinct().toArray();
         if (holders.length < 2) {
