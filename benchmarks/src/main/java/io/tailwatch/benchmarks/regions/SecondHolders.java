@@ -42,14 +42,19 @@ record SecondHolders(RegionMap map, RegionMap heirs) implements Holding {
 
     /** No survivor has anything to load. New second holders come with the next map. */
     SecondHolders without(int lost) {
-        int[] survivors = Arrays.stream(map.servers()).filter(server -> server != lost).toArray();
-        return new SecondHolders(choose(survivors, (owner, heir) -> owner == lost ? heir : owner).renumbered(map.number() + 1), heirs);
+        int[] survivors =
+                Arrays.stream(map.servers()).filter(server -> server != lost).toArray();
+        return new SecondHolders(
+                choose(survivors, (owner, heir) -> owner == lost ? heir : owner).renumbered(map.number() + 1), heirs);
     }
 
     private RegionMap choose(int[] servers, IntBinaryOperator ofOwnerAndHeir) {
         TreeMap<Cut, Integer> from = new TreeMap<>();
         Stream.concat(starts(map), starts(heirs))
-                .forEach(cut -> from.put(cut, ofOwnerAndHeir.applyAsInt(map.owner(cut.key(), cut.vehicle()), heirs.owner(cut.key(), cut.vehicle()))));
+                .forEach(cut -> from.put(
+                        cut,
+                        ofOwnerAndHeir.applyAsInt(
+                                map.owner(cut.key(), cut.vehicle()), heirs.owner(cut.key(), cut.vehicle()))));
         return RegionMap.of(map.number(), servers, from);
     }
 

@@ -2,6 +2,7 @@ package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.MapPlan;
+import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.paths.map.RegionView;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -47,28 +48,27 @@ final class Itinerary {
         return new RegionView(tick, parts.window().epochOf(tick), plan.map());
     }
 
-    /** A tick that is waiting does not wait for an inheritance too. It is begun under the map that the region holds. */
+    /** The same, but under the map that the region holds if it {@link #putsOffInheriting}. */
     RegionView firstTaskAt(long tick, @Nullable RegionView held) {
-        RegionView planned = taskAt(tick);
-        if (held == null
-                || held.tick() >= tick
-                || parts.clock().manual()
-                || tick > parts.clock().closed()) {
-            return planned;
-        }
-        RegionView own = new RegionView(tick, planned.epoch(), held.map());
-        return onlyInherits(own) ? own : planned;
+        return held != null && held.tick() < tick && putsOffInheriting(held.map(), tick)
+                ? new RegionView(tick, parts.window().epochOf(tick), held.map())
+                : taskAt(tick);
     }
 
-    /** Whether a recovery has just replaced the task's map, for the loss of other servers than this one. */
-    boolean onlyInherits(RegionView task) {
+    /**
+     * Whether a tick is first searched under a map that a recovery has just replaced, for the loss of other servers than this one. It is
+     * unless the tick before can still be searched, since an inheritance that begins any later holds up the region's own results.
+     */
+    boolean putsOffInheriting(RegionMap map, long tick) {
         ClusterState state = parts.control().clusterState();
-        MapPlan plan = state.planFor(task.tick()).orElseThrow();
-        return state.isSuperseded(task.map().number())
-                && plan.fromTick() >= task.tick() - 1
-                && plan.map().servers().length < task.map().servers().length
+        MapPlan plan = state.planFor(tick).orElseThrow();
+        long searchMillis = parts.config().schedule().searchMillis();
+        return state.isSuperseded(map.number())
+                && plan.fromTick() >= tick - 1
+                && plan.map().servers().length < map.servers().length
                 && plan.includes(parts.peers().self())
-                && task.map().includes(parts.peers().self());
+                && map.includes(parts.peers().self())
+                && parts.liveness().nowMillis() >= parts.clock().afterClose(tick - 1, searchMillis);
     }
 
     /** Whether the map of a task that is under way is still the one for its tick. */
@@ -83,7 +83,7 @@ final class Itinerary {
 
     /** The first tick after the task's that has another epoch or map, if it is near enough to fetch its paths. */
     Optional<RegionView> handoverAfter(RegionView task) {
-        return LongStream.rangeClosed(1, parts.window().fetchTicks())
+        return LongStream.rangeClosed(1, isPlanned(task) ? parts.window().fetchTicks() : 0)
                 .mapToObj(ticks -> taskAt(task.tick() + ticks))
                 .filter(later -> later.epoch() != task.epoch()
                         || later.map().number() != task.map().number())
@@ -98,9 +98,10 @@ final class Itinerary {
     }
 
     /** Whether the held tick was given a new map, as after a server's loss, and so has to be searched again. */
-    private static boolean isReplanned(RegionView held, ClusterState state) {
+    private boolean isReplanned(RegionView held, ClusterState state) {
         MapPlan plan = state.planFor(held.tick()).orElseThrow();
         return plan.fromTick() <= held.tick()
-                && plan.map().number() > held.map().number();
+                && plan.map().number() > held.map().number()
+                && !putsOffInheriting(held.map(), held.tick() + 1);
     }
 }

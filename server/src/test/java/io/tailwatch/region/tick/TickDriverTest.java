@@ -169,6 +169,18 @@ class TickDriverTest {
     }
 
     @Test
+    void aRecoveryJustBeforeACloseWaitsForThatTicksOwnResults() {
+        Live live = new Live(4, 1);
+        long close = WALL.closeMillis(live.tick);
+        live.at(close - 100, () -> live.cores.network.down.add(2));
+        live.at(close - 100, () -> live.cores.network.delays.put(Topic.READ_PATHS, Duration.ofMillis(900)));
+        live.at(close + 760, live.cores.network.delays::clear);
+
+        assertThat(live.certainBy(950)).isBetween(QUERIES / 4L, QUERIES - 1L);
+        assertThat(live.certainBy(740)).isEqualTo(QUERIES);
+    }
+
+    @Test
     void aTickThatAFaultDelaysPastItsDeadlineIsNotSearchedAndTheNextIsExact() {
         Live live = new Live(3, 1);
         long delayed = live.tick;
