@@ -22,6 +22,9 @@ public final class Agenda {
 
     private static final int[] RUN_BY_RANK = {64, 16, 1};
 
+    /** More than any rank within a tier. */
+    private static final int RANKS_PER_TIER = 256;
+
     private record Step(int turn, long serial, Runnable job) {}
 
     private final PriorityQueue<Step> steps =
@@ -39,9 +42,14 @@ public final class Agenda {
                 - Long.numberOfLeadingZeros(nanosHere);
     }
 
+    /** The same rank, behind all of the lower tiers of {@link FairShares}. */
+    static int inTier(int tier, int rank) {
+        return tier * RANKS_PER_TIER + rank;
+    }
+
     /** How many searches of that rank make a step: enough to share caches, and a few milliseconds' work. */
     static int runLength(int rank) {
-        return RUN_BY_RANK[Math.min(rank, RUN_BY_RANK.length - 1)];
+        return RUN_BY_RANK[Math.min(rank % RANKS_PER_TIER, RUN_BY_RANK.length - 1)];
     }
 
     void addMerge(Runnable job) {

@@ -1,6 +1,7 @@
 package io.tailwatch.region;
 
 import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Workers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,15 +24,22 @@ final class Notices {
         received.add(new Batch(tick, probes));
     }
 
-    /** Gives out those for this tick, cheapest first, and drops the rest. */
-    void take(long tick, Workers workers, BooleanSupplier hurry, Consumer<Probe> then) {
+    /** Gives out those for this tick up to that tier, cheapest first. It keeps the higher tiers, and drops other ticks'. */
+    void take(long tick, int highestTier, Workers workers, BooleanSupplier hurry, Consumer<Probe> then) {
         List<Probe> probes = new ArrayList<>();
+        ByteWriter kept = new ByteWriter(0);
         for (Batch batch = received.poll(); batch != null; batch = received.poll()) {
             for (ByteReader in = new ByteReader(batch.probes); batch.tick == tick && in.hasMore(); ) {
-                probes.add(Probe.read(new ByteReader(in.block())));
+                byte[] probe = in.block();
+                if (Probe.Head.read(new ByteReader(probe)).tier() > highestTier) {
+                    kept.block(probe);
+                } else {
+                    probes.add(Probe.read(new ByteReader(probe)));
+                }
             }
         }
-        probes.sort(Comparator.comparingLong(Probe::extraNanos));
+        add(tick, kept.toArray());
+        probes.sort(Comparator.comparingInt(Probe::tier).thenComparingLong(Probe::extraNanos));
         workers.forEach(probes, probe -> {
             if (!hurry.getAsBoolean()) {
                 then.accept(probe);

@@ -7,6 +7,7 @@ import io.tailwatch.model.Measure;
 /** A query that waits for several regions' matches within a limit, and the best so far. Thread-safe. */
 public final class PendingMerge {
     final int index;
+    final int tier;
     final boolean costly;
     final int[] servers;
     final byte[] probe;
@@ -29,6 +30,7 @@ public final class PendingMerge {
     /** It waits for those servers, and for the search here. */
     PendingMerge(int index, Probe probe, int[] servers) {
         this.index = index;
+        tier = probe.tier();
         costly = probe.extraNanos() > 0;
         this.servers = servers;
         this.probe = probe.encode();

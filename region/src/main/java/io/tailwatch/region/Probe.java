@@ -9,16 +9,26 @@ import java.util.Arrays;
 /**
  * Asks another region for its k best matches that score at most the limit. It needs nothing from earlier ticks.
  *
+ * @param tier see {@link FairShares}
  * @param extraNanos what the query last took in all regions, beyond an ordinary one
  * @param riderPoints its path, or for a trail query its trail
  */
-record Probe(long query, long extraNanos, Measure measure, int k, long[] leftOut, long limitDm, long[] riderPoints) {
+record Probe(
+        long query,
+        int tier,
+        long extraNanos,
+        Measure measure,
+        int k,
+        long[] leftOut,
+        long limitDm,
+        long[] riderPoints) {
     private static final Measure[] MEASURES = Measure.values();
 
     @SuppressWarnings("EnumOrdinal")
     byte[] encode() {
         ByteWriter out = new ByteWriter(32 + 4 * riderPoints.length)
                 .unsigned(query)
+                .unsigned(tier)
                 .unsigned(extraNanos)
                 .unsigned(measure.ordinal())
                 .unsigned(k)
@@ -30,9 +40,9 @@ record Probe(long query, long extraNanos, Measure measure, int k, long[] leftOut
     }
 
     /** The start of an encoded probe, which is enough to rank it. */
-    record Head(long query, long extraNanos) {
+    record Head(long query, int tier, long extraNanos) {
         static Head read(ByteReader in) {
-            return new Head(in.unsigned(), in.unsigned());
+            return new Head(in.unsigned(), in.unsignedInt(), in.unsigned());
         }
     }
 
@@ -45,6 +55,6 @@ record Probe(long query, long extraNanos, Measure measure, int k, long[] leftOut
         Arrays.setAll(leftOut, _ -> in.unsigned());
         long[] riderPoints = new long[in.unsignedInt()];
         WindowCodec.read(in, riderPoints);
-        return new Probe(head.query, head.extraNanos, measure, k, leftOut, limitDm, riderPoints);
+        return new Probe(head.query, head.tier, head.extraNanos, measure, k, leftOut, limitDm, riderPoints);
     }
 }

@@ -46,7 +46,8 @@ public final class ProbeAnswer {
             long nanos = head.extraNanos() == 0
                     ? Math.ceilDiv(STEP_NANOS, Agenda.runLength(0))
                     : watches.probeNanos(head.query());
-            int rank = head.extraNanos() == 0 ? 0 : Agenda.costlyRank(head.extraNanos(), nanos);
+            int rank = Agenda.inTier(
+                    head.tier(), head.extraNanos() == 0 ? 0 : Agenda.costlyRank(head.extraNanos(), nanos));
             Step step = openByRank.computeIfAbsent(rank, _ -> new Step());
             step.places.add(place);
             step.nanos += nanos;

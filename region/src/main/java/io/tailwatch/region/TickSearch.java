@@ -71,8 +71,8 @@ public final class TickSearch {
             boolean whole,
             boolean trailsWhole) {}
 
-    /** A message costs as much as twenty probes, so a region gets few. But ordinary queries never wait for costly ones. */
-    private record Destination(int server, boolean costly) {}
+    /** A message costs as much as twenty probes, so a region gets few. But ordinary queries never wait for costly ones, nor any for a higher tier. */
+    private record Destination(int server, int tier, boolean costly) {}
 
     private final Scope here;
     private final Agenda agenda;
@@ -218,7 +218,8 @@ public final class TickSearch {
         for (PendingMerge pending = unsent.poll(); pending != null; pending = unsent.poll()) {
             for (int server : pending.servers) {
                 batches.computeIfAbsent(
-                                new Destination(server, pending.costly), _ -> new ProbeBatch(server, new ArrayList<>()))
+                                new Destination(server, pending.tier, pending.costly),
+                                _ -> new ProbeBatch(server, new ArrayList<>()))
                         .merges()
                         .add(pending);
             }
@@ -398,6 +399,7 @@ public final class TickSearch {
     private Probe probeOf(LocalQuery local, long limitDm) {
         return new Probe(
                 local.id,
+                local.tier,
                 local.extraNanos,
                 local.query.measure(),
                 local.k,

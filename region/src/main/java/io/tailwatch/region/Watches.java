@@ -65,6 +65,7 @@ final class Watches {
         }
 
         void probedBy(Probe probe) {
+            watch.planLast(probe.tier() > 0);
             probedDm = probe.limitDm();
             probedNanos = probe.extraNanos();
         }
