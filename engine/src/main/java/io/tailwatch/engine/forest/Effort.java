@@ -7,7 +7,7 @@ import io.tailwatch.roads.distance.Field;
 final class Effort {
     // Nanoseconds, from profiles of the city. Only their ratios to the other costs steer the partitioning.
     static final int SEARCH = 6000;
-    static final int CHECK = 2000;
+    static final int RIDER = 2000;
     static final int NODE = 80;
     static final int MEASURED_TICK = 20;
     static final int TERM = 90;

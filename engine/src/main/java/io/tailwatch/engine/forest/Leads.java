@@ -1,5 +1,6 @@
 package io.tailwatch.engine.forest;
 
+import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.SlotKeys;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
@@ -10,10 +11,10 @@ final class Leads {
     static final int PATH = 1 << 30;
 
     private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
-    private final Guards guards;
+    private final Ranking ranking;
 
-    Leads(Guards guards) {
-        this.guards = guards;
+    Leads(Ranking ranking) {
+        this.ranking = ranking;
     }
 
     static int of(int level, int entry) {
@@ -39,7 +40,7 @@ final class Leads {
 
     /** Whether the lowest floor is at most the bar. */
     boolean isDue() {
-        return !queue.isEmpty() && queue.firstLong() >> Integer.SIZE <= Math.max(guards.bar, Integer.MIN_VALUE);
+        return !queue.isEmpty() && queue.firstLong() >> Integer.SIZE <= Math.max(ranking.bar(), Integer.MIN_VALUE);
     }
 
     int take() {

@@ -83,8 +83,7 @@ class BunchesTest {
                     long[] terms = Arrays.stream(path)
                             .map(point -> distances.between(centre, point))
                             .toArray();
-                    // For this window, and for the next if the path repeats its newest point.
-                    assertThat(Arrays.stream(terms).sum() + Math.max(0, terms[WINDOW - 1] - terms[0]))
+                    assertThat(Arrays.stream(terms).sum())
                             .isLessThanOrEqualTo(
                                     level == 0
                                             ? bunches.members.of(member)

@@ -33,7 +33,7 @@ class StayGapsTest {
             for (int twin = 0; twin < 2; twin++) {
                 int[] floors = new int[2 * FAN_OUT];
                 floors[FAN_OUT] = round % 3 == 0
-                        ? twins.get(twin).siftRows(rider, lows, 0, rows.pairSize, bar, floors)
+                        ? twins.get(twin).siftRows(rider, lows, 0, 1 + round / 6 % 2, rows.pairSize, bar, floors)
                         : twins.get(twin).siftBoxes(rider, lows, highs, 0, bar, floors);
                 floors[FAN_OUT + 1] = twins.get(twin).widest(highs, 4, highs, 5);
                 found[twin] = floors;
@@ -44,7 +44,6 @@ class StayGapsTest {
 
     private static RiderParts randomRider(int window, int parts, IntSupplier reading, SplittableRandom random) {
         RiderParts rider = new RiderParts(window, 0);
-        rider.openMask = random.nextInt(-1, 1);
         rider.end = parts * RiderParts.PART;
         rider.parts = random.ints(rider.end).toArray();
         for (int part = 0; part < rider.end; part += RiderParts.PART) {
@@ -53,7 +52,6 @@ class StayGapsTest {
             }
             rider.parts[part + RiderParts.SIZE] = random.nextInt(65);
             rider.parts[part + RiderParts.FIELD] = Rows.TICKS + 4 * random.nextInt(Math.ceilDiv(window, Long.SIZE));
-            rider.parts[part + RiderParts.DISCOUNT] = random.nextInt(-1000, 1000);
         }
         return rider;
     }

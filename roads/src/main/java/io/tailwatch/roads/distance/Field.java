@@ -5,9 +5,6 @@ public interface Field {
     /** The most points that one {@link #find} takes. */
     int BATCH = 1024;
 
-    /** The longs that one {@link #hint} takes. */
-    int HINT = 4;
-
     /**
      * Starts on a path, which may have fewer ticks than the field was made for. The array must not change while it is in use.
      *
@@ -26,12 +23,6 @@ public interface Field {
 
     /** For each of the first so many found points, the sum of its distances from all ticks of the path. */
     void fromAllTicks(int count, long[] sums);
-
-    /** Writes down what {@link #byHint} needs to measure again between a tick's point and a found one. */
-    void hint(int tick, int found, long[] hints, int at);
-
-    /** The distance between two points that are still on the roads of a hint, or else a negative number. It needs no path. */
-    long byHint(long point, long other, long[] hints, int at);
 
     /** How many labels it has read so far, which is most of its work. */
     long labelsRead();

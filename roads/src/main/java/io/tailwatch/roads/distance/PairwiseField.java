@@ -52,16 +52,6 @@ final class PairwiseField implements Field {
     }
 
     @Override
-    public void hint(int tick, int index, long[] hints, int at) {
-        // It measures every distance afresh.
-    }
-
-    @Override
-    public long byHint(long point, long other, long[] hints, int at) {
-        return -1;
-    }
-
-    @Override
     public long labelsRead() {
         return termsRead;
     }

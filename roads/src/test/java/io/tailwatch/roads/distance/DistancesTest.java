@@ -126,19 +126,14 @@ class DistancesTest {
         assertFieldExact(index, random);
     }
 
-    private static void assertHintsAndChainsHold(
-            RoadIndex index, Field field, long[] path, long[] found, SplittableRandom random) {
+    private static void assertChainsHold(RoadIndex index, long[] path, long[] found, SplittableRandom random) {
         Distances distances = index.newDistances();
         ChainBounds chains = index.chains();
-        long[] hint = new long[Field.HINT];
         for (int i = 0; i < Math.min(found.length, 10); i++) {
             int tick = random.nextInt(path.length);
-            field.hint(tick, i, hint, 0);
             long point = TestGraphs.point(index.graph(), random, Point.edge(path[i % 3 == 0 ? 0 : tick]));
             long other = TestGraphs.point(index.graph(), random, Point.edge(found[i]));
             long distance = distances.between(point, other);
-            boolean applies = field instanceof VectorField && chains.chainOf(point) == chains.chainOf(path[tick]);
-            assertThat(field.byHint(point, other, hint, 0)).isEqualTo(applies ? distance : -1);
             assertThat(chains.atMost(point, other)).isGreaterThanOrEqualTo(distance);
             if (chains.chainOf(point) != chains.chainOf(other)) {
                 assertThat(chains.depth(point) + chains.depth(other)).isLessThanOrEqualTo(distance);
@@ -184,7 +179,7 @@ class DistancesTest {
                                 .map(point -> distances.between(path[tick], point))
                                 .toArray());
                 int count = ticks == 7 ? points.length : Math.min(3, points.length);
-                assertHintsAndChainsHold(index, field, path, points, random);
+                assertChainsHold(index, path, points, random);
                 field.fromAllTicks(count, found);
                 for (int i = 0; i < count; i++) {
                     long point = points[i];
