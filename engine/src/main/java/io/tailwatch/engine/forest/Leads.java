@@ -1,7 +1,7 @@
 package io.tailwatch.engine.forest;
 
-import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.engine.store.SlotKeys;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 

@@ -8,12 +8,16 @@ import java.util.BitSet;
 /**
  * New {@link Bunches} in the making, while the old ones serve. A planting costs as much as a whole usual tick, so it takes several
  * pauses: the first sorts the paths into bunches, and each of the others measures a share of them.
+ *
+ * <p>New centres let other paths through, so a rider's first search of them is nearly a cold one. Both therefore serve for a few ticks, and in
+ * each of those some riders go over.
  */
 final class Planting {
-    private static final int MOST_LATER_PAUSES = 4;
+    private static final int MOST_LATER_PAUSES = 3;
+    private static final int MOST_SHARED_TICKS = 6;
 
     /** Each tick of a planting's life takes a byte a path. */
-    private static final int LONGEST_LIFE = Integer.getInteger("life", 30);
+    private static final int LONGEST_LIFE = 30;
 
     final Bunches bunches;
 
@@ -22,11 +26,18 @@ final class Planting {
 
     private final IntArrayList strays = new IntArrayList();
     private final int laterPauses;
+    private final PathStore paths;
+    private final int sharedTicks;
     private int pauses;
+
+    /** The tick after which all was measured. */
+    private long readyTick = Long.MAX_VALUE;
 
     /** Takes every shown path that is not known to leap. */
     Planting(PathStore paths, Bunches bunches, LoosePaths loose, Workers workers) {
         this.bunches = bunches;
+        this.paths = paths;
+        sharedTicks = sharedTicks(paths);
         laterPauses = laterPauses(paths);
         members = paths.shown();
         loose.clearLeaping(members);
@@ -34,36 +45,58 @@ final class Planting {
         for (int i = 0, slot = members.nextSetBit(0); slot >= 0; slot = members.nextSetBit(slot + 1)) {
             slots[i++] = slot;
         }
-        bunches.plant(slots, paths.tick() + laterPauses + life(paths), workers);
+        bunches.plant(slots, paths.tick() + laterPauses + life(paths) + sharedTicks, workers);
     }
 
     /** Over half a window, a vehicle at a steady speed has on average a twelfth more slack than if its centre moved with it. */
     private static int life(PathStore paths) {
-        return Math.clamp(paths.window() / Integer.getInteger("div", 2), 2, LONGEST_LIFE);
+        return Math.clamp(paths.window() / 2, 2, LONGEST_LIFE);
     }
 
     private static int laterPauses(PathStore paths) {
         return Math.clamp(life(paths) / 4, 1, MOST_LATER_PAUSES);
     }
 
-    /** Whether one that starts now would be ready when these bunches have served their time. */
+    private static int sharedTicks(PathStore paths) {
+        return Math.min(life(paths) / 2, MOST_SHARED_TICKS);
+    }
+
+    /** Whether one that starts now would be over when these bunches have served their time. */
     static boolean isDue(Bunches serving, PathStore paths) {
-        return paths.tick() + laterPauses(paths) >= serving.lastTick();
+        return paths.tick() + laterPauses(paths) + sharedTicks(paths) >= serving.lastTick();
     }
 
     void removed(int slot) {
         members.clear(slot);
     }
 
-    /** Call it once for each later tick. */
-    void advance(Workers workers) {
+    /** Call it once for each later tick. Once the bunches serve, it lists the paths that have strayed from them. */
+    void advance(IntArrayList loose, Workers workers) {
+        int known = strays.size();
         bunches.advance(strays, workers);
+        if (pauses == laterPauses) {
+            loose.addAll(strays.subList(known, strays.size()));
+        }
     }
 
-    /** Does one pause's share, and says whether all is measured. */
+    /** Does one pause's share, and says whether that was the last. Every path that it lacks must then be made loose. */
     boolean goOn(Workers workers) {
+        if (pauses == laterPauses) {
+            return false;
+        }
         bunches.measureUpTo((double) ++pauses / laterPauses, strays, workers);
+        readyTick = pauses == laterPauses ? paths.tick() : readyTick;
         return pauses == laterPauses;
+    }
+
+    /** Whether riders with this lot have gone over. */
+    boolean serves(int lot) {
+        return paths.tick() - Math.floorMod(lot, sharedTicks + 1) > readyTick;
+    }
+
+    /** Whether all will have in the next tick. */
+    boolean isOver() {
+        return paths.tick() - sharedTicks >= readyTick;
     }
 
     /** Measures what is left, and returns the paths that are in a bunch. */
