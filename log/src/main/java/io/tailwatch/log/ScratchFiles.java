@@ -83,9 +83,8 @@ public final class ScratchFiles implements Scratch {
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(WRITE_BYTES);
     private @Nullable File filling;
     private @Nullable File spare;
-    private int copies;
-
-    private volatile @Nullable DamagedException damage;
+    private long heldBytes;
+private volatile @Nullable DamagedException damage;
 
     ScratchFiles(Executor writeBack, Opener opener) {
         this.writeBack = writeBack;
@@ -120,10 +119,10 @@ public final class ScratchFiles implements Scratch {
             file.end += length;
             writeBack.execute(file::sync);
             File holder = file;
-            return new CheckedBlocks(blocks, bytes.length, serial, this::noteDamage, () -> release(holder));
+            return new CheckedBlocks(blocks, bytes.length, serial, this::noteDamage, () -> release(holder, length));
         } catch (IOException e) {
             if (file != null) {
-                abandon(file);
+                abandon(file, length);
             }
             throw new UncheckedIOException(e);
         }
@@ -153,7 +152,8 @@ public final class ScratchFiles implements Scratch {
     /** The copy counts from now, so that the file is not deleted while it is being written. */
     private synchronized File fileWithRoom(long length) throws IOException {
         if (filling == null || filling.end + length > filling.mapped.byteSize()) {
-            long wanted = COPIES_PER_FILE * length;
+            // By all that is held too, or copies of mixed sizes would seldom find the spare file fitting.
+            long wanted = Math.max(COPIES_PER_FILE * length, heldBytes / COPIES_PER_FILE);
             if (spare != null && (spare.mapped.byteSize() < wanted / 2 || spare.mapped.byteSize() > 2 * wanted)) {
                 dropSpare();
             }
@@ -162,25 +162,25 @@ public final class ScratchFiles implements Scratch {
             spare = null;
         }
         filling.copies++;
-        copies++;
+heldBytes += length;
         return filling;
     }
 
-    private synchronized void abandon(File file) {
+    private synchronized void abandon(File file, long length) {
         filling = null;
-        release(file);
+        release(file, length);
         dropSpare();
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private synchronized void release(File file) {
-        copies--;
+    private synchronized void release(File file, long length) {
+heldBytes -= length;
         if (--file.copies == 0) {
             dropSpare();
             spare = file;
             filling = filling == file ? null : filling;
         }
-        if (copies == 0 || !file.channel.isOpen()) {
+        if (heldBytes == 0 || !file.channel.isOpen()) {
             dropSpare();
         }
     }

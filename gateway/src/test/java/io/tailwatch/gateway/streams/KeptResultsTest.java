@@ -86,6 +86,23 @@ class KeptResultsTest {
     }
 
     @Test
+    void largeResultsAreKeptForThePromisedTicksAndLittleLonger() {
+        SteppedGateway gateway = begin(new ResultSpace(HEAP / 16, this::copyOf, _ -> 1 << 30));
+        long ofSeventyTicks = gateway.stores.getFirst().fileBytes();
+        gateway.run(START + 1, START + 30);
+        assertThat(gateway.stores.getFirst().fileBytes()).isLessThan(ofSeventyTicks * 6 / 5);
+    gateway.restart(0, 1);
+
+    Client resumed = gateway.feed("sparse", START - 30);
+        gateway.pass(900);
+
+        assertThat(resumed.events).hasSize(61);
+        assertThat(resumed.statuses()).doesNotContain("i");
+        assertThat(gateway.stores).allMatch(store -> store.problems().isEmpty());
+        
+    }
+
+    @Test
     void filesStayWithinTheirShare() {
         ResultStore store = begin(
                         new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results"), _ -> {}), _ -> HEAP))

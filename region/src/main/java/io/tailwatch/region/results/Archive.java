@@ -33,6 +33,9 @@ final class Archive {
     /** Each costs a little heap. */
     private static final int MOST_IN_FILES = 8192;
 
+    /** A stream that resumes at the oldest promised tick may wait so long for its turn. */
+    private static final int SLACK_TICKS = 15;
+
     private final Platform platform;
     private final Loop loop;
 
@@ -158,9 +161,14 @@ final class Archive {
         part.results = new PackedResults(copy);
         enter(part);
         noteShortage();
-        while (fileBytes > mostFileBytes || inFiles.size() > MOST_IN_FILES) {
+        while (fileBytes > mostFileBytes || inFiles.size() > MOST_IN_FILES
+            || (fileBytes > space.spareFileBytes() && isSpare(inFiles.getFirst()))) {
             drop(inFiles.getFirst());
         }
+    }
+
+    private boolean isSpare(Part part) {
+        return part.label.tick() < newestTick - Schedule.RESUMABLE_TICKS - SLACK_TICKS;
     }
 
     /** It says so at three quarters of its room, so that others have made their copies before it drops one. */

@@ -13,19 +13,24 @@ import java.util.function.LongUnaryOperator;
  * @param fileBytes the most that the files may take just now, given what they take. It may wait for the disk.
  */
 public record ResultSpace(long heapBytes, Scratch scratch, LongUnaryOperator fileBytes) {
-    /** The parts of so many searches stay on the heap whatever their size: two ticks of the region's own, and two of copies. */
-    public static final int ALWAYS_KEPT = 4;
+    /** The parts of so many searches stay on the heap whatever their size: three ticks of the region's own, and three of copies. */
+public static final int ALWAYS_KEPT = 6;
 
     public static final long HEAP_BYTES = 16L << 20;
     public static final ResultSpace HEAP_ONLY = new ResultSpace(HEAP_BYTES, Scratch.NONE, _ -> 0);
 
-    private static final long MAX_FILE_BYTES = 2L << 30;
+    /** Beyond so many times the heap's share, the files keep only what a reconnect is promised. */
+    private static final int SPARE_FILE_FACTOR = 64;
 
-    /** Takes at most a tenth of the disk's free space. */
+    /** Takes at most a fifth of the disk's free space. */
     public static ResultSpace in(Path data, Executor writeBack) {
         return new ResultSpace(
                 HEAP_BYTES,
                 new ScratchFiles(data.resolve("scratch").resolve("results"), writeBack),
-                taken -> Math.min(MAX_FILE_BYTES, (data.toFile().getUsableSpace() + taken) / 10));
+                taken -> (data.toFile().getUsableSpace() + taken) / 5);
+    }
+
+    long spareFileBytes() {
+        return SPARE_FILE_FACTOR * heapBytes;
     }
 }
