@@ -84,7 +84,7 @@ public final class ScratchFiles implements Scratch {
     private @Nullable File filling;
     private @Nullable File spare;
     private long heldBytes;
-private volatile @Nullable DamagedException damage;
+    private volatile @Nullable DamagedException damage;
 
     ScratchFiles(Executor writeBack, Opener opener) {
         this.writeBack = writeBack;
@@ -162,7 +162,7 @@ private volatile @Nullable DamagedException damage;
             spare = null;
         }
         filling.copies++;
-heldBytes += length;
+        heldBytes += length;
         return filling;
     }
 
@@ -174,7 +174,7 @@ heldBytes += length;
 
     @SuppressWarnings("ReferenceEquality")
     private synchronized void release(File file, long length) {
-heldBytes -= length;
+        heldBytes -= length;
         if (--file.copies == 0) {
             dropSpare();
             spare = file;

@@ -47,6 +47,10 @@ public final class Agenda {
         return tier * RANKS_PER_TIER + rank;
     }
 
+    static boolean isWarmAndOrdinary(int rank) {
+        return rank % RANKS_PER_TIER == 0;
+    }
+
     /** How many searches of that rank make a step: enough to share caches, and a few milliseconds' work. */
     static int runLength(int rank) {
         return RUN_BY_RANK[Math.min(rank % RANKS_PER_TIER, RUN_BY_RANK.length - 1)];

@@ -326,7 +326,7 @@ public final class TickSearch {
         here.engine.expect(watches);
         for (int i = 0; i < indexes.size(); i++) {
             int index = indexes.getInt(i);
-            if (ranks[index] < Agenda.FIRST_COSTLY_RANK && queries[index].noticesLeap(here.tick)) {
+            if (Agenda.isWarmAndOrdinary(ranks[index]) && queries[index].noticesLeap()) {
                 ranks[index] = rankOf(queries[index], here);
                 agenda.addSearch(ranks[index], step(own -> search(index, own)));
             } else {

@@ -91,15 +91,14 @@ class KeptResultsTest {
         long ofSeventyTicks = gateway.stores.getFirst().fileBytes();
         gateway.run(START + 1, START + 30);
         assertThat(gateway.stores.getFirst().fileBytes()).isLessThan(ofSeventyTicks * 6 / 5);
-    gateway.restart(0, 1);
+        gateway.restart(0, 1);
 
-    Client resumed = gateway.feed("sparse", START - 30);
+        Client resumed = gateway.feed("sparse", START - 30);
         gateway.pass(900);
 
         assertThat(resumed.events).hasSize(61);
         assertThat(resumed.statuses()).doesNotContain("i");
         assertThat(gateway.stores).allMatch(store -> store.problems().isEmpty());
-        
     }
 
     @Test

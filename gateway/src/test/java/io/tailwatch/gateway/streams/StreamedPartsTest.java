@@ -1,5 +1,10 @@
 package io.tailwatch.gateway.streams;
 
+import static io.tailwatch.gateway.streams.SteppedGateway.MAP;
+import static io.tailwatch.gateway.streams.SteppedGateway.REGIONS;
+import static io.tailwatch.gateway.streams.SteppedGateway.START;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tailwatch.gateway.streams.SteppedGateway.Client;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.map.RegionView;
@@ -9,10 +14,6 @@ import io.tailwatch.region.results.ResultSpace;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static io.tailwatch.gateway.streams.SteppedGateway.MAP;
-import static io.tailwatch.gateway.streams.SteppedGateway.REGIONS;
-import static io.tailwatch.gateway.streams.SteppedGateway.START;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Region 2 gives out its results a few at a time. Query 2 is its first. */
 class StreamedPartsTest {
@@ -68,7 +69,8 @@ class StreamedPartsTest {
         gateway.pass(5);
 
         assertThat(feed.statuses()).isEqualTo("e".repeat(OWN) + "n");
-        assertThat(feed.events.getFirst().results().subList(0, OWN)).hasToString(results.subList(0, OWN).toString());
+        assertThat(feed.events.getFirst().results().subList(0, OWN))
+                .hasToString(results.subList(0, OWN).toString());
         assertThat(gateway.requestBytes - firstRequests).isLessThan(firstRequests / 10);
     }
 

@@ -161,8 +161,9 @@ final class Archive {
         part.results = new PackedResults(copy);
         enter(part);
         noteShortage();
-        while (fileBytes > mostFileBytes || inFiles.size() > MOST_IN_FILES
-            || (fileBytes > space.spareFileBytes() && isSpare(inFiles.getFirst()))) {
+        while (fileBytes > mostFileBytes
+                || inFiles.size() > MOST_IN_FILES
+                || (fileBytes > space.spareFileBytes() && isSpare(inFiles.getFirst()))) {
             drop(inFiles.getFirst());
         }
     }

@@ -14,7 +14,7 @@ import java.util.function.LongUnaryOperator;
  */
 public record ResultSpace(long heapBytes, Scratch scratch, LongUnaryOperator fileBytes) {
     /** The parts of so many searches stay on the heap whatever their size: three ticks of the region's own, and three of copies. */
-public static final int ALWAYS_KEPT = 6;
+    public static final int ALWAYS_KEPT = 6;
 
     public static final long HEAP_BYTES = 16L << 20;
     public static final ResultSpace HEAP_ONLY = new ResultSpace(HEAP_BYTES, Scratch.NONE, _ -> 0);
