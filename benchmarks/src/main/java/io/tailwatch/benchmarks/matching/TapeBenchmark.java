@@ -71,7 +71,7 @@ public final class TapeBenchmark implements Callable<Integer> {
         TapePlayer player = new TapePlayer(tape, engine, roads.plane(), threads);
         List<Times> all = new ArrayList<>();
         for (int tick = tape.ticks()[0]; tick <= tape.ticks()[1]; tick++) {
-            all.add(player.play(tick));
+            all.add(all.size() < WARM_UP_TICKS ? player.play(tick) : playSteady(player, tick));
             print("tick " + tick, List.of(all.getLast()));
         }
         List<Times> steady = all.subList(Math.min(WARM_UP_TICKS, all.size() - 1), all.size());
@@ -81,6 +81,11 @@ public final class TapeBenchmark implements Callable<Integer> {
                 steady.stream().mapToLong(Times::total).max().orElseThrow() / 1e6 / millis(steady, Times::total),
                 player.compared());
         return 0;
+    }
+
+    /** A frame by which a profile can leave out the first ticks. */
+    private static Times playSteady(TapePlayer player, int tick) throws IOException {
+        return player.play(tick);
     }
 
     private static void print(String label, List<Times> some) {

@@ -1,16 +1,17 @@
 package io.tailwatch.engine.prediction;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
-/** Pairs whose terms are to be read together. They belong to one forecast after another, its owners. */
+/** Paths that are to be read together. They belong to one forecast of a batch after another, their owners. */
 final class Listing {
-    /** Stands in for a pair whose path has been removed. */
-    static final int STRUCK = -1;
+    int[] slots = {};
 
-    int[] pairs = {};
+    /** Of sleepers, each one's number among its owner's. */
+    int[] numbers = {};
+
     int size;
 
-    private final Forecast[] owners = new Forecast[Predictor.MOST_TOGETHER];
     private final int[] starts = new int[Predictor.MOST_TOGETHER + 1];
     private int ownerCount;
 
@@ -19,25 +20,26 @@ final class Listing {
         ownerCount = 0;
     }
 
-    /** Makes room for this many more pairs, and for one to be written past them. */
+    /** Makes room for this many more paths. */
     void reserve(int count) {
-        if (size + count >= pairs.length) {
-            pairs = IntArrays.grow(pairs, size + count + 1);
+        if (size + count > slots.length) {
+            slots = IntArrays.grow(slots, size + count);
+            numbers = Arrays.copyOf(numbers, slots.length);
         }
     }
 
-    /** Says whose the pairs added since the last call are. */
-    void close(Forecast owner) {
-        owners[ownerCount++] = owner;
-        starts[ownerCount] = size;
+    void add(int slot) {
+        reserve(1);
+        slots[size++] = slot;
+    }
+
+    /** Gives the paths added since the last call to the next owner. */
+    void close() {
+        starts[++ownerCount] = size;
     }
 
     int ownerCount() {
         return ownerCount;
-    }
-
-    Forecast owner(int number) {
-        return owners[number];
     }
 
     int start(int owner) {

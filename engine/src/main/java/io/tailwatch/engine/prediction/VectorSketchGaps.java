@@ -1,50 +1,66 @@
 package io.tailwatch.engine.prediction;
 
 import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
+import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 
+/**
+ * No vector is carried round a loop or returned by a helper. The compiler may lose the class of one that is, and then boxes every
+ * vector here, for the life of the process.
+ */
 final class VectorSketchGaps implements SketchGaps {
-    private static final VectorSpecies<Short> BLOCKS = ShortVector.SPECIES_128;
+    private static final VectorSpecies<Short> SHORTS =
+            ShortVector.SPECIES_PREFERRED.length() > 32 ? ShortVector.SPECIES_512 : ShortVector.SPECIES_PREFERRED;
+
+    /** Swaps the halves of each lane of a sketch. */
+    private static final VectorShuffle<Integer> SWAP = VectorShuffle.fromOp(SHORTS.withLanes(int.class), i -> i ^ 2);
+
+    private static final VectorSpecies<Integer> HALF = IntVector.SPECIES_128;
 
     @Override
-    public int sum(short[] rider, short[] paths, int at, int blocks) {
+    public int sum(short[] rider, int riderAt, short[] paths, int at, short[] lanes) {
         int sum = 0;
-        for (int block = 0; block < blocks; block += BLOCKS.length()) {
-            sum += sumEight(rider, block, paths, at + block, blocks);
+        for (int i = 0; i < Sketches.SIZE; i += 2 * SHORTS.length()) {
+            int j = i + SHORTS.length();
+            ShortVector a = ShortVector.fromArray(SHORTS, rider, riderAt + i)
+                    .sub(ShortVector.fromArray(SHORTS, paths, at + i))
+                    .abs();
+            ShortVector b = ShortVector.fromArray(SHORTS, rider, riderAt + j)
+                    .sub(ShortVector.fromArray(SHORTS, paths, at + j))
+                    .abs();
+            a = a.max(a.reinterpretAsInts().rearrange(SWAP).reinterpretAsShorts());
+            b = b.max(b.reinterpretAsInts().rearrange(SWAP).reinterpretAsShorts());
+            a = a.max(a.reinterpretAsLongs().lanewise(LSHR, 32).reinterpretAsShorts());
+            b = b.max(b.reinterpretAsLongs().lanewise(LSHR, 32).reinterpretAsShorts());
+            a = a.max(a.reinterpretAsInts().lanewise(LSHR, 16).reinterpretAsShorts());
+            b = b.max(b.reinterpretAsInts().lanewise(LSHR, 16).reinterpretAsShorts());
+            sum += a.max((short) 0)
+                    .and(ShortVector.fromArray(SHORTS, lanes, i))
+                    .add(b.max((short) 0).and(ShortVector.fromArray(SHORTS, lanes, j)))
+                    .reinterpretAsInts()
+                    .reduceLanes(VectorOperators.ADD);
         }
         return sum;
     }
 
-    /**
-     * Written out, as the compiler may lose the class of a vector that is carried round a loop. It then boxes every
-     * vector here, for the life of the process. For the same reason no helper returns one.
-     */
-    private static int sumEight(short[] rider, int from, short[] paths, int at, int step) {
-        ShortVector a = ShortVector.fromArray(BLOCKS, rider, from).sub(ShortVector.fromArray(BLOCKS, paths, at));
-        ShortVector b =
-                ShortVector.fromArray(BLOCKS, rider, from + step).sub(ShortVector.fromArray(BLOCKS, paths, at + step));
-        ShortVector c = ShortVector.fromArray(BLOCKS, rider, from + 2 * step)
-                .sub(ShortVector.fromArray(BLOCKS, paths, at + 2 * step));
-        ShortVector d = ShortVector.fromArray(BLOCKS, rider, from + 3 * step)
-                .sub(ShortVector.fromArray(BLOCKS, paths, at + 3 * step));
-        ShortVector e = ShortVector.fromArray(BLOCKS, rider, from + 4 * step)
-                .sub(ShortVector.fromArray(BLOCKS, paths, at + 4 * step));
-        ShortVector f = ShortVector.fromArray(BLOCKS, rider, from + 5 * step)
-                .sub(ShortVector.fromArray(BLOCKS, paths, at + 5 * step));
-        ShortVector g = ShortVector.fromArray(BLOCKS, rider, from + 6 * step)
-                .sub(ShortVector.fromArray(BLOCKS, paths, at + 6 * step));
-        ShortVector h = ShortVector.fromArray(BLOCKS, rider, from + 7 * step)
-                .sub(ShortVector.fromArray(BLOCKS, paths, at + 7 * step));
-        ShortVector highest = a.max(b).max(c.max(d)).max(e.max(f).max(g.max(h)));
-        ShortVector lowest = a.min(b).min(c.min(d)).min(e.min(f).min(g.min(h)));
-        IntVector twos = highest.max(lowest.max((short) -Short.MAX_VALUE).neg())
-                .and(ShortVector.fromArray(BLOCKS, rider, from + LANDMARKS * step))
-                .reinterpretAsInts();
-        return twos.and(0xFFFF).add(twos.lanewise(LSHR, 16)).reduceLanes(VectorOperators.ADD);
+    @Override
+    public void add(int[] readings, int firstPoint, int count, short sign, short[] sums, int at, int step) {
+        for (int point = 0; point < count; point++) {
+            int from = (firstPoint + point) * LANDMARKS;
+            IntVector high = IntVector.fromArray(HALF, readings, from + HALF.length());
+            IntVector.fromArray(HALF, readings, from)
+                    .and(0xFFFF)
+                    .or(high.lanewise(LSHL, 16))
+                    .reinterpretAsShorts()
+                    .mul(sign)
+                    .add(ShortVector.fromArray(ShortVector.SPECIES_128, sums, at + point * step))
+                    .intoArray(sums, at + point * step);
+        }
     }
 }

@@ -10,11 +10,12 @@ import io.tailwatch.engine.store.PathStore;
 /** Predicts each slot's CPU time a tick from what the watches' forecasts say will come due. */
 final class Costs {
     // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
-    private static final float PATH = 50;
+    private static final float PATH = 65;
     private static final float PATH_IN_FOREST = 200;
-    private static final float WATCH = 2500;
+    private static final float WATCH = 1000;
     private static final float PAIR = 120;
-    private static final float EXAMINED = 90;
+    private static final float DUE = 30;
+    private static final float EXAMINED = 25;
 
     /** Reading a probe and its rider's window, and writing the reply. */
     private static final float PROBE = 2500;
@@ -54,7 +55,9 @@ final class Costs {
         Forecast forecast = tracker.forecast;
         ForestCursor cursor = tracker.cursor;
         int count = cursor == null ? forecast.pairCount() : cursor.keptCount();
-        float upkeep = cursor == null ? WATCH + EXAMINED * forecast.examined() / horizon.period() : cursor.nanos();
+        float upkeep = cursor == null
+                ? WATCH + DUE * forecast.due() + EXAMINED * forecast.examined() / horizon.period()
+                : cursor.nanos();
         float each = PAIR;
         if (tracker.rider.slot() != Engine.ABSENT) {
             costs[tracker.rider.slot()] += upkeep;

@@ -12,6 +12,15 @@ public final class Prefetch {
     @SuppressWarnings("UnusedVariable")
     private long sum;
 
+    /** Reads from every cache line of the first so many words, or of all if there are fewer. */
+    public static long touch(long[] words, int count) {
+        long sum = 0;
+        for (int at = Math.min(count, words.length) - 1; at >= 0; at -= LONGS_PER_LINE) {
+            sum += words[at];
+        }
+        return sum;
+    }
+
     public void keep(long words) {
         sum += words;
     }

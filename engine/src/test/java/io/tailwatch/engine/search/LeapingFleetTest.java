@@ -63,7 +63,7 @@ class LeapingFleetTest {
     /** Every rider has hundreds of neighbours that score nearly the same, and half of the watches are probes. */
     @Test
     void ridersInTrainsKeepNoMoreThanTheirShareAndAreExact() throws IllegalAccessException {
-        long share = 1 << 19;
+        long share = 1 << 18;
         List<List<Matches>> answers = new ArrayList<>();
         long least = heapOfTrains(0, answers);
         assertThat(heapOfTrains(Long.MAX_VALUE, answers) - least).isGreaterThan(8 * share);
