@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A region's side of reading paths. Every reader asks a shard's leader first: it learns of a seal before the others,
- * and the work that a tick's readers share is then done on one replica only.
+ * and the work that a tick's readers share is then done on one replica only. Once the tick has closed, a replica that is
+ * quiet is not waited for.
  */
 final class PathReader {
     private static final Duration TIMEOUT = PathService.LONGEST_HOLD.multipliedBy(4);
@@ -119,16 +120,19 @@ final class PathReader {
                 return Shards.NOBODY;
             }
             int leader = shards.leader(group);
-            if (leader != Shards.NOBODY && !declined.contains(leader)) {
-                return asked.add(leader) ? leader : Shards.NOBODY;
+            if (leader != Shards.NOBODY && !declined.contains(leader) && asked.add(leader)) {
+                return leader;
             }
-            if (asked.stream().anyMatch(shards.liveness()::isUp)) {
+            if (asked.stream().anyMatch(this::isWorthWaitingFor)) {
                 return Shards.NOBODY;
             }
             for (int replica : shards.replicas(group)) {
                 if (!declined.contains(replica) && asked.add(replica)) {
                     return replica;
                 }
+            }
+            if (asked.stream().anyMatch(shards.liveness()::isUp)) {
+                return Shards.NOBODY;
             }
             if ((!waits || exportsFromLostGeneration())
                     && absence.isAbsent(group)
@@ -143,6 +147,11 @@ final class PathReader {
                 return choose(false);
             }
             return Shards.NOBODY;
+        }
+
+        private boolean isWorthWaitingFor(int server) {
+            return shards.liveness().isUp(server)
+                    && !(shards.liveness().isQuiet(server) && question.tick() <= shards.clock().closed());
         }
 
         /** On a network thread, so that an answer reaches its reader without waking the loop. */

@@ -157,4 +157,7 @@ public interface PositionLog {
 
     /** CPU nanoseconds that this server has spent answering {@link #readPaths}. */
     long readCpuNanos();
+
+    /** This server's searches of the tick have ended, so that work for later ticks may have its cores. */
+    default void searched(long tick) {}
 }

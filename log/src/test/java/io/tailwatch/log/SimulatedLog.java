@@ -80,6 +80,10 @@ final class SimulatedLog {
     }
 
     SimulatedLog(long seed, int serverCount, int shards, Schedule schedule, long heapBytes) {
+        this(seed, serverCount, shards, schedule, heapBytes, 6);
+    }
+
+    SimulatedLog(long seed, int serverCount, int shards, Schedule schedule, long heapBytes, int window) {
         time = new SimulatedTime(seed, Instant.ofEpochMilli(FIRST_TICK * schedule.tickMillis()));
         platform = withHeap(time, heapBytes);
         world = time.newLoop("world");
@@ -87,7 +91,7 @@ final class SimulatedLog {
         List<Member> members = IntStream.range(0, serverCount)
                 .mapToObj(id -> new Member(id, "host", 0, 0))
                 .toList();
-        config = new ClusterConfig(ClusterConfig.FORMAT, "test", members, shards, 6, schedule, "cost");
+        config = new ClusterConfig(ClusterConfig.FORMAT, "test", members, shards, window, schedule, "cost");
         leaders = IntStream.range(0, shards).map(shard -> shard % serverCount).toArray();
         members.forEach(member -> servers.add(new Server(member.id())));
         servers.forEach(server -> server.log.start());
@@ -126,6 +130,10 @@ final class SimulatedLog {
                 leaders[shard] = leaders[shard] == server ? (server + 1) % servers.size() : leaders[shard];
             }
         });
+    }
+
+    void elect(int shard, int server) {
+        leaders[shard] = server;
     }
 
     /** Its clock and its sockets stand still, as in a collector's pause. */
@@ -301,6 +309,13 @@ final class SimulatedLog {
         @Override
         public boolean isUp(int server) {
             return !down && !servers.get(server).down;
+        }
+
+        @Override
+        public boolean isQuiet(int server) {
+            long now = time.wall().millis();
+            Server other = servers.get(server);
+            return !isUp(server) || (now < other.stalledUntil && now - other.stalledFrom > 150);
         }
 
         @Override

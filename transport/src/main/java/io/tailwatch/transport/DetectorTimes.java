@@ -5,6 +5,9 @@ final class DetectorTimes {
     static final long MILLI = 1_000_000;
     static final long STEP = 25 * MILLI;
 
+    /** Longer than any gap between a healthy peer's beats. */
+    static final long QUIET = 140 * MILLI;
+
     /** A peer that is silent for this long is suspected. It leaves time to move its region within the tick. */
     static final long SILENCE = 350 * MILLI;
 

@@ -18,6 +18,7 @@ final class PeerWatch {
     final int id;
     volatile Verdict verdict = Verdict.SUSPECTED;
     volatile boolean ended;
+    volatile boolean quiet;
     volatile boolean standsAside;
     volatile OptionalInt bridge = OptionalInt.empty();
     SelfReport report = SelfReport.NONE;

@@ -1,5 +1,7 @@
 package io.tailwatch.benchmarks.rig;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.Window;
@@ -145,9 +147,9 @@ public final class ShardSet {
     }
 
     private List<byte[]> answerTogether(int shard, List<byte[]> requests) {
-        serveNanos.add(Cpu.nanos(() -> servers[shard].expect(requests)));
-        List<byte[]> answers =
-                requests.stream().map(request -> answer(shard, request)).toList();
+        List<byte[]> answers = new ArrayList<>();
+        serveNanos.add(Cpu.nanos(() -> requests.stream().map(servers[shard].expect(requests)).forEach(answers::add)));
+        Stream.concat(requests.stream(), answers.stream()).forEach(message -> bytes.add(message.length));
         servers[shard].rest(tables[shard].sealed());
         return answers;
     }

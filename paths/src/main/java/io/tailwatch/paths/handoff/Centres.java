@@ -1,5 +1,6 @@
 package io.tailwatch.paths.handoff;
 
+import org.jspecify.annotations.Nullable;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.map.PathKeys;
@@ -12,6 +13,7 @@ import java.util.function.LongFunction;
 /**
  * Works out the curve keys of a shard's paths. It keeps each path's mean place in every period of the key ticks, so the
  * next epoch's keys need only one more period. A period's points lie on one or two edges, and are located together while those are in the cache.
+ * Thread-safe.
  */
 final class Centres {
     private static final int SLOTS_PER_TASK = 8 * SealedTicks.BATCH;
@@ -22,7 +24,10 @@ final class Centres {
     private final int period;
 
     /** The last tick that has been added. */
-    private long lastTick = Long.MIN_VALUE;
+    private volatile long lastTick = Long.MIN_VALUE;
+
+    /** How many of the periods that end with that tick have their means. */
+    private volatile int periods;
 
     /** By slot, its point in that tick. This and its means mean nothing if it was not live then. */
     private long[] latest = {};
@@ -45,31 +50,73 @@ final class Centres {
      * @param tick the last key tick
      * @param starting the slots whose trips start in a tick
      */
-    int[] keys(SealedTicks ticks, int[] live, long tick, LongFunction<int[]> starting) {
+    synchronized int[] keys(SealedTicks ticks, int[] live, long tick, LongFunction<int[]> starting) {
         int[] keyBySlot = new int[ticks.slotLimit()];
-        if (means.length == 0) {
-            return keyBySlot;
+        if (means.length > 0) {
+            boolean leadsOn = leadsOn(ticks, tick) && periods + 1 >= means.length;
+            add(ticks, live, tick, leadsOn ? starting : null, leadsOn ? 1 : means.length, keyBySlot);
         }
-        makeRoom(ticks.slotLimit());
-        // A slot is sure to keep its vehicle only while its positions are open.
-        boolean leadsOn = lastTick == tick - period && ticks.reachesBackTo(lastTick - window.size() + 1);
-        for (long next = tick - period + 1; leadsOn && next <= tick; next++) {
-            startTrips(ticks.column(next), starting.apply(next));
-        }
-        lastTick = Long.MIN_VALUE;
-        long firstTick = tick + 1 - (leadsOn ? period : window.keyTicks());
-        workers.inBatches(live.length, SLOTS_PER_TASK, (from, to) -> {
-            Batch batch = new Batch(ticks, live, Math.min(SealedTicks.BATCH, to - from));
-            for (int first = from; first < to; first += SealedTicks.BATCH) {
-                batch.begin(first, Math.min(SealedTicks.BATCH, to - first), leadsOn, firstTick, tick);
-                for (long start = firstTick; start <= tick; start += period) {
-                    batch.addPeriod(start);
-                }
-                batch.end(keyBySlot);
-            }
-        });
-        lastTick = tick;
         return keyBySlot;
+    }
+
+    /** Whether the keys of that last key tick need only its period. It never waits. */
+    boolean reach(long tick) {
+        long last = lastTick;
+        return (last == tick - period && periods + 1 >= means.length) || (last == tick && periods == means.length);
+    }
+
+    /** Takes in only the period that ends with the tick. Done for every period, that spreads the cost of starting over a window. */
+    synchronized void gather(SealedTicks ticks, int[] live, long tick, LongFunction<int[]> starting) {
+        if (lastTick < tick) {
+            add(ticks, live, tick, leadsOn(ticks, tick) ? starting : null, 1, new int[ticks.slotLimit()]);
+        }
+    }
+
+    /** Gives back the memory of a replica that has stopped keying. */
+    void dropIfBefore(long tick) {
+        if (periods > 0 && lastTick < tick) {
+            drop();
+        }
+    }
+
+    private synchronized void drop() {
+        periods = 0;
+        lastTick = Long.MIN_VALUE;
+        latest = new long[0];
+        Arrays.fill(means, latest);
+    }
+
+    /** A slot is sure to keep its vehicle only while its positions are open. */
+    private boolean leadsOn(SealedTicks ticks, long tick) {
+        return lastTick == tick - period && ticks.reachesBackTo(lastTick - window.size() + 1);
+    }
+
+    /** Adds the periods that end with the tick. Without the trips that are {@code starting}, it forgets those before. */
+    private void add(
+            SealedTicks ticks, int[] live, long tick, @Nullable LongFunction<int[]> starting, int count, int[] keyBySlot) {
+        makeRoom(ticks.slotLimit());
+        periods = starting == null ? 0 : periods;
+        long firstTick = tick + 1 - (long) count * period;
+        try {
+            for (long next = firstTick; starting != null && next <= tick; next++) {
+                startTrips(ticks.column(next), starting.apply(next));
+            }
+            workers.inBatches(live.length, SLOTS_PER_TASK, (from, to) -> {
+                Batch batch = new Batch(ticks, live, Math.min(SealedTicks.BATCH, to - from));
+                for (int first = from; first < to; first += SealedTicks.BATCH) {
+                    batch.begin(first, Math.min(SealedTicks.BATCH, to - first), starting != null, firstTick, tick);
+                    for (long start = firstTick; start <= tick; start += period) {
+                        batch.addPeriod(start);
+                    }
+                    batch.end(keyBySlot);
+                }
+            });
+        } catch (RuntimeException halfDone) {
+            drop();
+            throw halfDone;
+        }
+        periods = Math.min(means.length, periods + count);
+        lastTick = tick;
     }
 
     /** A trip's first position fills all of the window before it. */

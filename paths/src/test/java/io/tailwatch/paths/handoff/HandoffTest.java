@@ -52,15 +52,18 @@ class HandoffTest {
             RegionMap map = RegionMap.even(0, SERVERS);
             for (int step = 0; step < 6 * world.window.size() + 30; step++) {
                 long tick = world.step();
+                world.passKeys(tick);
                 int loads = world.random.nextInt(1, 4);
                 for (int load = 0; load < loads; load++) {
                     map = world.random.nextInt(5) == 0 ? world.newMap(map, tick) : map;
                     RegionView want = new RegionView(tick, world.window.epochOf(tick + world.random.nextInt(2)), map);
                     for (int shard = 0; shard < SHARDS && load == 0; shard++) {
                         int asked = shard;
-                        world.servers[shard][0].expect(regions.stream()
+                        List<byte[]> requests = regions.stream()
                                 .map(region -> region.roster.request(asked, want))
-                                .toList());
+                                .toList();
+                        assertThat(requests.parallelStream().map(world.servers[shard][0].expect(requests)).toList())
+                                .containsExactlyElementsOf(requests.stream().map(world.servers[shard][1]::answer).toList());
                     }
                     regions.forEach(region -> region.loadAndCheck(want));
                 }
@@ -126,6 +129,43 @@ class HandoffTest {
         }
         assertThat(roster.pathCount()).isEqualTo(500);
         assertThat(keyings).hasValue(0);
+    }
+
+    @Test
+    void aReplicaThatLearnsForAWindowKeysCheaplyAndAlike() {
+        for (int seed = 0; seed < 10; seed++) {
+            World world = new World(new Window(60), seed);
+            PathServer learner = new PathServer(world.tables[0][1], world.window, world.plane);
+            int adopted = 0;
+            for (int step = 0; step < 200; step++) {
+                long tick = world.step();
+                long epoch = world.window.newestKeyedEpoch(tick);
+                if (step < 70 || tick != world.window.lastKeyTick(epoch)) {
+                    continue;
+                }
+                byte[] keys = world.servers[0][0].keys(epoch);
+                if (!learner.keysCheaply(epoch)) {
+                    learner.adoptKeys(epoch, keys);
+                    learner.learnToKey(epoch);
+                    adopted++;
+                }
+                assertThat(learner.keys(epoch)).isEqualTo(keys);
+            }
+            assertThat(adopted).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void keysOfOtherVehiclesAreNotAdopted() {
+        Window window = new Window(60);
+        List<PathServer> replicas = LongStream.of(1, 2).mapToObj(vehicle -> {
+            PositionTable table = new PositionTable(window);
+            table.store(0, new long[] {vehicle}, new long[] {Point.of(1, 7)}, 1, new byte[1]);
+            table.seal(3);
+            return new PathServer(table, window, new Samples.Grid(1 << 10));
+        }).toList();
+        replicas.get(1).adoptKeys(8, replicas.get(0).keys(8));
+        assertThat(replicas.get(1).hasKeys(8)).isFalse();
     }
 
     @Test
@@ -277,6 +317,22 @@ class HandoffTest {
                 }
             }
             return tick;
+        }
+
+        /** At random, so that a replica's own centres are whole, in part or broken off when it next keys. */
+        void passKeys(long at) {
+            long epoch = window.newestKeyedEpoch(at);
+            for (int shard = 0; shard < SHARDS && window.lag() > 0 && at == window.lastKeyTick(epoch); shard++) {
+                int from = random.nextInt(4) == 0 ? 1 : 0;
+                PathServer taker = servers[shard][1 - from];
+                if (random.nextInt(5) > 0) {
+                    taker.adoptKeys(epoch, servers[shard][from].keys(epoch));
+                    assertThat(taker.hasKeys(epoch)).isTrue();
+                    if (random.nextInt(8) > 0) {
+                        taker.learnToKey(epoch);
+                    }
+                }
+            }
         }
 
         int shardOf(long vehicle) {

@@ -64,6 +64,7 @@ final class TickMeter {
     /** Before the region plans, so that a new map is known by the next pause. For the same worker. */
     void report(Region region, Timeline times) {
         RegionView held = Objects.requireNonNull(region.held());
+        parts.log().searched(held.tick());
         // A region that skips ticks needs a better map more than any.
         boolean skipped =
                 counted.refersTo(region) && held.tick() > recent().getLast().tick() + 1;
