@@ -13,6 +13,9 @@ final class CoreWait {
 
     private static final double FADE_MILLIS = 300;
 
+    /** A longer one is a stall, and a single stall says little of the cores. */
+    private static final double LONGEST_SAMPLE_MILLIS = 150;
+
     /** The kernel counts a process's time in steps of 10 ms, which says nothing of less work than this. */
     private static final double LEAST_CORES_WANTED = 0.25;
 
@@ -41,7 +44,7 @@ final class CoreWait {
         long gotBefore = gotNanos;
         skip();
         double most = Math.min(platform.width(Priority.MATCHING), MOST_CORES_WANTED);
-        double weight = Waits.weight(elapsedMillis, FADE_MILLIS);
+        double weight = Waits.weight(Math.min(elapsedMillis, LONGEST_SAMPLE_MILLIS), FADE_MILLIS);
         coresWanted +=
                 weight * (Math.min(most, (double) (wantedNanos - wantedBefore) / 1e6 / elapsedMillis) - coresWanted);
         coresGot += weight * ((double) (gotNanos - gotBefore) / 1e6 / elapsedMillis - coresGot);

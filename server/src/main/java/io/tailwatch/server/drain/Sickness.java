@@ -47,6 +47,9 @@ final class Sickness {
         } else if (now - lastSeenAt >= waitMillis) {
             cause = Cause.NONE;
         }
+        if (cause == Cause.SLOW_LEADS && now - fullAt >= FULL_DISK_MILLIS) {
+            return new Drain(cause, Set.of(Work.LEADS));
+        }
         Set<Work> work = EnumSet.noneOf(Work.class);
         long lasted = lastSeenAt - firstSeenAt;
         if (cause != Cause.NONE) {

@@ -20,21 +20,15 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
-/** Tells this server's {@link TickTrace} with its heartbeats, and makes each tick's {@link CriticalPath} of all servers' traces. */
+/** Tells this server's trace, and makes each tick's {@link CriticalPath} of all servers' traces. */
 public final class CriticalPaths {
-    private static final String SUBJECT = "trace";
     private static final int KEPT_TICKS = 60;
 
     /** A mention takes up to half of this to reach every server. */
     private static final long NEWS_MILLIS = 1_000;
 
-    /** Each tick is told with the next ones too, as a server may hear only the newest of several mentions. */
-    private static final int TOLD_TICKS = 3;
-
-    private static final long NEVER = Short.MIN_VALUE;
-
     private final int self;
-    private final TickTrace trace;
+    private final TraceNews news;
     private final Liveness liveness;
     private final Schedule schedule;
     private final LongFunction<Set<Integer>> regionsAt;
@@ -48,15 +42,13 @@ public final class CriticalPaths {
 
     public CriticalPaths(
             int self,
-            TickTrace trace,
-            Liveness liveness,
-            Schedule schedule,
+            TraceNews news,
             LongFunction<Set<Integer>> regionsAt,
             MeterRegistry registry) {
         this.self = self;
-        this.trace = trace;
-        this.liveness = liveness;
-        this.schedule = schedule;
+        this.news = news;
+        liveness = news.liveness();
+        schedule = news.schedule();
         this.regionsAt = regionsAt;
         this.registry = registry;
     }
@@ -77,48 +69,15 @@ public final class CriticalPaths {
         if (!liveness.hasMajority()) {
             return;
         }
-        long now = liveness.nowMillis();
-        tell(schedule.lastClosedAt(now) - 1);
+        news.tell();
         for (Member member : liveness.members()) {
-            liveness.announced(member.id(), SUBJECT).ifPresent(told -> hear(member.id(), told));
+            news.toldBy(member.id()).tailMap(settled, false).forEach((tick, ends) -> heard.computeIfAbsent(tick, _ -> new TreeMap<>()).put(member.id(), ends));
         }
         // A tick's deadline is the next one's close, and each server tells of it within a tick more.
-        settled = schedule.lastClosedAt(now - NEWS_MILLIS) - 2;
+        settled = schedule.lastClosedAt(liveness.nowMillis() - NEWS_MILLIS) - 2;
         Map<Long, Map<Integer, Map<Step, Long>>> due = heard.headMap(settled, true);
         due.forEach((tick, ends) -> keep(CriticalPath.of(tick, schedule, ends, regionsAt.apply(tick))));
         due.clear();
-    }
-
-    private void tell(long newest) {
-        var out = new ByteWriter(128);
-        long now = liveness.nowMillis();
-        for (long tick = newest - TOLD_TICKS + 1; tick <= newest; tick++) {
-            Map<Step, Long> ends = trace.millisSinceEnds(tick);
-            if (!ends.isEmpty()) {
-                out.signed(tick);
-                for (Step step : Step.values()) {
-                    Long ago = ends.get(step);
-                    out.signed(ago == null ? NEVER : now - ago - schedule.closeMillis(tick));
-                }
-            }
-        }
-        if (out.size() > 0) {
-            liveness.mention(SUBJECT, out.toArray());
-        }
-    }
-
-    private void hear(int server, byte[] told) {
-        for (var in = new ByteReader(told); in.hasMore(); ) {
-            long tick = in.signed();
-            Map<Step, Long> ends = new EnumMap<>(Step.class);
-            for (Step step : Step.values()) {
-                ends.put(step, in.signed());
-            }
-            ends.values().removeIf(end -> end == NEVER);
-            if (tick > settled) {
-                heard.computeIfAbsent(tick, _ -> new TreeMap<>()).put(server, ends);
-            }
-        }
     }
 
     /** Each server counts only what is charged to itself, so the metrics add up over the cluster and name the server. */

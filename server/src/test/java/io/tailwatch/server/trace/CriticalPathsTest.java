@@ -73,7 +73,7 @@ class CriticalPathsTest {
         }
     }
 
-    private final class Server implements Liveness {
+    private final class Server {
         final int id;
         final TickTrace trace = new TickTrace(time::nanos);
         final SimpleMeterRegistry registry = new SimpleMeterRegistry();
@@ -81,43 +81,8 @@ class CriticalPathsTest {
 
         Server(int id) {
             this.id = id;
-            paths = new CriticalPaths(id, trace, this, Schedule.WALL, _ -> Set.of(0, 1, 2), registry);
+            paths = new CriticalPaths(id, new TraceNews(trace, new HealthyView(id, 3, time, told), Schedule.WALL), _ -> Set.of(0, 1, 2), registry);
             world.after(Duration.ofMillis(330L * id), () -> paths.start(world));
-        }
-
-        @Override
-        public List<Member> members() {
-            return servers.stream()
-                    .map(server -> new Member(server.id, "host", 0, 0))
-                    .toList();
-        }
-
-        @Override
-        public void setMembers(long version, List<Member> members) {}
-
-        @Override
-        public boolean hasMajority() {
-            return true;
-        }
-
-        @Override
-        public boolean isUp(int server) {
-            return true;
-        }
-
-        @Override
-        public long nowMillis() {
-            return time.wall().millis();
-        }
-
-        @Override
-        public void announce(String subject, byte[] value) {
-            told.put(id, value);
-        }
-
-        @Override
-        public Optional<byte[]> announced(int server, String subject) {
-            return Optional.ofNullable(told.get(server));
         }
     }
 }

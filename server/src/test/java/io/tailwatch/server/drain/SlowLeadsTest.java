@@ -1,0 +1,69 @@
+package io.tailwatch.server.drain;
+
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import java.util.function.IntBinaryOperator;
+import java.util.HashMap;
+import java.util.Map;
+import java.time.Instant;
+import java.time.Duration;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.server.trace.TraceNews;
+import io.tailwatch.server.trace.HealthyView;
+import io.tailwatch.runtime.TickTrace.Step;
+import io.tailwatch.runtime.TickTrace;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.model.Schedule;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SlowLeadsTest {
+    private static final int SERVERS = 5;
+    private static final int HEALTHY_TICKS = 40;
+
+    private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(Schedule.WALL.closeMillis(0)));
+    private final Loop world = time.newLoop("world");
+
+    @Test
+    void aServerThatIsFarLaterThanTheOthersKnowsItInItsThirdTick() {
+        assertThat(firstVerdicts((server, _) -> server == 2 ? 200 : 60)).isEqualTo(Map.of(2, 2L));
+    }
+
+    @Test
+    void noneIsSlowWhenAllBecomeSoAtOnce() {
+        assertThat(firstVerdicts((server, _) -> 400 + 50 * server)).isEmpty();
+    }
+
+    @Test
+    void stallsInTwoTicksOfThreeMoveNothing() {
+        assertThat(firstVerdicts((server, tick) -> server == 2 && tick % 3 > 0 ? 550 : 60)).isEmpty();
+    }
+
+    @Test
+    void aLagThatCostsLessThanAnElectionMovesNothing() {
+        assertThat(firstVerdicts((server, _) -> server == 2 ? 105 : 10)).isEmpty();
+    }
+
+    /** By server, the first tick in which it found itself slow, when each serves each tick that many milliseconds after the close. */
+    private Map<Integer, Long> firstVerdicts(IntBinaryOperator served) {
+        Map<Integer, byte[]> told = new HashMap<>();
+        Map<Integer, Long> verdicts = new HashMap<>();
+        IntStream.range(0, SERVERS).forEach(server -> {
+            var trace = new TickTrace(time::nanos);
+            var news = new TraceNews(trace, new HealthyView(server, SERVERS, time, told), Schedule.WALL);
+            var leads = new SlowLeads(server, news);
+            world.after(Duration.ofMillis(240L * server), () -> world.every(Duration.ofSeconds(1), news::tell));
+            world.every(Duration.ofMillis(50), () -> {
+                if (leads.review()) {
+                    verdicts.putIfAbsent(server, Schedule.WALL.lastClosedAt(time.wall().millis()) - HEALTHY_TICKS);
+                }
+            });
+            IntStream.range(0, 2 * HEALTHY_TICKS).forEach(tick -> {
+                int millis = tick < HEALTHY_TICKS ? 60 : served.applyAsInt(server, tick - HEALTHY_TICKS);
+                world.after(Duration.ofMillis(1000L * tick + millis / 2), () -> trace.mark(Step.SEAL, tick));
+                world.after(Duration.ofMillis(1000L * tick + millis), () -> trace.mark(Step.SERVE, tick));
+            });
+        });
+        time.advance(Duration.ofSeconds(2 * HEALTHY_TICKS));
+        return verdicts;
+    }
+}
