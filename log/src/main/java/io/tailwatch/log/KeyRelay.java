@@ -1,13 +1,13 @@
 package io.tailwatch.log;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.List;
-import java.time.Duration;
-import io.tailwatch.transport.Topic;
-import io.tailwatch.transport.Drain;
-import io.tailwatch.paths.Window;
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.paths.Window;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Topic;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Gets a replica each epoch's keys from one that has them or keys cheaply, so that they are worked out once and any replica can serve.
@@ -21,10 +21,12 @@ record KeyRelay(LogParts parts, Window window) {
 
     /** Empty if no replica gives them. It never fails. */
     CompletableFuture<Optional<byte[]>> ask(int group, long epoch) {
-        byte[] question = PathQuestion.keys(Groups.shardOf(group), window, epoch).writeFor(group);
+        byte[] question =
+                PathQuestion.keys(Groups.shardOf(group), window, epoch).writeFor(group);
         CompletableFuture<Optional<byte[]>> keys = CompletableFuture.completedFuture(Optional.empty());
         for (int server : sources(group)) {
-            keys = keys.thenCompose(found -> found.isPresent() ? CompletableFuture.completedFuture(found) : ask(server, question));
+            keys = keys.thenCompose(
+                    found -> found.isPresent() ? CompletableFuture.completedFuture(found) : ask(server, question));
         }
         return keys;
     }

@@ -151,7 +151,8 @@ final class PathReader {
 
         private boolean isWorthWaitingFor(int server) {
             return shards.liveness().isUp(server)
-                    && !(shards.liveness().isQuiet(server) && question.tick() <= shards.clock().closed());
+                    && !(shards.liveness().isQuiet(server)
+                            && question.tick() <= shards.clock().closed());
         }
 
         /** On a network thread, so that an answer reaches its reader without waking the loop. */

@@ -3,6 +3,7 @@ package io.tailwatch.log;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
@@ -69,6 +70,9 @@ final class SimulatedLog {
     int calls;
     int entries;
     long entryBytes;
+
+    /** By tick, the bytes of all entries up to its seal. */
+    final Map<Long, Long> sealBytes = new TreeMap<>();
 
     private final Platform platform;
     private final int[] leaders;
@@ -240,6 +244,7 @@ final class SimulatedLog {
             pass(Place.PROPOSING);
             entries++;
             entryBytes += entry.length;
+            sealBytes.putIfAbsent(Entry.read(new ByteReader(entry)).sealThrough(), entryBytes);
             var reply = new CompletableFuture<byte[]>();
             if (!cut && !withoutQuorum.contains(group - 1)) {
                 world.after(commitTime, () -> {

@@ -51,7 +51,8 @@ public final class ThreadPlatform implements Platform {
 
     @Override
     public void forEach(Priority priority, int count, IntConsumer task) {
-        pool(priority).forEach(count, task);
+        // A region does one thing at a time, but a large read must not hold up a small one.
+        pool(priority).forEach(count, task, priority != Priority.MATCHING);
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,34 +77,52 @@ final class ThreadPool implements Executor {
         return wantedNanos;
     }
 
-    /** The caller takes tasks too, so this ends even when it is called from the pool and the pool is busy. */
-    void forEach(int count, IntConsumer task) {
+    /**
+     * The caller takes tasks too, so this ends even when it is called from the pool and the pool is busy.
+     *
+     * @param takesTurns whether the other threads let work that is queued go between two tasks
+     */
+    void forEach(int count, IntConsumer task, boolean takesTurns) {
         AtomicInteger next = new AtomicInteger();
         AtomicInteger unfinished = new AtomicInteger(count);
         AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
         CompletableFuture<Void> finished = new CompletableFuture<>();
-        Runnable drain = () -> {
-            for (int index = next.getAndIncrement(); index < count; index = next.getAndIncrement()) {
-                try {
-                    task.accept(index);
-                } catch (RuntimeException | Error thrown) {
-                    failure.compareAndSet(null, thrown);
-                }
-                if (unfinished.decrementAndGet() == 0) {
-                    finished.complete(null);
-                }
+        BooleanSupplier runOne = () -> {
+            int index = next.getAndIncrement();
+            if (index >= count) {
+                return false;
             }
+            try {
+                task.accept(index);
+            } catch (RuntimeException | Error thrown) {
+                failure.compareAndSet(null, thrown);
+            }
+            if (unfinished.decrementAndGet() == 0) {
+                finished.complete(null);
+            }
+            return true;
         };
         for (int helper = 1; helper < Math.min(count, size); helper++) {
-            execute(drain);
+            help(runOne, takesTurns);
         }
-        drain.run();
+        while (runOne.getAsBoolean()) {}
         if (count > 0) {
             finished.join();
         }
         if (failure.get() != null) {
             throw new CompletionException(failure.get());
         }
+    }
+
+    private void help(BooleanSupplier runOne, boolean takesTurns) {
+        execute(() -> {
+            while (runOne.getAsBoolean()) {
+                if (takesTurns && !pool.getQueue().isEmpty()) {
+                    help(runOne, true);
+                    return;
+                }
+            }
+        });
     }
 
     int size() {

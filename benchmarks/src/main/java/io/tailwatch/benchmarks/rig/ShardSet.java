@@ -1,7 +1,5 @@
 package io.tailwatch.benchmarks.rig;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.Window;
@@ -13,6 +11,7 @@ import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One replica of each shard, without network or disk. */
 public final class ShardSet {
@@ -148,7 +148,8 @@ public final class ShardSet {
 
     private List<byte[]> answerTogether(int shard, List<byte[]> requests) {
         List<byte[]> answers = new ArrayList<>();
-        serveNanos.add(Cpu.nanos(() -> requests.stream().map(servers[shard].expect(requests)).forEach(answers::add)));
+        serveNanos.add(Cpu.nanos(
+                () -> requests.stream().map(servers[shard].expect(requests)).forEach(answers::add)));
         Stream.concat(requests.stream(), answers.stream()).forEach(message -> bytes.add(message.length));
         servers[shard].rest(tables[shard].sealed());
         return answers;

@@ -1,6 +1,5 @@
 package io.tailwatch.paths.handoff;
 
-import org.jspecify.annotations.Nullable;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.map.PathKeys;
@@ -9,6 +8,7 @@ import io.tailwatch.paths.store.SealedTicks;
 import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out the curve keys of a shard's paths. It keeps each path's mean place in every period of the key ticks, so the
@@ -93,7 +93,12 @@ final class Centres {
 
     /** Adds the periods that end with the tick. Without the trips that are {@code starting}, it forgets those before. */
     private void add(
-            SealedTicks ticks, int[] live, long tick, @Nullable LongFunction<int[]> starting, int count, int[] keyBySlot) {
+            SealedTicks ticks,
+            int[] live,
+            long tick,
+            @Nullable LongFunction<int[]> starting,
+            int count,
+            int[] keyBySlot) {
         makeRoom(ticks.slotLimit());
         periods = starting == null ? 0 : periods;
         long firstTick = tick + 1 - (long) count * period;

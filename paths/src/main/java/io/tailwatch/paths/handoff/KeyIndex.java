@@ -1,18 +1,18 @@
 package io.tailwatch.paths.handoff;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.util.BitSet;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.tailwatch.paths.store.SealedTicks;
-import io.tailwatch.paths.map.Cut;
-import io.tailwatch.paths.handoff.Share.Ranges;
 import io.tailwatch.paths.RadixSort;
+import io.tailwatch.paths.handoff.Share.Ranges;
+import io.tailwatch.paths.map.Cut;
+import io.tailwatch.paths.store.SealedTicks;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's live paths at one tick in order of vehicle id, with their keys for one epoch. A region's paths are found by one pass

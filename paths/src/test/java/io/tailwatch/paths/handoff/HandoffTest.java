@@ -62,8 +62,12 @@ class HandoffTest {
                         List<byte[]> requests = regions.stream()
                                 .map(region -> region.roster.request(asked, want))
                                 .toList();
-                        assertThat(requests.parallelStream().map(world.servers[shard][0].expect(requests)).toList())
-                                .containsExactlyElementsOf(requests.stream().map(world.servers[shard][1]::answer).toList());
+                        assertThat(requests.parallelStream()
+                                        .map(world.servers[shard][0].expect(requests))
+                                        .toList())
+                                .containsExactlyElementsOf(requests.stream()
+                                        .map(world.servers[shard][1]::answer)
+                                        .toList());
                     }
                     regions.forEach(region -> region.loadAndCheck(want));
                 }
@@ -158,12 +162,14 @@ class HandoffTest {
     @Test
     void keysOfOtherVehiclesAreNotAdopted() {
         Window window = new Window(60);
-        List<PathServer> replicas = LongStream.of(1, 2).mapToObj(vehicle -> {
-            PositionTable table = new PositionTable(window);
-            table.store(0, new long[] {vehicle}, new long[] {Point.of(1, 7)}, 1, new byte[1]);
-            table.seal(3);
-            return new PathServer(table, window, new Samples.Grid(1 << 10));
-        }).toList();
+        List<PathServer> replicas = LongStream.of(1, 2)
+                .mapToObj(vehicle -> {
+                    PositionTable table = new PositionTable(window);
+                    table.store(0, new long[] {vehicle}, new long[] {Point.of(1, 7)}, 1, new byte[1]);
+                    table.seal(3);
+                    return new PathServer(table, window, new Samples.Grid(1 << 10));
+                })
+                .toList();
         replicas.get(1).adoptKeys(8, replicas.get(0).keys(8));
         assertThat(replicas.get(1).hasKeys(8)).isFalse();
     }

@@ -1,13 +1,13 @@
 package io.tailwatch.server.drain;
 
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.OptionalLong;
-import java.util.Map;
-import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Drain;
-import io.tailwatch.server.trace.TraceNews;
 import io.tailwatch.runtime.TickTrace.Step;
+import io.tailwatch.server.trace.TraceNews;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Member;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Whether regions keep waiting far longer for this server's shards than for any other's. It goes by the effect, so it finds causes
@@ -41,11 +41,15 @@ final class SlowLeads {
         }
         firstLedTick = Math.min(firstLedTick, newest);
         long first = newest - TICKS + 1;
-        long best = LongStream.rangeClosed(first, newest).map(tick -> servedAt(news.own(tick))).min().orElseThrow();
+        long best = LongStream.rangeClosed(first, newest)
+                .map(tick -> servedAt(news.own(tick)))
+                .min()
+                .orElseThrow();
         return newest - firstLedTick >= FIRST_TICKS
                 && best > LEAST_LAG_MILLIS
                 && othersHaveRoom()
-                && usualMillis(first).stream().anyMatch(usual -> best >= Math.max(SLOWER_BY * usual, usual + LEAST_LAG_MILLIS));
+                && usualMillis(first).stream()
+                        .anyMatch(usual -> best >= Math.max(SLOWER_BY * usual, usual + LEAST_LAG_MILLIS));
     }
 
     /** 0 for a server that led nothing. */
@@ -55,7 +59,8 @@ final class SlowLeads {
 
     /** One that has taken over leads is slower for that, and must not pass them on until few servers have them all. */
     private boolean othersHaveRoom() {
-        long out = others().filter(server -> !Drain.accepts(news.liveness(), server, Drain.Work.LEADS)).count();
+        long out = others().filter(server -> !Drain.accepts(news.liveness(), server, Drain.Work.LEADS))
+                .count();
         return out <= news.liveness().members().size() / 10;
     }
 

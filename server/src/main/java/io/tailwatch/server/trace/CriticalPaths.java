@@ -3,15 +3,11 @@ package io.tailwatch.server.trace;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.runtime.Loop;
-import io.tailwatch.runtime.TickTrace;
 import io.tailwatch.runtime.TickTrace.Step;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,11 +36,7 @@ public final class CriticalPaths {
     private long settled = -1;
     private volatile List<CriticalPath> recent = List.of();
 
-    public CriticalPaths(
-            int self,
-            TraceNews news,
-            LongFunction<Set<Integer>> regionsAt,
-            MeterRegistry registry) {
+    public CriticalPaths(int self, TraceNews news, LongFunction<Set<Integer>> regionsAt, MeterRegistry registry) {
         this.self = self;
         this.news = news;
         liveness = news.liveness();
@@ -71,7 +63,10 @@ public final class CriticalPaths {
         }
         news.tell();
         for (Member member : liveness.members()) {
-            news.toldBy(member.id()).tailMap(settled, false).forEach((tick, ends) -> heard.computeIfAbsent(tick, _ -> new TreeMap<>()).put(member.id(), ends));
+            news.toldBy(member.id())
+                    .tailMap(settled, false)
+                    .forEach((tick, ends) ->
+                            heard.computeIfAbsent(tick, _ -> new TreeMap<>()).put(member.id(), ends));
         }
         // A tick's deadline is the next one's close, and each server tells of it within a tick more.
         settled = schedule.lastClosedAt(liveness.nowMillis() - NEWS_MILLIS) - 2;

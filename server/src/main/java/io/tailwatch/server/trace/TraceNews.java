@@ -1,15 +1,15 @@
 package io.tailwatch.server.trace;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.runtime.TickTrace;
+import io.tailwatch.runtime.TickTrace.Step;
+import io.tailwatch.transport.Liveness;
 import java.util.EnumMap;
 import java.util.Map;
-import io.tailwatch.transport.Liveness;
-import io.tailwatch.runtime.TickTrace.Step;
-import io.tailwatch.runtime.TickTrace;
-import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.Schedule;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Servers' newest {@link TickTrace traces}, as their heartbeats carry them. Times are milliseconds after a tick's scheduled close. */
 public record TraceNews(TickTrace trace, Liveness liveness, Schedule schedule) {

@@ -1,20 +1,21 @@
 package io.tailwatch.server.drain;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.function.IntBinaryOperator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.TickTrace;
+import io.tailwatch.runtime.TickTrace.Step;
+import io.tailwatch.server.trace.HealthyView;
+import io.tailwatch.server.trace.TraceNews;
+import io.tailwatch.testkit.SimulatedTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.time.Instant;
-import java.time.Duration;
-import io.tailwatch.testkit.SimulatedTime;
-import io.tailwatch.server.trace.TraceNews;
-import io.tailwatch.server.trace.HealthyView;
-import io.tailwatch.runtime.TickTrace.Step;
-import io.tailwatch.runtime.TickTrace;
-import io.tailwatch.runtime.Loop;
-import io.tailwatch.model.Schedule;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class SlowLeadsTest {
     private static final int SERVERS = 5;
@@ -35,7 +36,8 @@ class SlowLeadsTest {
 
     @Test
     void stallsInTwoTicksOfThreeMoveNothing() {
-        assertThat(firstVerdicts((server, tick) -> server == 2 && tick % 3 > 0 ? 550 : 60)).isEmpty();
+        assertThat(firstVerdicts((server, tick) -> server == 2 && tick % 3 > 0 ? 550 : 60))
+                .isEmpty();
     }
 
     @Test
@@ -45,7 +47,7 @@ class SlowLeadsTest {
 
     /** By server, the first tick in which it found itself slow, when each serves each tick that many milliseconds after the close. */
     private Map<Integer, Long> firstVerdicts(IntBinaryOperator served) {
-        Map<Integer, byte[]> told = new HashMap<>();
+        Map<String, byte[]> told = new HashMap<>();
         Map<Integer, Long> verdicts = new HashMap<>();
         IntStream.range(0, SERVERS).forEach(server -> {
             var trace = new TickTrace(time::nanos);
@@ -54,7 +56,8 @@ class SlowLeadsTest {
             world.after(Duration.ofMillis(240L * server), () -> world.every(Duration.ofSeconds(1), news::tell));
             world.every(Duration.ofMillis(50), () -> {
                 if (leads.review()) {
-                    verdicts.putIfAbsent(server, Schedule.WALL.lastClosedAt(time.wall().millis()) - HEALTHY_TICKS);
+                    verdicts.putIfAbsent(
+                            server, Schedule.WALL.lastClosedAt(time.wall().millis()) - HEALTHY_TICKS);
                 }
             });
             IntStream.range(0, 2 * HEALTHY_TICKS).forEach(tick -> {

@@ -9,14 +9,11 @@ import io.tailwatch.runtime.TickTrace;
 import io.tailwatch.runtime.TickTrace.Step;
 import io.tailwatch.server.trace.CriticalPath.Leg;
 import io.tailwatch.testkit.SimulatedTime;
-import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Member;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,7 +23,7 @@ class CriticalPathsTest {
 
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(Schedule.WALL.closeMillis(TICK)));
     private final Loop world = time.newLoop("world");
-    private final Map<Integer, byte[]> told = new HashMap<>();
+    private final Map<String, byte[]> told = new HashMap<>();
     private final List<Server> servers =
             IntStream.range(0, 3).mapToObj(Server::new).toList();
 
@@ -81,7 +78,11 @@ class CriticalPathsTest {
 
         Server(int id) {
             this.id = id;
-            paths = new CriticalPaths(id, new TraceNews(trace, new HealthyView(id, 3, time, told), Schedule.WALL), _ -> Set.of(0, 1, 2), registry);
+            paths = new CriticalPaths(
+                    id,
+                    new TraceNews(trace, new HealthyView(id, 3, time, told), Schedule.WALL),
+                    _ -> Set.of(0, 1, 2),
+                    registry);
             world.after(Duration.ofMillis(330L * id), () -> paths.start(world));
         }
     }
