@@ -25,6 +25,26 @@ final class BitColumn {
             max = Math.max(max, values[i]);
         }
         int width = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+        if (width < ONE_LOAD_BITS) {
+            writeNarrow(values, count, min, width, scratch);
+        } else {
+            writeWide(values, count, min, width, scratch);
+        }
+        int length = Math.ceilDiv(width * count, Byte.SIZE);
+        out.unsigned(min).unsigned(width).unsigned(length).raw(scratch, 0, length);
+    }
+
+    /** Has no branch: it stores eight bytes for each value, and keeps the bits of the last byte that is not full. */
+    private static void writeNarrow(long[] values, int count, long min, int width, byte[] bytes) {
+        long word = 0;
+        for (int i = 0, bit = 0; i < count; i++, bit += width) {
+            word |= (values[i] - min) << (bit & 7);
+            LONGS.set(bytes, bit >>> 3, word);
+            word >>>= ((bit & 7) + width) & -Byte.SIZE;
+        }
+    }
+
+    private static void writeWide(long[] values, int count, long min, int width, byte[] bytes) {
         long word = 0;
         int used = 0;
         int at = 0;
@@ -33,15 +53,13 @@ final class BitColumn {
             word |= excess << used;
             used += width;
             if (used >= Long.SIZE) {
-                LONGS.set(scratch, at, word);
+                LONGS.set(bytes, at, word);
                 at += Long.BYTES;
                 used -= Long.SIZE;
                 word = excess >>> (width - used);
             }
         }
-        LONGS.set(scratch, at, word);
-        int length = Math.ceilDiv(width * count, Byte.SIZE);
-        out.unsigned(min).unsigned(width).unsigned(length).raw(scratch, 0, length);
+        LONGS.set(bytes, at, word);
     }
 
     static void read(ByteReader in, long[] values, int to, int count) {
@@ -50,11 +68,15 @@ final class BitColumn {
         int length = in.unsignedInt();
         int from = in.skip(length);
         byte[] bytes = in.array();
-        // Whatever follows the column in the array may be loaded too, as the mask drops it.
-        if (from + length + 2 * Long.BYTES > bytes.length) {
-            bytes = Arrays.copyOfRange(bytes, from, from + length + 2 * Long.BYTES);
-            from = 0;
-        }
+        // Whatever follows a value may be loaded too, as the mask drops it. Those near the array's end are read from a copy.
+        long roomBits = Math.max(0, bytes.length - from - 2 * Long.BYTES) * (long) Byte.SIZE;
+        int inPlace = (int) Math.min(count, roomBits / Math.max(1, width)) & -Byte.SIZE;
+        read(bytes, from, min, width, values, to, inPlace);
+        byte[] rest = Arrays.copyOfRange(bytes, from + inPlace / Byte.SIZE * width, from + length + 2 * Long.BYTES);
+        read(rest, 0, min, width, values, to + inPlace, count - inPlace);
+    }
+
+    private static void read(byte[] bytes, int from, long min, int width, long[] values, int to, int count) {
         long mask = (1L << width) - 1;
         for (int i = 0, bit = 0; i < count; i++, bit += width) {
             int at = from + (bit >>> 3);
