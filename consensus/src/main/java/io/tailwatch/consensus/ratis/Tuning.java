@@ -13,6 +13,9 @@ import java.time.Duration;
  */
 record Tuning(
         int segmentBytes, Duration checkpointEvery, Duration replaceAfter, Duration vouchWait, Duration steadyAfter) {
+    /** Starting a segment costs as much as writing two megabytes, but each replica keeps up to two segments on the heap. */
+    private static final int SEGMENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 2 << 20, 8 << 20);
+
     static final Tuning DEFAULT = new Tuning(
-            2 << 20, Duration.ofSeconds(10), Duration.ofSeconds(25), Duration.ofSeconds(1), Duration.ofSeconds(5));
+            SEGMENT_BYTES, Duration.ofSeconds(10), Duration.ofSeconds(25), Duration.ofSeconds(1), Duration.ofSeconds(5));
 }
