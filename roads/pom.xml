@@ -15,6 +15,10 @@
       <artifactId>tailwatch-model</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tailwatch</groupId>
+      <artifactId>tailwatch-runtime</artifactId>
+    </dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

@@ -68,7 +68,8 @@ final class BitColumn {
         int length = in.unsignedInt();
         int from = in.skip(length);
         byte[] bytes = in.array();
-        // Whatever follows a value may be loaded too, as the mask drops it. Those near the array's end are read from a copy.
+        // Whatever follows a value may be loaded too, as the mask drops it. Those near the array's end are read from a
+        // copy.
         long roomBits = Math.max(0, bytes.length - from - 2 * Long.BYTES) * (long) Byte.SIZE;
         int inPlace = (int) Math.min(count, roomBits / Math.max(1, width)) & -Byte.SIZE;
         read(bytes, from, min, width, values, to, inPlace);

@@ -17,5 +17,9 @@ record Tuning(
     private static final int SEGMENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 1024, 2 << 20, 8 << 20);
 
     static final Tuning DEFAULT = new Tuning(
-            SEGMENT_BYTES, Duration.ofSeconds(10), Duration.ofSeconds(25), Duration.ofSeconds(1), Duration.ofSeconds(5));
+            SEGMENT_BYTES,
+            Duration.ofSeconds(10),
+            Duration.ofSeconds(25),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(5));
 }

@@ -52,8 +52,7 @@ record Parameters(List<String> known) implements Handler<RoutingContext> {
     private static void settle(MultiMap given, String name) {
         List<String> values = given.getAll(name);
         if (values.size() > 1 || values.contains("")) {
-            theValue(name, values)
-                    .ifPresentOrElse(value -> given.set(name, value), () -> given.remove(name));
+            theValue(name, values).ifPresentOrElse(value -> given.set(name, value), () -> given.remove(name));
         }
     }
 

@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,32 @@ import org.jspecify.annotations.Nullable;
 public final class PageCache {
     private static final int READ_ONLY = 0;
     private static final int DONT_NEED = 4;
+    private static final int READ_AS_HUGE = 14;
+    private static final int COLLAPSE_CACHED = 25;
     private static final @Nullable MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
     private static final @Nullable MethodHandle CLOSE = function("close", JAVA_INT);
     private static final @Nullable MethodHandle ADVISE =
             function("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
+    private static final @Nullable MethodHandle ADVISE_MAPPING = function("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
+
     private PageCache() {}
+
+    /**
+     * Has Linux keep a mapped file in huge pages, if it can. A random read of small pages takes over twice as long, and
+     * which kind a file has depends on how it was last written or read.
+     */
+    public static void useHugePages(MemorySegment mapping) {
+        if (ADVISE_MAPPING == null || !"Linux".equals(System.getProperty("os.name"))) {
+            return;
+        }
+        try {
+            int _ = (int) ADVISE_MAPPING.invokeExact(mapping, mapping.byteSize(), READ_AS_HUGE);
+            int _ = (int) ADVISE_MAPPING.invokeExact(mapping, mapping.byteSize(), COLLAPSE_CACHED);
+        } catch (Throwable impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
 
     /** Frees the pages of a file that has been synced, if the system takes such advice. */
     public static void drop(Path file) {
