@@ -34,7 +34,7 @@ class FoundBugsTest {
 
     @Test
     void aRewindEndsThoughRepliesOfItsBarrierAreLost() {
-        pass(8, true, (crew, _) -> {
+pass(8, true, (crew, injector) -> {
             crew.world.run(15_000);
             Control control = crew.cluster.server(0).running().core().control();
             long published = control.view().published();
@@ -46,9 +46,8 @@ class FoundBugsTest {
                     .number();
             var _ = control.submit(new Command.Rewind(Math.max(0, published - 10)));
             crew.world.run(20);
-            crew.cluster.wires.lostShare = 0.05;
-            crew.world.run(1000);
-            crew.cluster.wires.lostShare = 0;
+            injector.loseMessages(0.05, 1000);
+crew.world.run(1000);
             assertThat(control.view().clusterState().isSuperseded(map))
                     .as("the regions were sent back")
                     .isTrue();

@@ -92,6 +92,12 @@ public final class Injector {
         world.after(millis, during(cluster.ids(), () -> wires.mend(cut)));
     }
 
+    public void loseMessages(double share, double millis) {
+        witness.disturbance("losses", Disturbance.EVERY_SERVER).toMs = world.millis() + (long) millis;
+        wires.lostShare = share;
+        world.after(millis, () -> wires.lostShare = 0);
+    }
+
     public void heal() {
         healed = true;
         cures.forEach(Runnable::run);
