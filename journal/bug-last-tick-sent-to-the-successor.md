@@ -12,13 +12,13 @@ Found by an independent check. In one of 25 calm switches on a starved machine, 
 
 ## Two owners
 
-Replies cannot tell which of [two owners](bug-two-owners-after-force.md) is the later. So when a cluster takes what it had refused, the client reads its status. After a takeover by force it shuns every other server until that shows the same or a later tenure.
+A client must tell which of [two owners](bug-two-owners-after-force.md) is the later. When a reply has a new `Tailwatch-Tenure`, or a cluster takes what it had refused, the client reads its status. After a takeover by force it shuns every other server until that shows the same or a later tenure.
 
 | Instead of | Why not |
 | --- | --- |
 | Preferring whichever began to accept last | One refusal from a server with an old view would send the client back for good. |
-| The tenure in a header of every reply | It changes the API. It would also protect a client that starts after the takeover, and replace the guesses. |
+| No header | A client that starts after the takeover is refused by neither cluster. |
 
-**What is left.** A client that starts later, stays with the old site throughout, or sits behind a load balancer. A phone's token cannot read the status.
+**What is left.** Requests until the status is read, and a client that stays with the old site throughout or sits behind a load balancer. A phone's token cannot read the status.
 
 **Tests.** `SwitchTest`.

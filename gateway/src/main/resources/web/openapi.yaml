@@ -5,7 +5,8 @@ info:
   description: >
     The k vehicle paths most like a rider's, for every tick. Any server takes any request. After a 400, 413, 429
     or 503 the request saved nothing. A 504 hides the outcome, so repeat the request. If the cluster has tokens, each
-    operation needs one with the right that it names.
+    operation needs one with the right that it names. A cluster that took over by force has Tailwatch-Tenure in every
+    reply, as from- and its first tick.
 security: [{}, token: []]
 paths:
   /v1/positions:

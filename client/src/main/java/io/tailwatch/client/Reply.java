@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hidesOutcome whether the request may have taken effect without this reply saying so
  * @param notOwner the id of the server's cluster if it refused because the tick is another's, else empty
+ * @param tenure the name of the cluster's tenure if it took over by force, else empty
  */
-record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String notOwner) {
+record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String notOwner, String tenure) {
     static final String NOT_OWNER_HEADER = "Tailwatch-Not-Owner";
 
     /** Stands for a server whose certificate is not trusted, which no retry there will mend. */
@@ -27,11 +28,11 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     private static final int COME_AGAIN = 408;
 
     static Reply of(URI server, int status, byte[] body) {
-        return of(server, status, body, "");
+        return of(server, status, body, "", "");
     }
 
-    static Reply of(URI server, int status, byte[] body, String notOwner) {
-        return new Reply(server, status, body, status >= 500 && status != 503, notOwner);
+    static Reply of(URI server, int status, byte[] body, String notOwner, String tenure) {
+        return new Reply(server, status, body, status >= 500 && status != 503, notOwner, tenure);
     }
 
     static Reply failed(URI server, Exception cause) {
@@ -65,7 +66,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     }
 
     static Reply problem(URI server, int status, String text, boolean hidesOutcome) {
-        return new Reply(server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome, "");
+        return new Reply(server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome, "", "");
     }
 
     private static boolean isCausedBy(@Nullable Throwable cause, Class<? extends Throwable> kind) {
@@ -87,7 +88,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
 
     /** The same failure, as one of this server alone. */
     Reply blamingServer() {
-        return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome, notOwner);
+        return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome, notOwner, tenure);
     }
 
     boolean isOvertaken() {
@@ -107,7 +108,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     }
 
     Reply hidingOutcome() {
-        return new Reply(server, status, body, true, notOwner);
+        return new Reply(server, status, body, true, notOwner, tenure);
     }
 
     byte[] bodyOfChange() {
@@ -119,7 +120,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
 
     /** A read has no effect to hide. */
     byte[] bodyOfRead() {
-        return new Reply(server, status, body, false, notOwner).bodyOfChange();
+        return new Reply(server, status, body, false, notOwner, tenure).bodyOfChange();
     }
 
     ClientException asException() {

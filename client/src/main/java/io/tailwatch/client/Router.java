@@ -152,6 +152,7 @@ final class Router implements AutoCloseable {
     }
 
     private void learnOfOwner(Endpoint endpoint, long tick, boolean saves, Reply reply) {
+        takeovers.hear(endpoint, reply.tenure());
         if (reply.isOfNoOwner()) {
             endpoint.cluster = clusters.computeIfAbsent(reply.notOwner(), Cluster::new);
             endpoint.cluster.ticks(saves).refused(tick);

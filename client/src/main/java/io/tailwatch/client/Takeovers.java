@@ -5,12 +5,13 @@ import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Shuns a cluster that was replaced by force. Until it hears of that it goes on accepting positions, which the successor's
- * results would lack. Only a server's status tells which of two owners is the later. Thread-safe.
+ * results would lack. A server's status tells which of two owners is the later. Thread-safe.
  */
 final class Takeovers {
     private static final Call STATUS = Call.of("GET", "/v1/status");
@@ -21,6 +22,7 @@ final class Takeovers {
     private final Router router;
     private final List<Endpoint> endpoints;
     private final Set<Endpoint> beingAsked = ConcurrentHashMap.newKeySet();
+    private final Map<Endpoint, String> tenures = new ConcurrentHashMap<>();
 
     /** The first tick of the newest takeover by force. */
     private long forcedAt = NONE;
@@ -30,7 +32,13 @@ final class Takeovers {
         this.endpoints = endpoints;
     }
 
-    /** For a server that has taken what its cluster had refused. One that is shunned is asked for as long as it is. */
+    void hear(Endpoint endpoint, String tenure) {
+        if (!tenure.isEmpty() && !tenure.equals(tenures.put(endpoint, tenure))) {
+            inquire(endpoint);
+        }
+    }
+
+    /** For a server that names a new tenure, or takes what its cluster had refused. One that is shunned is asked for as long as it is. */
     void inquire(Endpoint endpoint) {
         if (beingAsked.add(endpoint) && !router.start(() -> ask(endpoint))) {
             beingAsked.remove(endpoint);

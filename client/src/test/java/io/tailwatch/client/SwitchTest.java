@@ -37,6 +37,7 @@ class SwitchTest {
     /** The new cluster took over by force at tick 10, and the old one has not heard of it. */
     private volatile boolean forced;
 
+    private volatile boolean namesTenure;
     private volatile String down = "";
     private volatile String oldStatus = "{'tenure':{'first_tick':0,'known_from':0}}";
     private final Set<String> askedForStatus = ConcurrentHashMap.newKeySet();
@@ -69,6 +70,9 @@ class SwitchTest {
             String newStatus = "{'tenure':{'first_tick':10,'known_from':%d}}".formatted(forced ? 13 : 1);
             FakeServer.reply(exchange, 200, cluster.equals("old") ? oldStatus : newStatus);
             return;
+        }
+        if (forced && cluster.equals("new") && namesTenure) {
+            exchange.getResponseHeaders().add("Tailwatch-Tenure", "from-10");
         }
         if (cluster.equals(down)) {
             refusals.incrementAndGet();
@@ -170,6 +174,16 @@ class SwitchTest {
 
         oldStatus = "{'tenure':{'first_tick':50,'known_from':20}}";
         assertThat(waiting.join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+    }
+
+    @Test
+    void aClientThatStartsWithTwoOwnersKeepsToTheLater() throws InterruptedException {
+        forced = true;
+        namesTenure = true;
+        send(11, 11);
+        FakeCluster.await(() -> askedForStatus.size() == 2 * SERVERS);
+
+        assertThat(send(12, 13)).isSubsetOf("new0", "new1", "new2");
     }
 
     private static PositionBatch batchOf(long tick) {

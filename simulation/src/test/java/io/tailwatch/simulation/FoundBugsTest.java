@@ -34,7 +34,7 @@ class FoundBugsTest {
 
     @Test
     void aRewindEndsThoughRepliesOfItsBarrierAreLost() {
-pass(8, true, (crew, injector) -> {
+        pass(8, true, (crew, injector) -> {
             crew.world.run(15_000);
             Control control = crew.cluster.server(0).running().core().control();
             long published = control.view().published();
@@ -47,7 +47,7 @@ pass(8, true, (crew, injector) -> {
             var _ = control.submit(new Command.Rewind(Math.max(0, published - 10)));
             crew.world.run(20);
             injector.loseMessages(0.05, 1000);
-crew.world.run(1000);
+            crew.world.run(1000);
             assertThat(control.view().clusterState().isSuperseded(map))
                     .as("the regions were sent back")
                     .isTrue();

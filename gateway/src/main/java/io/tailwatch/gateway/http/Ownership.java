@@ -4,10 +4,12 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.Tenure;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.roads.Point;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
+import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -15,6 +17,14 @@ import java.util.function.Supplier;
 record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
     Ownership(Gateway.Parts parts) {
         this(parts.config(), parts.liveness(), parts.book());
+    }
+
+    /** The cluster that this one replaced may be answering too, and a client must know which is the later. */
+    void announceForce(HttpServerResponse response) {
+        Tenure tenure = book.tenure();
+        if (tenure.wasForced()) {
+            response.putHeader(LogDescription.TENURE_HEADER, tenure.shown().name());
+        }
     }
 
     /** For all that concerns the queries or the vehicles as they are now. */

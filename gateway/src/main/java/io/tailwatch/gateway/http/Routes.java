@@ -59,8 +59,10 @@ final class Routes {
     /** A query string is decoded when it is first used, which could be after the request has had its effect. */
     Handler<HttpServerRequest> handler(Context eventLoop, int maxStreams) {
         Router router = router(eventLoop, maxStreams);
+        Ownership ownership = new Ownership(parts);
         return request -> {
             request.response().putHeader("Cache-Control", "no-store");
+            ownership.announceForce(request.response());
             if (Drain.of(parts.liveness(), parts.self().id()).givesUp(Drain.Work.CLIENTS)) {
                 // A pool that connects anew reaches another server, since this one is not ready.
                 request.response().putHeader("Connection", "close").putHeader("Tailwatch-Draining", "1");

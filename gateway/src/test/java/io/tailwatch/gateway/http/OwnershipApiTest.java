@@ -57,6 +57,16 @@ class OwnershipApiTest {
     }
 
     @Test
+    void aClusterThatTookOverByForceSaysSoInEveryReply() {
+        post(1001, 17);
+        assertThat(api.lastHeaders.firstValue("Tailwatch-Tenure")).isEmpty();
+        cluster.book.tenure = STANDBY.replacing(1000, 1003);
+
+        post(1001, 17);
+        assertThat(api.lastHeaders.firstValue("Tailwatch-Tenure")).contains("from-1000");
+    }
+
+    @Test
     void aStandbyAnswersNoClient() {
         cluster.book.tenure = STANDBY.copying("old", 1000, 900, true);
 

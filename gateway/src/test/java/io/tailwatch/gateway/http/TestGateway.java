@@ -29,6 +29,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -52,6 +53,8 @@ final class TestGateway implements AutoCloseable {
 
     static final int MAX_CONNECTIONS = 200;
     static final long MAX_REQUEST_BYTES = 128 << 20;
+
+    volatile HttpHeaders lastHeaders;
 
     record Reply(int status, String body) {
         JsonNode json() {
@@ -154,6 +157,7 @@ final class TestGateway implements AutoCloseable {
         }
         return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .thenApply(response -> {
+                    lastHeaders = response.headers();
                     String type = response.headers().firstValue("Content-Type").orElse("");
                     OpenApi.check(method, target, response.statusCode(), type, response.body());
                     return new Reply(response.statusCode(), response.body());
