@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Centres {
     private static final int SLOTS_PER_TASK = 8 * SealedTicks.BATCH;
 
+    /** The edges of so many paths stay in the nearest cache, and their pages in the nearest table, for a whole period. */
+    private static final int LOCATED = 32;
+
     private final Window window;
     private final PathKeys keys;
     private final Workers workers;
@@ -148,10 +151,9 @@ final class Centres {
         private final SealedTicks ticks;
         private final int[] slots;
         private final long[] points;
-        private final long[] reported;
-        private final long[] places;
-        private final long[] xSums;
-        private final long[] ySums;
+        private final long[][] rows;
+        private final long[] run = new long[LOCATED * period];
+        private final long[] places = new long[run.length];
         private final byte[] buffer;
         private int from;
         private int count;
@@ -160,10 +162,7 @@ final class Centres {
             this.ticks = ticks;
             this.slots = slots;
             points = new long[size];
-            reported = new long[size];
-            places = new long[size];
-            xSums = new long[size];
-            ySums = new long[size];
+            rows = new long[period][size];
             buffer = SealedTicks.bufferFor(size);
         }
 
@@ -180,24 +179,32 @@ final class Centres {
         }
 
         void addPeriod(long start) {
-            Arrays.fill(xSums, 0);
-            Arrays.fill(ySums, 0);
-            for (long tick = start; tick < start + period; tick++) {
-                ticks.column(tick).points(slots, from, count, reported, buffer);
-                SealedTicks.fillGaps(reported, points, count, points);
-                keys.plane().locate(points, count, places);
-                addPlaces();
+            for (int t = 0; t < period; t++) {
+                ticks.column(start + t).points(slots, from, count, rows[t], buffer);
+                SealedTicks.fillGaps(rows[t], t == 0 ? points : rows[t - 1], count, rows[t]);
             }
+            System.arraycopy(rows[period - 1], 0, points, 0, count);
             long[] mean = means[Math.floorMod(Math.floorDiv(start, period), means.length)];
-            for (int i = 0; i < count; i++) {
-                mean[slots[from + i]] = PathKeys.mean(xSums[i], ySums[i], period);
+            for (int first = 0; first < count; first += LOCATED) {
+                average(first, Math.min(LOCATED, count - first), mean);
             }
         }
 
-        private void addPlaces() {
-            for (int i = 0; i < count; i++) {
-                xSums[i] += places[i] >>> Integer.SIZE;
-                ySums[i] += places[i] & 0xFFFF_FFFFL;
+        private void average(int first, int paths, long[] mean) {
+            for (int t = 0; t < period; t++) {
+                System.arraycopy(rows[t], first, run, t * paths, paths);
+            }
+            keys.plane().locate(run, period * paths, places);
+            // The period is a power of two.
+            int shift = Integer.numberOfTrailingZeros(period);
+            for (int i = 0; i < paths; i++) {
+                long x = 0;
+                long y = 0;
+                for (int at = i; at < period * paths; at += paths) {
+                    x += Plane.x(places[at]);
+                    y += Plane.y(places[at]);
+                }
+                mean[slots[from + first + i]] = (x >> shift) << Integer.SIZE | y >> shift;
             }
         }
 

@@ -27,6 +27,16 @@ public record PointCode(int edgeBits, int bytes) {
         return ((long) Point.offset(point) << edgeBits | Point.edge(point)) + 1;
     }
 
+    /** Decodes so many in place, in a loop that the compiler turns into vector instructions. */
+    public void decode(long[] codes, int count) {
+        int bits = edgeBits;
+        long edgeMask = (1L << bits) - 1;
+        for (int i = 0; i < count; i++) {
+            long packed = codes[i] - 1;
+            codes[i] = (packed & edgeMask) << Integer.SIZE | packed >> bits;
+        }
+    }
+
     /** Has no branch: for zero, the sign of -1 fills the point, which makes it {@code Point.NONE}. */
     public long decode(long code) {
         long packed = code - 1;
