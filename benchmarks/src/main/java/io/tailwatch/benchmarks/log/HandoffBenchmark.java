@@ -1,24 +1,24 @@
 package io.tailwatch.benchmarks.log;
 
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.List;
-import java.nio.file.Path;
-import io.tailwatch.simulator.Traffic;
-import io.tailwatch.simulator.Scenario;
-import io.tailwatch.roads.distance.RoadIndexes;
-import io.tailwatch.roads.distance.RoadIndex;
-import io.tailwatch.paths.map.RegionView;
-import io.tailwatch.paths.map.RegionMap;
-import io.tailwatch.paths.map.PathKeys;
-import io.tailwatch.paths.handoff.PathSink;
-import io.tailwatch.paths.handoff.PathServer;
-import io.tailwatch.paths.handoff.PathRoster;
-import io.tailwatch.paths.Workers;
-import io.tailwatch.paths.Window;
-import io.tailwatch.log.ScratchFiles;
-import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.benchmarks.rig.Cpu;
+import io.tailwatch.benchmarks.rig.ShardSet;
+import io.tailwatch.log.ScratchFiles;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.PathRoster;
+import io.tailwatch.paths.handoff.PathServer;
+import io.tailwatch.paths.handoff.PathSink;
+import io.tailwatch.paths.map.PathKeys;
+import io.tailwatch.paths.map.RegionMap;
+import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.Traffic;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * What one shard's leader spends on keys and replies, with no matching, and what a follower needs to take its place. The arguments are a graph
@@ -37,13 +37,17 @@ public final class HandoffBenchmark {
 
     private HandoffBenchmark(RoadIndex roads, Path scratch, int count) {
         shard = new ShardSet(roads, WINDOW, 1, _ -> new ScratchFiles(scratch, _ -> {}));
-        regions = IntStream.range(0, count).mapToObj(server -> new PathRoster(WINDOW, 1, server)).toList();
-        map = RegionMap.sharing(1, IntStream.range(0, count).toArray(), new PathKeys(WINDOW, roads.plane()).ofRoads(roads.graph()));
+        regions = IntStream.range(0, count)
+                .mapToObj(server -> new PathRoster(WINDOW, 1, server))
+                .toList();
+        map = RegionMap.sharing(
+                1, IntStream.range(0, count).toArray(), new PathKeys(WINDOW, roads.plane()).ofRoads(roads.graph()));
     }
 
     public static void main(String[] args) {
         RoadIndex roads = RoadIndexes.open(Path.of(args[0]));
-        var traffic = new Traffic(roads.graph(), Scenario.valueOf(args[2]), Integer.parseInt(args[3]), 1, System.nanoTime());
+        var traffic =
+                new Traffic(roads.graph(), Scenario.valueOf(args[2]), Integer.parseInt(args[3]), 1, System.nanoTime());
         new HandoffBenchmark(roads, Path.of(args[1], "scratch"), Integer.parseInt(args[4])).run(traffic);
     }
 
@@ -75,7 +79,8 @@ public final class HandoffBenchmark {
     }
 
     private void load(RegionView view) {
-        byte[][][] replies = shard.answerAll(regions.size(), (region, _) -> regions.get(region).request(0, view));
+        byte[][][] replies = shard.answerAll(
+                regions.size(), (region, _) -> regions.get(region).request(0, view));
         for (int i = 0; i < regions.size(); i++) {
             regions.get(i).apply(view, replies[i], PathSink.DISCARD, Workers.INLINE);
         }
@@ -83,10 +88,13 @@ public final class HandoffBenchmark {
 
     private void fetch(RegionView coming) {
         long before = shard.serveNanos.sum();
-        List<Map<Integer, byte[]>> replies = shard.answerSome(regions.stream().map(region -> region.fetchRequests(coming)).toList());
+        List<Map<Integer, byte[]>> replies = shard.answerSome(
+                regions.stream().map(region -> region.fetchRequests(coming)).toList());
         fetchNanos += shard.serveNanos.sum() - before;
         for (int i = 0; i < regions.size(); i++) {
-            regions.get(i).applyFetched(coming, replies.get(i), PathSink.DISCARD, (_, changes) -> changes.run(), Workers.INLINE);
+            regions.get(i)
+                    .applyFetched(
+                            coming, replies.get(i), PathSink.DISCARD, (_, changes) -> changes.run(), Workers.INLINE);
         }
     }
 
@@ -100,6 +108,8 @@ public final class HandoffBenchmark {
             adopting = Cpu.nanos(() -> follower.adoptKeys(given, keys));
         }
         long serving = Cpu.nanos(() -> regions.forEach(region -> follower.answer(region.request(0, viewAt(TICKS)))));
-        System.out.printf("a follower that spends %.1f ms an epoch on keys serves its first tick in %.0f ms%n", adopting / 1e6, serving / 1e6);
+        System.out.printf(
+                "a follower that spends %.1f ms an epoch on keys serves its first tick in %.0f ms%n",
+                adopting / 1e6, serving / 1e6);
     }
 }

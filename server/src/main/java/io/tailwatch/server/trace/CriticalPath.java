@@ -5,11 +5,13 @@ import io.tailwatch.runtime.TickTrace.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Where one tick's time went, from its scheduled close to its last event. A step is charged to the server that ended it last, from
@@ -25,20 +27,28 @@ public record CriticalPath(long tick, boolean late, List<Leg> steps) {
 
     /** @param ends by server, the milliseconds after the close at which it ended each step */
     static CriticalPath of(long tick, Schedule schedule, Map<Integer, Map<Step, Long>> ends, Set<Integer> regions) {
-        Set<Integer> servers = new TreeSet<>(regions);
-        servers.addAll(ends.keySet());
+        Map<Integer, Map<Step, Long>> all = new TreeMap<>(ends);
+        for (int region : regions) {
+            Map<Step, Long> own = new EnumMap<>(Step.class);
+            OF_EVERY_REGION.forEach(step -> own.put(step, schedule.searchMillis()));
+            own.putAll(ends.getOrDefault(region, Map.of()));
+            all.put(region, own);
+        }
+        // Once all regions have loaded, none waits for a replica that only then seals or serves.
+        long loaded = ends.values().stream()
+                .flatMap(own -> Stream.ofNullable(own.get(Step.LOAD)))
+                .max(Comparator.naturalOrder())
+                .orElse(Long.MAX_VALUE);
         List<Leg> legs = new ArrayList<>();
         boolean late = false;
         long reached = 0;
         for (Step step : Step.values()) {
             Leg last = null;
-            for (int server : servers) {
-                Long end = ends.getOrDefault(server, Map.of()).get(step);
-                if (end == null && regions.contains(server) && OF_EVERY_REGION.contains(step)) {
-                    end = schedule.searchMillis();
-                }
-                if (end != null && (last == null || end - reached > last.ms)) {
-                    last = new Leg(step.label(), server, end - reached);
+            long limit = step == Step.SEAL || step == Step.SERVE ? loaded : Long.MAX_VALUE;
+            for (var server : all.entrySet()) {
+                Long end = server.getValue().get(step);
+                if (end != null && end <= limit && (last == null || end - reached > last.ms)) {
+                    last = new Leg(step.label(), server.getKey(), end - reached);
                 }
             }
             if (last != null) {

@@ -11,6 +11,7 @@ import io.tailwatch.server.trace.CriticalPath.Leg;
 import io.tailwatch.testkit.SimulatedTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,15 @@ class CriticalPathsTest {
     }
 
     @Test
+    void aLeaderThatWakesAfterAnotherHasServedIsNotCharged() {
+        play(0, 0, 900, 950, 60, 200, 210, 220, 240, 260);
+        play(1, 0, 20, 40, 60, 200, 210, 220, 240, 260);
+        play(2, 0, 20, 40, 60, 200, 210, 220, 240, 260);
+        time.advance(Duration.ofSeconds(6));
+        assertThat(servers.getFirst().paths.recent()).singleElement().matches(path -> !path.late());
+    }
+
+    @Test
     void aRegionThatTellsNothingIsCharged() {
         play(0, 0, 20, 40, 60, 200, 210, 750, 760, 900);
         play(1, 0, 20, 40, 60, 200, 210, 750, 760, 900);
@@ -63,10 +73,11 @@ class CriticalPathsTest {
     }
 
     private void play(int server, long... ends) {
-        for (int i = 0; i < ends.length; i++) {
-            Step step = Step.values()[i];
+        var millis = Arrays.stream(ends).iterator();
+        for (Step step : Step.values()) {
             world.after(
-                    Duration.ofMillis(ends[i]), () -> servers.get(server).trace.mark(step, TICK));
+                    Duration.ofMillis(millis.nextLong()),
+                    () -> servers.get(server).trace.mark(step, TICK));
         }
     }
 
