@@ -45,7 +45,7 @@ final class DeliveryBatch {
     void start(List<Subscriber> streams, int mostTicks, boolean lost, Admission admission) {
         compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost, parts.platform()::nanos), order -> {
             if (!admission.admits(order)) {
-                order.shares().forEach(DeliveryBatch::noteWeight);
+                order.shares().forEach(DeliveryBatch::tellStreams);
                 stepEnded();
                 return;
             }
@@ -109,7 +109,7 @@ final class DeliveryBatch {
         if (!group.isEmpty()) {
             steps++;
             compute(() -> group.stream().map(this::encode).toList(), encoded -> {
-                group.forEach(DeliveryBatch::noteWeight);
+                group.forEach(DeliveryBatch::tellStreams);
                 outbox.write(encoded, this::stepEnded);
             });
         }
@@ -129,11 +129,12 @@ final class DeliveryBatch {
         return encoded;
     }
 
-    private static void noteWeight(Order.Share share) {
+    private static void tellStreams(Order.Share share) {
         if (!share.lines().isEmpty()) {
             Order.Line last = share.lines().getLast();
             for (Subscriber stream : share.streams()) {
-                stream.weight = last.weight();
+                stream.lastTick = share.lastTick();
+stream.weight = last.weight();
                 stream.results = last.places().length;
             }
         }

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import java.util.List;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.runtime.Loop;
 import java.time.Duration;
@@ -41,9 +42,13 @@ final class EventRoom {
         mostEventBytes = Math.clamp(parts.platform().heapBytes() / HEAP_DIVISOR, Outbox.MAX_BYTES, MOST_EVENT_BYTES);
     }
 
-    /** Whether no turn would ever have room for one of its events. Streams that would need that one are then refused for a while. */
-    boolean refuses(Order.Share share, boolean lost) {
-        Order.Kind kind = Order.Kind.of(share.streams().getFirst().subscription);
+    /** Those with an event that no turn would ever have room for. Streams that would need it are then refused for a while. */
+    List<Order.Share> refused(Order order, boolean lost) {
+        return order.bytes() <= mostEventBytes ? List.of() : order.shares().stream().filter(share -> refuses(share, lost)).toList();
+    }
+
+    private boolean refuses(Order.Share share, boolean lost) {
+        Order.Kind kind = share.kind();
         for (Order.Line line : share.lines()) {
             if (share.bytesOf(line, lost) > mostEventBytes) {
                 long tick = line.tick();

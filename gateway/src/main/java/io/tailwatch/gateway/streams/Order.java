@@ -15,8 +15,9 @@ import java.util.function.LongSupplier;
  * What the streams of a batch want.
  *
  * @param queries each once, though several subjects may want it
+ * @param bytes about what its events take once they are encoded
  */
-record Order(int ticks, WantedQueries queries, List<Share> shares) {
+record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     /** A stream that is behind gets at least as many events in one write as weigh this, about 500 kB of JSON. */
     static final int WRITE_WEIGHT = 8 << 10;
 
@@ -40,28 +41,26 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
      */
     record Line(long tick, int[] places, List<Long> started, int weight, boolean partial) {}
 
-    /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early. */
-    record Share(List<Subscriber> streams, List<Line> lines) {
-        long bytes(boolean lost) {
-            return lines.stream().mapToLong(line -> bytesOf(line, lost)).sum();
-        }
+    /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early, at its last tick. */
+record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {
 
         /** A lost tick's results have no matches, and each takes about as much as one. */
         long bytesOf(Line line, boolean lost) {
-            return streams.getFirst().subscription.format().bytesOf(lost ? line.places.length : line.weight);
+            return kind.format.bytesOf(lost ? line.places.length : line.weight);
         }
     }
 
     /** Streams of one kind share their events. */
-    record Kind(Subject subject, Format format) {
+    record Kind(int hash, Subject subject, Format format) {
         static Kind of(Subscription subscription) {
-            return new Kind(subscription.subject(), subscription.format());
+            return new Kind(subscription.subject().hashCode(), subscription.subject(), subscription.format());
         }
-    }
 
-    /** About what its events take once they are encoded. */
-    long bytes(boolean lost) {
-        return shares.stream().mapToLong(share -> share.bytes(lost)).sum();
+        /** Worked out once, as a query's takes several cache misses. */
+        @Override
+        public int hashCode() {
+            return hash;
+        }
     }
 
     /** About the number of matches. */
@@ -76,37 +75,41 @@ record Order(int ticks, WantedQueries queries, List<Share> shares) {
     static Order of(
             QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost, LongSupplier nanos) {
         Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
-        streams.forEach(stream -> byKind.computeIfAbsent(Kind.of(stream.subscription), _ -> new ArrayList<>(1))
+        streams.forEach(stream -> byKind.computeIfAbsent(stream.kind, _ -> new ArrayList<>(1))
                 .add(stream));
         List<Share> shares = new ArrayList<>(byKind.size());
         // Once for all the ticks, since a lookup may pass over thousands of ended queries.
         List<List<StandingQuery>> candidates = new ArrayList<>(byKind.size());
         int expected = 0;
         for (List<Subscriber> alike : byKind.values()) {
-            shares.add(new Share(alike, new ArrayList<>(mostTicks)));
-            candidates.add(alike.getFirst().subject.queries(book, fromTick, fromTick + mostTicks - 1));
+            Kind kind = alike.getFirst().kind;
+    List<StandingQuery> own = kind.subject.queries(book, fromTick, fromTick + mostTicks - 1);
+    shares.add(new Share(kind, alike, new ArrayList<>(mostTicks), kind.subject.lastTickOf(own)));
+    candidates.add(own);
             expected += alike.getFirst().results;
         }
         WantedQueries queries = new WantedQueries(expected);
 
         long endNanos = nanos.getAsLong() + LONGEST_NANOS;
         int ticks = 0;
+long bytes = 0;
         for (long weight = 0;
                 ticks == 0 || (ticks < mostTicks && weight < BATCH_WEIGHT && nanos.getAsLong() - endNanos < 0);
                 ticks++) {
             for (int i = 0; i < shares.size(); i++) {
                 Share share = shares.get(i);
-                Subject subject = share.streams.getFirst().subject;
+                Subject subject = share.kind.subject;
                 List<StandingQuery> event = covering(candidates.get(i), fromTick + ticks);
                 if (share.lines.size() == ticks && !(event.isEmpty() && subject instanceof Subject.Single)) {
                     // Asked after the queries, so that it covers any that were forgotten meanwhile.
                     boolean partial = subject instanceof Subject.Feed && fromTick + ticks <= book.forgottenThrough();
                     share.lines.add(line(event, fromTick + ticks, queries, partial));
                     weight += lost ? (long) RESULT_WEIGHT * event.size() : share.lines.getLast().weight;
+bytes += share.bytesOf(share.lines.getLast(), lost);
                 }
             }
         }
-        return new Order(ticks, queries, shares);
+        return new Order(ticks, queries, shares, bytes);
     }
 
     private static List<StandingQuery> covering(List<StandingQuery> candidates, long tick) {

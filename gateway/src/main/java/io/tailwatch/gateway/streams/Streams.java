@@ -175,7 +175,7 @@ public final class Streams {
             end(stream, Ending.MOVED);
             return;
         }
-        if (!isFinished(stream)) {
+        if (stream.nextTick <= stream.lastTick) {
             dispatcher.add(stream);
             return;
         }

@@ -16,7 +16,10 @@ public sealed interface Subject {
     /** The last tick that gets an event, as far as is known now. */
     long lastTick(QueryBook book);
 
-    /** All the queries of a feed. It has an event for every tick, even with no queries. */
+/** The same, from what {@link #queries} has given. */
+long lastTickOf(List<StandingQuery> own);
+
+/** All the queries of a feed. It has an event for every tick, even with no queries. */
     record Feed(String name) implements Subject {
         @Override
         public List<StandingQuery> queries(QueryBook book, long fromTick, long toTick) {
@@ -31,7 +34,12 @@ public sealed interface Subject {
         @Override
         public long lastTick(QueryBook book) {
             return Query.FOREVER;
-        }
+}
+
+@Override
+public long lastTickOf(List<StandingQuery> own) {
+return Query.FOREVER;
+}
     }
 
     /** One query, and none that has its id before or after it. */
@@ -53,11 +61,12 @@ public sealed interface Subject {
 
         @Override
         public long lastTick(QueryBook book) {
-            long last = -1;
-            for (StandingQuery life : book.lives(query.id())) {
-                last = is(life) ? life.lastTick() : last;
-            }
-            return last;
+            return lastTickOf(queries(book, 0, Query.FOREVER));
+        }
+
+        @Override
+        public long lastTickOf(List<StandingQuery> own) {
+            return own.isEmpty() ? -1 : own.getLast().lastTick();
         }
 
         /** Those of an earlier release share a version if they were to start at one tick. */

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import org.jspecify.annotations.Nullable;
 import io.tailwatch.model.Query;
 
 /** One open stream: a cursor that waits, is in a batch or is being written, so no tick can be skipped or repeated. */
@@ -9,7 +10,8 @@ final class Subscriber {
 
     final Subscription subscription;
     final Subject subject;
-    final Sink sink;
+    final Order.Kind kind;
+final Sink sink;
     final long openedMillis;
     long nextTick;
 
@@ -19,6 +21,9 @@ final class Subscriber {
     /** How many results its last event had. */
     int results;
 
+    /** Its subject's last tick, as of its last event. A deletion since is found when its next event is ordered. */
+    long lastTick = Query.FOREVER;
+
     long lastWriteMillis;
     boolean ended;
 
@@ -27,6 +32,7 @@ final class Subscriber {
         this.sink = sink;
         this.nextTick = nextTick;
         subject = subscription.subject();
+kind = Order.Kind.of(subscription);
         weight = subject instanceof Subject.Single single ? Order.weight(single.query()) : Order.WRITE_WEIGHT;
         results = subject instanceof Subject.Single ? 1 : weight / Query.DEFAULT_K;
         openedMillis = nowMillis;

@@ -1,11 +1,16 @@
 package io.tailwatch.model.wire;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 
 /** Reads what {@link ByteWriter} wrote. */
 public final class ByteReader {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private final byte[] bytes;
     private int at;
 
@@ -27,6 +32,22 @@ public final class ByteReader {
                 return value;
             }
         }
+    }
+
+    /** The same as {@link #unsigned}, but with no loop for the nine bytes of most random ids. */
+    public long id() {
+        if (bytes.length - at <= Long.BYTES) {
+            return unsigned();
+        }
+        long low = (long) LONGS.get(bytes, at);
+        long high = bytes[at + Long.BYTES];
+        if ((~low & ByteWriter.MORE_BITS) != 0 || high < 0) {
+            return unsigned();
+        }
+        at += Long.BYTES + 1;
+        low = (low & 0x7F_007F_007F_007FL) | (low & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        low = (low & 0x3FFF_0000_3FFFL) | (low & 0x3FFF_0000_3FFF_0000L) >>> 2;
+        return (low & 0xFFF_FFFFL) | (low & 0xFFF_FFFF_0000_0000L) >>> 4 | high << 56;
     }
 
     public int unsignedInt() {

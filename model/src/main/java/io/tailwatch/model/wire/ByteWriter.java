@@ -11,7 +11,7 @@ public final class ByteWriter {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** In each of eight bytes, the bit that says that another follows. */
-    private static final long MORE_BITS = 0x8080_8080_8080_8080L;
+    static final long MORE_BITS = 0x8080_8080_8080_8080L;
 
     private static final int MAX_VARINT_BYTES = 10;
 

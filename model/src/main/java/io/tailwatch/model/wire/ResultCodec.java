@@ -92,7 +92,7 @@ public final class ResultCodec {
     }
 
     public static Result read(long tick, ByteReader in) {
-        long query = in.unsigned();
+        long query = in.id();
         int code = in.unsignedInt();
         Status status = STATUSES[code & ~LAGS];
         int riderSilentTicks = in.unsignedInt() - 1;
@@ -102,7 +102,7 @@ public final class ResultCodec {
         int[] lagTicks = (code & LAGS) == 0 ? NO_LAGS : new int[vehicles.length];
         long score = 0;
         for (int i = 0; i < vehicles.length; i++) {
-            vehicles[i] = in.unsigned();
+            vehicles[i] = in.id();
             score += in.unsigned();
             scores[i] = score;
             silentTicks[i] = in.unsignedInt();

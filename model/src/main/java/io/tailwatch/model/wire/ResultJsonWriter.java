@@ -101,7 +101,7 @@ public final class ResultJsonWriter {
 
     /** Room is made once, and the place is kept in a local. */
     private void nextResultUnclosed() {
-        long query = in.unsigned();
+        long query = in.id();
         int code = in.unsignedInt();
         byte[] status = STATUSES[code & ~ResultCodec.LAGS];
         long riderSilentTicks = in.unsigned() - 1;
@@ -120,7 +120,7 @@ public final class ResultJsonWriter {
             if (i > 0) {
                 json[at++] = ',';
             }
-            at = id(VEHICLE, VEHICLE_TEXT, in.unsigned(), json, at);
+            at = id(VEHICLE, VEHICLE_TEXT, in.id(), json, at);
             scoreDm += in.unsigned();
             // Not through a double, so that every decimetre survives.
             at = NumberOutput.outputLong(scoreDm / 10, json, put(SCORE, json, at));

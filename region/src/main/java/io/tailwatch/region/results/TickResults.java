@@ -1,5 +1,8 @@
 package io.tailwatch.region.results;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
@@ -32,13 +35,19 @@ public final class TickResults {
         }
     }
 
-    private final long tick;
+    private static final int LOOKED_UP_TOGETHER = 64;
+
+/** A record with the most matches, and every number at its longest, takes under 3,000 bytes. */
+private static final int LENGTH_BITS = 12;
+
+private final long tick;
     private final WantedQueries queries;
 
-    // Where each place's record is, if it has one.
-    private final byte[][] arrays;
-    private final int[] starts;
-    private final char[] lengths;
+    /** By place, 0 or where its record is: 20 bits its array, from 1; 12 bits its length; 32 bits its start. */
+    private final long[] records;
+
+    /** It grows while workers pack final results. */
+    private final List<byte[]> arrays = new CopyOnWriteArrayList<>();
 
     private final BitSet answered = new BitSet();
     private final Map<Long, Search> searches = new HashMap<>();
@@ -54,10 +63,8 @@ public final class TickResults {
     public TickResults(long tick, WantedQueries queries) {
         this.tick = tick;
         this.queries = queries;
-        arrays = new byte[queries.size()][];
-        starts = new int[queries.size()];
-        lengths = new char[queries.size()];
-    }
+        records = new long[queries.size()];
+}
 
     public long tick() {
         return tick;
@@ -69,8 +76,21 @@ public final class TickResults {
 
     /** Takes records that are each behind their length, as far as a zero. */
     void accept(Part.Label part, ByteReader in) {
-        for (int length = ResultRun.readLength(in); length > 0; length = ResultRun.readLength(in)) {
-            add(in.array(), in.skip(length), length);
+        arrays.add(in.array());
+        long[] ids = new long[LOOKED_UP_TOGETHER];
+        long[] found = new long[LOOKED_UP_TOGETHER];
+        int[] places = new int[LOOKED_UP_TOGETHER];
+        for (int length = ResultRun.readLength(in); length > 0; ) {
+            int count = 0;
+            for (; length > 0 && count < ids.length; length = ResultRun.readLength(in)) {
+                int start = in.skip(length);
+                ids[count] = new ByteReader(in.array(), start).id();
+                found[count++] = inLastArray(start, length);
+            }
+            queries.placesOf(ids, count, places);
+            for (int i = 0; i < count; i++) {
+                add(places[i], found[i]);
+            }
         }
         Search search = searches.computeIfAbsent(part.search(), _ -> new Search(part.origin()));
         search.parts.set(part.index());
@@ -107,24 +127,40 @@ public final class TickResults {
         return regions.cardinality() == part.coverage().regions();
     }
 
-    /** Takes a {@link ResultCodec} record. One that a region gave up yields to a best effort, and that to an exact one. */
+    /** Takes a {@link ResultCodec} record. */
     public void add(byte[] array, int start, int length) {
-        int place = queries.placeOf(new ByteReader(array, start).unsigned());
+        arrays.add(array);
+        add(queries.placeOf(new ByteReader(array, start).id()), inLastArray(start, length));
+    }
+
+    private long inLastArray(int start, int length) {
+        return ((long) arrays.size() << LENGTH_BITS | length) << Integer.SIZE | start;
+    }
+
+    private byte[] arrayOf(long record) {
+        return arrays.get((int) (record >>> (Integer.SIZE + LENGTH_BITS)) - 1);
+    }
+
+    private static int lengthOf(long record) {
+        return (int) (record >>> Integer.SIZE) & ((1 << LENGTH_BITS) - 1);
+    }
+
+    /** One that a region gave up yields to a best effort, and that to an exact one. */
+    private void add(int place, long record) {
         if (place == WantedQueries.NO_PLACE || answered.get(place)) {
             return;
         }
-        boolean certain = ResultCodec.statusOf(array, start) != Status.INCOMPLETE;
-        boolean givenUp = !certain && !ResultCodec.hasRider(array, start);
-        if (arrays[place] == null) {
+        boolean certain = ResultCodec.statusOf(arrayOf(record), (int) record) != Status.INCOMPLETE;
+        boolean givenUp = !certain && !ResultCodec.hasRider(arrayOf(record), (int) record);
+        // In a healthy tick the counts say that it has none, which saves a cache miss.
+        if (recordCount == answeredCount || records[place] == 0) {
             recordCount++;
         } else if (givenUp) {
             return;
-        } else if (!ResultCodec.hasRider(arrays[place], starts[place])) {
+        } else if (!ResultCodec.hasRider(arrayOf(records[place]), (int) records[place])) {
             givenUpCount--;
         }
-        arrays[place] = array;
-        starts[place] = start;
-        lengths[place] = (char) length;
+        records[place] = record;
         if (certain) {
             answered.set(place);
             answeredCount++;
@@ -156,10 +192,12 @@ public final class TickResults {
     }
 
     long[] openQueries() {
-        return IntStream.range(0, queries.size())
-                .filter(place -> !answered.get(place))
-                .mapToLong(queries::idAt)
-                .toArray();
+        long[] open = new long[queries.size() - answeredCount];
+        for (int i = 0, place = -1; i < open.length; i++) {
+            place = answered.nextClearBit(place + 1);
+            open[i] = queries.idAt(place);
+        }
+        return open;
     }
 
     /** Whether none of these queries' results can change any more. */
@@ -180,17 +218,17 @@ public final class TickResults {
     public PackedEvent pack(int[] places, long deadlineMillis, List<Long> started) {
         int size = 0;
         for (int place : places) {
-            size += arrays[place] == null ? ResultCodec.sizeOf(missing(place)) : lengths[place];
+            size += records[place] == 0 ? ResultCodec.sizeOf(missing(place)) : lengthOf(records[place]);
         }
         ByteWriter out = ByteWriter.ofSize(size);
         int[] startsInEvent = new int[places.length];
         for (int i = 0; i < places.length; i++) {
             int place = places[i];
             startsInEvent[i] = out.size();
-            if (arrays[place] == null) {
+            if (records[place] == 0) {
                 ResultCodec.write(missing(place), out);
             } else {
-                out.raw(arrays[place], starts[place], lengths[place]);
+                out.raw(arrayOf(records[place]), (int) records[place], lengthOf(records[place]));
             }
         }
         return new PackedEvent(tick, deadlineMillis, out.toArray(), startsInEvent, started);
