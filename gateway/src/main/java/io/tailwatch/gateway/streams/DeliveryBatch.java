@@ -134,7 +134,7 @@ final class DeliveryBatch {
             Order.Line last = share.lines().getLast();
             for (Subscriber stream : share.streams()) {
                 stream.lastTick = share.lastTick();
-stream.weight = last.weight();
+                stream.weight = last.weight();
                 stream.results = last.places().length;
             }
         }

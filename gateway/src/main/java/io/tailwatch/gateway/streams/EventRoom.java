@@ -1,10 +1,10 @@
 package io.tailwatch.gateway.streams;
 
-import java.util.List;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,7 +44,9 @@ final class EventRoom {
 
     /** Those with an event that no turn would ever have room for. Streams that would need it are then refused for a while. */
     List<Order.Share> refused(Order order, boolean lost) {
-        return order.bytes() <= mostEventBytes ? List.of() : order.shares().stream().filter(share -> refuses(share, lost)).toList();
+        return order.bytes() <= mostEventBytes
+                ? List.of()
+                : order.shares().stream().filter(share -> refuses(share, lost)).toList();
     }
 
     private boolean refuses(Order.Share share, boolean lost) {

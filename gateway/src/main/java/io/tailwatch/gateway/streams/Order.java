@@ -42,7 +42,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     record Line(long tick, int[] places, List<Long> started, int weight, boolean partial) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early, at its last tick. */
-record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {
+    record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {
 
         /** A lost tick's results have no matches, and each takes about as much as one. */
         long bytesOf(Line line, boolean lost) {
@@ -75,24 +75,24 @@ record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTic
     static Order of(
             QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost, LongSupplier nanos) {
         Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
-        streams.forEach(stream -> byKind.computeIfAbsent(stream.kind, _ -> new ArrayList<>(1))
-                .add(stream));
+        streams.forEach(stream ->
+                byKind.computeIfAbsent(stream.kind, _ -> new ArrayList<>(1)).add(stream));
         List<Share> shares = new ArrayList<>(byKind.size());
         // Once for all the ticks, since a lookup may pass over thousands of ended queries.
         List<List<StandingQuery>> candidates = new ArrayList<>(byKind.size());
         int expected = 0;
         for (List<Subscriber> alike : byKind.values()) {
             Kind kind = alike.getFirst().kind;
-    List<StandingQuery> own = kind.subject.queries(book, fromTick, fromTick + mostTicks - 1);
-    shares.add(new Share(kind, alike, new ArrayList<>(mostTicks), kind.subject.lastTickOf(own)));
-    candidates.add(own);
+            List<StandingQuery> own = kind.subject.queries(book, fromTick, fromTick + mostTicks - 1);
+            shares.add(new Share(kind, alike, new ArrayList<>(mostTicks), kind.subject.lastTickOf(own)));
+            candidates.add(own);
             expected += alike.getFirst().results;
         }
         WantedQueries queries = new WantedQueries(expected);
 
         long endNanos = nanos.getAsLong() + LONGEST_NANOS;
         int ticks = 0;
-long bytes = 0;
+        long bytes = 0;
         for (long weight = 0;
                 ticks == 0 || (ticks < mostTicks && weight < BATCH_WEIGHT && nanos.getAsLong() - endNanos < 0);
                 ticks++) {
@@ -105,7 +105,7 @@ long bytes = 0;
                     boolean partial = subject instanceof Subject.Feed && fromTick + ticks <= book.forgottenThrough();
                     share.lines.add(line(event, fromTick + ticks, queries, partial));
                     weight += lost ? (long) RESULT_WEIGHT * event.size() : share.lines.getLast().weight;
-bytes += share.bytesOf(share.lines.getLast(), lost);
+                    bytes += share.bytesOf(share.lines.getLast(), lost);
                 }
             }
         }

@@ -16,10 +16,10 @@ public sealed interface Subject {
     /** The last tick that gets an event, as far as is known now. */
     long lastTick(QueryBook book);
 
-/** The same, from what {@link #queries} has given. */
-long lastTickOf(List<StandingQuery> own);
+    /** The same, from what {@link #queries} has given. */
+    long lastTickOf(List<StandingQuery> own);
 
-/** All the queries of a feed. It has an event for every tick, even with no queries. */
+    /** All the queries of a feed. It has an event for every tick, even with no queries. */
     record Feed(String name) implements Subject {
         @Override
         public List<StandingQuery> queries(QueryBook book, long fromTick, long toTick) {
@@ -34,12 +34,12 @@ long lastTickOf(List<StandingQuery> own);
         @Override
         public long lastTick(QueryBook book) {
             return Query.FOREVER;
-}
+        }
 
-@Override
-public long lastTickOf(List<StandingQuery> own) {
-return Query.FOREVER;
-}
+        @Override
+        public long lastTickOf(List<StandingQuery> own) {
+            return Query.FOREVER;
+        }
     }
 
     /** One query, and none that has its id before or after it. */

@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import org.jspecify.annotations.Nullable;
 import io.tailwatch.model.Query;
 
 /** One open stream: a cursor that waits, is in a batch or is being written, so no tick can be skipped or repeated. */
@@ -11,7 +10,7 @@ final class Subscriber {
     final Subscription subscription;
     final Subject subject;
     final Order.Kind kind;
-final Sink sink;
+    final Sink sink;
     final long openedMillis;
     long nextTick;
 
@@ -32,7 +31,7 @@ final Sink sink;
         this.sink = sink;
         this.nextTick = nextTick;
         subject = subscription.subject();
-kind = Order.Kind.of(subscription);
+        kind = Order.Kind.of(subscription);
         weight = subject instanceof Subject.Single single ? Order.weight(single.query()) : Order.WRITE_WEIGHT;
         results = subject instanceof Subject.Single ? 1 : weight / Query.DEFAULT_K;
         openedMillis = nowMillis;

@@ -61,6 +61,9 @@ final class SteppedGateway {
 
     final Set<Integer> down = new HashSet<>();
 
+    /** Servers that have missed a few beats. */
+    final Set<Integer> quiet = new HashSet<>();
+
     /** Servers that are running, but that have not been heard from since a start. */
     final Set<Integer> unmet = new HashSet<>();
 
@@ -125,6 +128,11 @@ final class SteppedGateway {
                     @Override
                     public boolean isUp(int server) {
                         return verdict(server) == Verdict.UP;
+                    }
+
+                    @Override
+                    public boolean isQuiet(int server) {
+                        return quiet.contains(server) || !isUp(server);
                     }
 
                     @Override

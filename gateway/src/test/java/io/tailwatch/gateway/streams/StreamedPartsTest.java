@@ -14,6 +14,8 @@ import io.tailwatch.region.results.ResultSpace;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Region 2 gives out its results a few at a time. Query 2 is its first. */
 class StreamedPartsTest {
@@ -94,8 +96,9 @@ class StreamedPartsTest {
         assertThat(List.of(first, resumed)).map(Client::statuses).containsExactly("i", "l");
     }
 
-    @Test
-    void thePartsOfAServerThatDiesInMidSearchComeFromTheirTwins() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thePartsOfAServerThatStallsOrDiesInMidSearchComeFromTheirTwins(boolean dies) {
         Client feed = gateway.feed("a", TICK);
         Client second = gateway.single(2 + REGIONS * 100, TICK);
         gateway.tick(TICK, 0, 1);
@@ -104,7 +107,7 @@ class StreamedPartsTest {
         giveOut(100, 200);
 
         gateway.silent.add(2);
-        gateway.down.add(2);
+        (dies ? gateway.down : gateway.quiet).add(2);
         gateway.pass(50);
         assertThat(second.statuses()).isEqualTo("e");
         gateway.pass(850);

@@ -1,8 +1,5 @@
 package io.tailwatch.region.results;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
@@ -15,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +35,10 @@ public final class TickResults {
 
     private static final int LOOKED_UP_TOGETHER = 64;
 
-/** A record with the most matches, and every number at its longest, takes under 3,000 bytes. */
-private static final int LENGTH_BITS = 12;
+    /** A record with the most matches, and every number at its longest, takes under 3,000 bytes. */
+    private static final int LENGTH_BITS = 12;
 
-private final long tick;
+    private final long tick;
     private final WantedQueries queries;
 
     /** By place, 0 or where its record is: 20 bits its array, from 1; 12 bits its length; 32 bits its start. */
@@ -64,7 +62,7 @@ private final long tick;
         this.tick = tick;
         this.queries = queries;
         records = new long[queries.size()];
-}
+    }
 
     public long tick() {
         return tick;

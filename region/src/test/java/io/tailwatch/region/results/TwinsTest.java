@@ -59,6 +59,7 @@ class TwinsTest {
                 new Class<?>[] {Liveness.class},
                 (_, method, arguments) -> switch (method.getName()) {
                     case "members" -> members;
+                    case "isQuiet" -> false;
                     case "isUp" -> !down.contains((Integer) arguments[0]);
                     default -> Optional.empty();
                 });
