@@ -7,7 +7,7 @@ import java.util.Arrays;
 final class Listing {
     int[] slots = {};
 
-    /** Of sleepers, each one's number among its owner's. */
+    /** Each one's number among its owner's sleepers or pairs, where that is wanted. */
     int[] numbers = {};
 
     int size;

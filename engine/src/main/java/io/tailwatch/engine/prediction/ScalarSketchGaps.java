@@ -2,20 +2,24 @@ package io.tailwatch.engine.prediction;
 
 import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 
+import io.tailwatch.engine.store.PathStore;
+
 final class ScalarSketchGaps implements SketchGaps {
     private static final int HALF = LANDMARKS / 2;
 
     @Override
-    public int sum(short[] rider, int riderAt, short[] paths, int at, short[] lanes) {
-        int sum = 0;
-        for (int lane = 0; lane < Sketches.SIZE; lane += LANDMARKS) {
-            int widest = 0;
-            for (int i = lane; i < lane + LANDMARKS; i++) {
-                widest = Math.max(widest, (short) Math.abs((short) (rider[riderAt + i] - paths[at + i])));
+    public void sum(Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
+        for (int n = from; n < to; n++) {
+            short[] paths = chunks[PathStore.chunk(slots[n])];
+            int at = Sketches.start(slots[n]);
+            for (int lane = 0; lane < Sketches.SIZE; lane += LANDMARKS) {
+                int widest = 0;
+                for (int i = lane; i < lane + LANDMARKS; i++) {
+                    widest = Math.max(widest, (short) Math.abs((short) (rider.sums[rider.at + i] - paths[at + i])));
+                }
+                gaps[n - from] += widest & lanes[lane];
             }
-            sum += widest & lanes[lane];
         }
-        return sum;
     }
 
     @Override

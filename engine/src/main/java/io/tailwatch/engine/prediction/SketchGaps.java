@@ -8,11 +8,11 @@ interface SketchGaps {
     SketchGaps BEST = Vectors.AVAILABLE ? new VectorSketchGaps() : new ScalarSketchGaps();
 
     /**
-     * The sum of each lane's widest gap in any reading.
+     * For each of some slots, adds the sum of each lane's widest gap in any reading to {@code gaps}, from its start.
      *
      * @param lanes laid out as a sketch: all ones in the first place of each lane that counts, and otherwise 0
      */
-    int sum(short[] rider, int riderAt, short[] paths, int at, short[] lanes);
+    void sum(Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps);
 
     /** Adds the readings of {@code count} points, times the sign, to lanes that lie {@code step} apart. */
     void add(int[] readings, int firstPoint, int count, short sign, short[] sums, int at, int step);

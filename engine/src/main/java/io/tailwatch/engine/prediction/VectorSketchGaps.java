@@ -4,8 +4,10 @@ import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
+import io.tailwatch.engine.store.PathStore;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
@@ -21,32 +23,40 @@ final class VectorSketchGaps implements SketchGaps {
     /** Swaps the halves of each lane of a sketch. */
     private static final VectorShuffle<Integer> SWAP = VectorShuffle.fromOp(SHORTS.withLanes(int.class), i -> i ^ 2);
 
+    private static final VectorMask<Integer> SECOND_HALVES = VectorMask.fromLong(SWAP.vectorSpecies(), 0xCCCC);
     private static final VectorSpecies<Integer> HALF = IntVector.SPECIES_128;
 
     @Override
-    public int sum(short[] rider, int riderAt, short[] paths, int at, short[] lanes) {
-        int sum = 0;
+    public void sum(Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
         for (int i = 0; i < Sketches.SIZE; i += 2 * SHORTS.length()) {
-            int j = i + SHORTS.length();
-            ShortVector a = ShortVector.fromArray(SHORTS, rider, riderAt + i)
-                    .sub(ShortVector.fromArray(SHORTS, paths, at + i))
-                    .abs();
-            ShortVector b = ShortVector.fromArray(SHORTS, rider, riderAt + j)
-                    .sub(ShortVector.fromArray(SHORTS, paths, at + j))
-                    .abs();
-            a = a.max(a.reinterpretAsInts().rearrange(SWAP).reinterpretAsShorts());
-            b = b.max(b.reinterpretAsInts().rearrange(SWAP).reinterpretAsShorts());
-            a = a.max(a.reinterpretAsLongs().lanewise(LSHR, 32).reinterpretAsShorts());
-            b = b.max(b.reinterpretAsLongs().lanewise(LSHR, 32).reinterpretAsShorts());
-            a = a.max(a.reinterpretAsInts().lanewise(LSHR, 16).reinterpretAsShorts());
-            b = b.max(b.reinterpretAsInts().lanewise(LSHR, 16).reinterpretAsShorts());
-            sum += a.max((short) 0)
-                    .and(ShortVector.fromArray(SHORTS, lanes, i))
-                    .add(b.max((short) 0).and(ShortVector.fromArray(SHORTS, lanes, j)))
+            sumTwo(rider, lanes, i, chunks, slots, from, to, gaps);
+        }
+    }
+
+    /** Two vectors' lanes are folded into one vector, in which each has half the room. */
+    private static void sumTwo(Sketches.Sketch rider, short[] lanes, int i, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
+        int j = i + SHORTS.length();
+        ShortVector own = ShortVector.fromArray(SHORTS, rider.sums, rider.at + i);
+        ShortVector ownNext = ShortVector.fromArray(SHORTS, rider.sums, rider.at + j);
+        IntVector counted = ShortVector.fromArray(SHORTS, lanes, j)
+                .reinterpretAsInts()
+                .rearrange(SWAP)
+                .or(ShortVector.fromArray(SHORTS, lanes, i).reinterpretAsInts());
+        for (int n = from; n < to; n++) {
+            short[] paths = chunks[PathStore.chunk(slots[n])];
+            int at = Sketches.start(slots[n]);
+            IntVector a = ShortVector.fromArray(SHORTS, paths, at + i).sub(own).abs().reinterpretAsInts();
+            IntVector b = ShortVector.fromArray(SHORTS, paths, at + j).sub(ownNext).abs().reinterpretAsInts();
+            ShortVector four = a.blend(b, SECOND_HALVES)
+                    .reinterpretAsShorts()
+                    .max(b.blend(a, SECOND_HALVES).rearrange(SWAP).reinterpretAsShorts());
+            ShortVector two = four.max(four.reinterpretAsLongs().lanewise(LSHR, 32).reinterpretAsShorts());
+            gaps[n - from] += two.max(two.reinterpretAsInts().lanewise(LSHR, 16).reinterpretAsShorts())
+                    .max((short) 0)
                     .reinterpretAsInts()
+                    .and(counted)
                     .reduceLanes(VectorOperators.ADD);
         }
-        return sum;
     }
 
     @Override
