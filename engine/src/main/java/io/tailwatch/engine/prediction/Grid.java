@@ -17,7 +17,7 @@ final class Grid {
     private final long[] entries;
 
     Grid(long[] unsorted, Workers workers) {
-        int stripBits = Math.max(0, (Integer.SIZE - Integer.numberOfLeadingZeros(unsorted.length) + 1) / 2 - 2);
+        int stripBits = Math.max(0, (Integer.SIZE - Integer.numberOfLeadingZeros(unsorted.length) + 1) / 2 + Integer.getInteger("sb", -2));
         int strips = 1 << stripBits;
         stripShift = Short.SIZE - stripBits;
         stripStart = new int[strips + 1];
