@@ -51,6 +51,9 @@ public final class TapeBenchmark implements Callable<Integer> {
     @Option(names = "--threads")
     private int threads = 4;
 
+    @Option(names = "--restart-tick", description = "In this tick every query is searched for the first time again.")
+    private int restartTick = -1;
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new TapeBenchmark())
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -71,6 +74,9 @@ public final class TapeBenchmark implements Callable<Integer> {
         TapePlayer player = new TapePlayer(tape, engine, roads.plane(), threads);
         List<Times> all = new ArrayList<>();
         for (int tick = tape.ticks()[0]; tick <= tape.ticks()[1]; tick++) {
+            if (tick == restartTick) {
+                player.closeAll();
+            }
             all.add(all.size() < WARM_UP_TICKS ? player.play(tick) : playSteady(player, tick));
             print("tick " + tick, List.of(all.getLast()));
         }

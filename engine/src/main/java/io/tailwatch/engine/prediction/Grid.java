@@ -10,14 +10,15 @@ import java.util.BitSet;
 final class Grid {
     static final int SIDE = 1 << Short.SIZE;
 
-    private static final int STRIPS_PER_TASK = 4;
+    private static final int STRIPS_PER_TASK = 8;
 
     private final int stripShift;
     private final int[] stripStart;
     private final long[] entries;
 
-    Grid(long[] unsorted, Workers workers) {
-        int stripBits = Math.max(0, (Integer.SIZE - Integer.numberOfLeadingZeros(unsorted.length) + 1) / 2 + Integer.getInteger("sb", -2));
+    /** Strips are two to the given power high, unless there are too few entries for so many. */
+    Grid(long[] unsorted, int wantedShift, Workers workers) {
+        int stripBits = Math.min(Short.SIZE - wantedShift, Integer.SIZE + 4 - Integer.numberOfLeadingZeros(unsorted.length));
         int strips = 1 << stripBits;
         stripShift = Short.SIZE - stripBits;
         stripStart = new int[strips + 1];
@@ -67,8 +68,12 @@ final class Grid {
     /** The index of the strip's first entry at or beyond x. */
     int seek(int strip, int x) {
         long wanted = (long) x << (Short.SIZE + PathStore.SLOT_BITS);
-        int found = Arrays.binarySearch(entries, stripStart[strip], stripStart[strip + 1], wanted);
-        return found >= 0 ? found : -found - 1;
+        int first = stripStart[strip];
+        // A branch on each comparison would often be mispredicted.
+        for (int left = stripStart[strip + 1] - first; left > 0; left /= 2) {
+            first += (left - left / 2) & (int) ((entries[first + left / 2] - wanted) >> 63);
+        }
+        return first;
     }
 
     int[] slots(int from, int to) {
@@ -94,6 +99,7 @@ final class Grid {
                 Arrays.stream(entries)
                         .filter(entry -> slots.get(SlotKeys.slot(entry)))
                         .toArray(),
+                stripShift,
                 Workers.INLINE);
     }
 }
