@@ -18,7 +18,8 @@ final class Grid {
 
     /** Strips are two to the given power high, unless there are too few entries for so many. */
     Grid(long[] unsorted, int wantedShift, Workers workers) {
-        int stripBits = Math.min(Short.SIZE - wantedShift, Integer.SIZE + 4 - Integer.numberOfLeadingZeros(unsorted.length));
+        int stripBits =
+                Math.min(Short.SIZE - wantedShift, Integer.SIZE + 4 - Integer.numberOfLeadingZeros(unsorted.length));
         int strips = 1 << stripBits;
         stripShift = Short.SIZE - stripBits;
         stripStart = new int[strips + 1];

@@ -8,7 +8,8 @@ final class ScalarSketchGaps implements SketchGaps {
     private static final int HALF = LANDMARKS / 2;
 
     @Override
-    public void sum(Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
+    public void sum(
+            Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
         for (int n = from; n < to; n++) {
             short[] paths = chunks[PathStore.chunk(slots[n])];
             int at = Sketches.start(slots[n]);

@@ -27,14 +27,16 @@ final class VectorSketchGaps implements SketchGaps {
     private static final VectorSpecies<Integer> HALF = IntVector.SPECIES_128;
 
     @Override
-    public void sum(Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
+    public void sum(
+            Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
         for (int i = 0; i < Sketches.SIZE; i += 2 * SHORTS.length()) {
             sumTwo(rider, lanes, i, chunks, slots, from, to, gaps);
         }
     }
 
     /** Two vectors' lanes are folded into one vector, in which each has half the room. */
-    private static void sumTwo(Sketches.Sketch rider, short[] lanes, int i, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
+    private static void sumTwo(
+            Sketches.Sketch rider, short[] lanes, int i, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
         int j = i + SHORTS.length();
         ShortVector own = ShortVector.fromArray(SHORTS, rider.sums, rider.at + i);
         ShortVector ownNext = ShortVector.fromArray(SHORTS, rider.sums, rider.at + j);
@@ -45,12 +47,17 @@ final class VectorSketchGaps implements SketchGaps {
         for (int n = from; n < to; n++) {
             short[] paths = chunks[PathStore.chunk(slots[n])];
             int at = Sketches.start(slots[n]);
-            IntVector a = ShortVector.fromArray(SHORTS, paths, at + i).sub(own).abs().reinterpretAsInts();
-            IntVector b = ShortVector.fromArray(SHORTS, paths, at + j).sub(ownNext).abs().reinterpretAsInts();
+            IntVector a =
+                    ShortVector.fromArray(SHORTS, paths, at + i).sub(own).abs().reinterpretAsInts();
+            IntVector b = ShortVector.fromArray(SHORTS, paths, at + j)
+                    .sub(ownNext)
+                    .abs()
+                    .reinterpretAsInts();
             ShortVector four = a.blend(b, SECOND_HALVES)
                     .reinterpretAsShorts()
                     .max(b.blend(a, SECOND_HALVES).rearrange(SWAP).reinterpretAsShorts());
-            ShortVector two = four.max(four.reinterpretAsLongs().lanewise(LSHR, 32).reinterpretAsShorts());
+            ShortVector two =
+                    four.max(four.reinterpretAsLongs().lanewise(LSHR, 32).reinterpretAsShorts());
             gaps[n - from] += two.max(two.reinterpretAsInts().lanewise(LSHR, 16).reinterpretAsShorts())
                     .max((short) 0)
                     .reinterpretAsInts()

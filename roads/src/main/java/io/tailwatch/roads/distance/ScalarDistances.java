@@ -45,13 +45,6 @@ final class ScalarDistances implements Distances {
         if (direct <= Math.min(x, restX) + Math.min(y, restY)) {
             return direct;
         }
-        readCorners(ends, otherEnds);
-        long viaFirst = x + Math.min(firstToFirst + y, firstToLast + restY);
-        long viaLast = restX + Math.min(lastToFirst + y, lastToLast + restY);
-        return Math.min(direct, Math.min(viaFirst, viaLast));
-    }
-
-    private void readCorners(long ends, long otherEnds) {
         if (ends != knownEnds || otherEnds != knownOtherEnds) {
             knownEnds = ends;
             knownOtherEnds = otherEnds;
@@ -59,21 +52,9 @@ final class ScalarDistances implements Distances {
                 readFar();
             }
         }
-    }
-
-    @Override
-    public void ways(long[] edges, int count, long[] out) {
-        for (int i = 0; i < count; i++) {
-            out[i] = ways((int) (edges[i] >> 32), (int) edges[i]);
-        }
-    }
-
-    long ways(int edge, int otherEdge) {
-        long span = chains.span(edge);
-        long otherSpan = chains.span(otherEdge);
-        readCorners(chains.ends(edge), chains.ends(otherEdge));
-        long ways = Ways.of(span, otherSpan, firstToFirst, firstToLast, lastToFirst, lastToLast);
-        return knownEnds == knownOtherEnds ? Ways.alongChain(ways, span, otherSpan) : ways;
+        long viaFirst = x + Math.min(firstToFirst + y, firstToLast + restY);
+        long viaLast = restX + Math.min(lastToFirst + y, lastToLast + restY);
+        return Math.min(direct, Math.min(viaFirst, viaLast));
     }
 
     @Override
