@@ -1,5 +1,7 @@
 package io.tailwatch.engine.trail;
 
+import io.tailwatch.roads.distance.Plane;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,33 +10,74 @@ final class Corridor {
     /** Few trails are wider, unless their rider leaps. */
     private static final int PART_DM = 20_000;
 
-    private final Box[][] byBlock;
-    private final Box meanBox;
-    private final List<Box> parts = new ArrayList<>();
+    /** A box takes places until it would be wider than this. */
+    private static final int BOX_DM = 1500;
 
-    Corridor(Trail trail, Key key, long tick) {
-        int first = key.firstSlotAt(tick);
-        byBlock = new Box[key.blocks()][];
+    private static final int RECENT_BOXES = 8;
+    private static final int SIDES = 4;
+
+    final Key key;
+
+    /** Each box's west, east, south and north, block after block. */
+    private final int[] sides;
+
+    private final int[] blockStarts;
+    private final Box meanBox;
+    private final List<Box> parts = new ArrayList<>(1);
+
+    /** Takes the trail's places on the plane at that tick. */
+    Corridor(long[] places, Key key, long tick) {
+        this.key = key;
+        blockStarts = new int[key.blocks() + 1];
+        IntArrayList found = new IntArrayList(64 * SIDES);
         long west = 0;
         long east = 0;
         long south = 0;
         long north = 0;
-        for (int block = 0; block < byBlock.length; block++) {
-            byBlock[block] = trail.boxesFor(first + block * key.blockTicks(), key.blockTicks());
-            Box all = byBlock[block][0];
-            for (Box run : byBlock[block]) {
-                all = all.with(run);
+        for (int block = 0; block < key.blocks(); block++) {
+            int first = key.firstSlotAt(tick) + block * key.blockTicks();
+            for (int u = first; u < first + key.blockTicks() + key.window(); u++) {
+                addToABox(Plane.x(places[u]), Plane.y(places[u]), found, blockStarts[block]);
+            }
+            blockStarts[block + 1] = found.size();
+            Box all = Box.of(Plane.x(places[first]), Plane.y(places[first]));
+            for (int at = blockStarts[block]; at < found.size(); at += SIDES) {
+                Box box = new Box(found.getInt(at), found.getInt(at + 1), found.getInt(at + 2), found.getInt(at + 3));
+                addToAPart(box);
+                all = all.with(box);
             }
             west += all.west();
             east += all.east();
             south += all.south();
             north += all.north();
         }
-        int count = byBlock.length;
+        int count = key.blocks();
         meanBox = new Box((int) (west / count), (int) (east / count), (int) (south / count), (int) (north / count));
-        for (Box run : trail.boxesFor(first, key.ticks())) {
-            addToAPart(run);
+        sides = found.toIntArray();
+    }
+
+    /** A rider that flickers comes back to earlier boxes. */
+    private static void addToABox(int x, int y, IntArrayList found, int start) {
+        int[] boxes = found.elements();
+        int oldest = Math.max(start, found.size() - RECENT_BOXES * SIDES);
+        for (int at = found.size() - SIDES; at >= oldest; at -= SIDES) {
+            int west = Math.min(boxes[at], x);
+            int east = Math.max(boxes[at + 1], x);
+            int south = Math.min(boxes[at + 2], y);
+            int north = Math.max(boxes[at + 3], y);
+            if (Math.max(east - west, north - south) <= BOX_DM) {
+                boxes[at] = west;
+                boxes[at + 1] = east;
+                boxes[at + 2] = south;
+                boxes[at + 3] = north;
+                return;
+            }
         }
+        found.addElements(found.size(), new int[] {x, x, y, y});
+    }
+
+    long bytes() {
+        return 200 + (long) Integer.BYTES * sides.length + 40L * parts.size();
     }
 
     private void addToAPart(Box run) {
@@ -65,12 +108,12 @@ final class Corridor {
     /** At most the road distance from any point in that rectangle to any place that the block is compared with. */
     int gap(int block, int west, int east, int south, int north) {
         int least = Integer.MAX_VALUE;
-        for (Box run : byBlock[block]) {
+        for (int at = blockStarts[block]; at < blockStarts[block + 1]; at += SIDES) {
             least = Math.min(
                     least,
                     Math.max(
-                            Math.max(run.west() - east, west - run.east()),
-                            Math.max(run.south() - north, south - run.north())));
+                            Math.max(sides[at] - east, west - sides[at + 1]),
+                            Math.max(sides[at + 2] - north, south - sides[at + 3])));
         }
         return Math.max(0, least);
     }

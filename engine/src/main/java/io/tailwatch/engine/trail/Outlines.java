@@ -6,6 +6,7 @@ import io.tailwatch.roads.distance.Plane;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * Some paths' <em>outlines</em>, in order of place. An outline is a box round each block of the key, in units that fit 16 bits.
@@ -27,13 +28,6 @@ final class Outlines {
     private static final long STRAY = 1L << (ROW_SHIFT + Character.SIZE);
     private static final long SLOT_MASK = (1L << X_SHIFT) - 1;
 
-    interface Visitor {
-        void accept(int slot, int floorDm);
-    }
-
-    /** Of {@link PathStore#loads}. A slot that was given a path since then has another one. */
-    final long load;
-
     private final Key key;
     private final int side;
     private final int unitShift;
@@ -45,7 +39,6 @@ final class Outlines {
 
     Outlines(int[] slots, Key key, PathStore paths, Plane plane, Workers workers) {
         this.key = key;
-        load = paths.loads();
         side = plane.side();
         unitShift = Math.max(0, Integer.numberOfTrailingZeros(side) - Character.SIZE);
         rowShift = Math.max(unitShift, ROW_BITS);
@@ -76,7 +69,10 @@ final class Outlines {
     private long draw(long[] places, char[] out, int start) {
         long sumX = 0;
         long sumY = 0;
-        Box whole = Box.of(Plane.x(places[0]), Plane.y(places[0]));
+        int leastX = Integer.MAX_VALUE;
+        int mostX = 0;
+        int leastY = Integer.MAX_VALUE;
+        int mostY = 0;
         for (int block = 0, at = start; block < key.blocks(); block++) {
             int west = Integer.MAX_VALUE;
             int east = 0;
@@ -96,12 +92,14 @@ final class Outlines {
             out[at++] = (char) (east >> unitShift);
             out[at++] = (char) (south >> unitShift);
             out[at++] = (char) (north >> unitShift);
-            whole = whole.with(new Box(west, east, south, north));
+            leastX = Math.min(leastX, west);
+            mostX = Math.max(mostX, east);
+            leastY = Math.min(leastY, south);
+            mostY = Math.max(mostY, north);
         }
         int x = (int) (sumX / places.length);
         int y = (int) (sumY / places.length);
-        int farthest =
-                Math.max(Math.max(x - whole.west(), whole.east() - x), Math.max(y - whole.south(), whole.north() - y));
+        int farthest = Math.max(Math.max(x - leastX, mostX - x), Math.max(y - leastY, mostY - y));
         return (farthest > STRAY_DM ? STRAY : 0) | entryAt(y >> rowShift, x >> unitShift);
     }
 
@@ -110,12 +108,12 @@ final class Outlines {
     }
 
     /**
-     * Visits, once each, every path whose key can add up to at most the guard, with a floor for that sum.
+     * Visits, once each, every path whose key can add up to at most the guard.
      *
      * <p>Any such path has its centre in the corridor's {@link Corridor#hull hull}. It also has a key point within the mean term of some
      * place of the trail. So unless it is a stray, its centre is within that and {@link #STRAY_DM} of one of the corridor's parts.
      */
-    void visit(Corridor corridor, int guardDm, Visitor visitor) {
+    void visit(Corridor corridor, int guardDm, IntConsumer visitor) {
         int meanDm = guardDm / key.ticks();
         Box hull = corridor.hull(meanDm);
         scan(STRAY, inUnits(hull), List.of(), corridor, guardDm, visitor);
@@ -137,7 +135,7 @@ final class Outlines {
                 inside.north() >> rowShift);
     }
 
-    private void scan(long kind, Box box, List<Box> done, Corridor corridor, int guardDm, Visitor visitor) {
+    private void scan(long kind, Box box, List<Box> done, Corridor corridor, int guardDm, IntConsumer visitor) {
         if (box.west() > box.east() || box.south() > box.north()) {
             return;
         }
@@ -150,9 +148,8 @@ final class Outlines {
                 at = firstFrom(kind + entryAt(x < box.west() ? row : row + 1, box.west()), at);
                 continue;
             }
-            long floorDm = anyHolds(done, x, row) ? Long.MAX_VALUE : floor(at, corridor, guardDm);
-            if (floorDm <= guardDm) {
-                visitor.accept((int) (entries[at] & SLOT_MASK), (int) floorDm);
+            if (!anyHolds(done, x, row) && floor(at, corridor, guardDm) <= guardDm) {
+                visitor.accept((int) (entries[at] & SLOT_MASK));
             }
             at++;
         }

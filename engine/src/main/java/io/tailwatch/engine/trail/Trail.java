@@ -1,184 +1,237 @@
 package io.tailwatch.engine.trail;
 
-import io.tailwatch.model.Measure;
 import io.tailwatch.roads.Point;
-import io.tailwatch.roads.distance.Distances;
+import io.tailwatch.roads.distance.JunctionRuler;
 import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import java.util.Arrays;
 
 /**
- * A rider's places in the last 2W ticks, and the distances to them. The window's slot s is compared with places s to s + W.
- * A <em>run</em> is consecutive places on one edge. One thread at a time.
+ * Measures paths against a rider's trail. A term is the least of a way along the point's own chain, and of the ways out by either
+ * end of that chain and in through any of the {@link Gates}. The paths near a trail keep passing the same few junctions, so each of
+ * those gets one <em>row</em> for them all: its own term in each slot. One thread at a time.
+ *
+ * <p>A way counts twice its length. One that the near table lacks counts twice a floor, less one. So if the least is even, it is a real
+ * way and no other is shorter. Only if it is odd, and the path is still of interest, are far distances read.
  */
 final class Trail {
-    /** Each remembers the last two roads that it measured between, and a vehicle is measured against the same few runs. */
-    private static final int RULERS = 8;
+    private static final int MOST_SLOTS = Long.SIZE;
+    private static final int MOST_ROADS = 255;
+    private static final int ROAD_BYTES = 36 + 3 * Numbering.BYTES_PER_KEY;
+    private static final int ROW_CELLS = 1 << 14;
 
-    /** Nearly all of it is in the rulers. */
-    static final long BYTES = RULERS * 200_000L;
+    /** One slot of the longest window can have 14,400 gates. */
+    private static final int DEPTH_CELLS = 1 << 14;
 
+    private final SlotLoops loops;
     private final Plane plane;
+    private final JunctionRuler ruler;
     private final int window;
-    private final int beyondDm;
-    private final Distances[] rulers = new Distances[RULERS];
-    private final long[] located;
-    private final int[] runOf;
+    private final Gates gates;
+    private final Numbering chains = new Numbering(MOST_ROADS);
+    private final Road[] roads = new Road[MOST_ROADS];
+    private final Numbering junctions = new Numbering(2 * MOST_ROADS);
+    private final int[] rows = new int[ROW_CELLS + SlotLoops.SLACK];
+    private final int[] depths = new int[DEPTH_CELLS + SlotLoops.SLACK];
+    private final int[] ways;
+    private final int[] offsets;
+    private final int[] terms;
+    private int firstSlot;
+    private int slots;
 
-    // By run: its first place, its box, and its places with the lowest and the highest offset.
-    private final int[] starts;
-    private final int[] wests;
-    private final int[] easts;
-    private final int[] souths;
-    private final int[] norths;
-    private final int[] lowest;
-    private final int[] highest;
-    private final int[] gaps;
-
-    private long[] points = {};
+    // For floors: a place on the plane by each gate and the way to it, and the last point that was located.
+    private final long[] gatePlaces;
+    private final int[] gateWays;
+    private boolean gatesAreLocated;
+    private long locatedPoint = Point.NONE;
+    private long pointPlace;
 
     /** The distances that it has read from the index. */
     long lookups;
 
-    Trail(RoadIndex roads, int window) {
-        plane = roads.plane();
+    Trail(RoadIndex index, int window, boolean vectors) {
+        plane = index.plane();
+        ruler = index.newJunctionRuler();
         this.window = window;
-        beyondDm = Math.toIntExact(Measure.trailLimitDm(window) + 1);
-        Arrays.setAll(rulers, _ -> roads.newDistances());
-        located = new long[2 * window];
-        runOf = new int[2 * window];
-        starts = new int[2 * window + 1];
-        wests = new int[2 * window];
-        easts = new int[2 * window];
-        souths = new int[2 * window];
-        norths = new int[2 * window];
-        lowest = new int[2 * window];
-        highest = new int[2 * window];
-        gaps = new int[2 * window];
+        gates = new Gates(ruler, window);
+        loops = vectors ? new VectorSlotLoops(gates, depths, rows) : new SlotLoops(gates, depths, rows);
+        Arrays.setAll(roads, _ -> new Road());
+        ways = new int[4 * window];
+        gatePlaces = new long[ways.length];
+        gateWays = new int[ways.length];
+        offsets = new int[MOST_SLOTS + SlotLoops.SLACK];
+        terms = new int[MOST_SLOTS + SlotLoops.SLACK];
     }
 
-    /** The array must not change while it is in use. */
-    void follow(long[] places) {
-        points = places;
-        plane.locate(places, places.length, located);
-        int run = -1;
-        for (int u = 0; u < places.length; u++) {
-            int x = Plane.x(located[u]);
-            int y = Plane.y(located[u]);
-            boolean begins = u == 0 || Point.edge(places[u]) != Point.edge(places[u - 1]);
-            if (begins) {
-                starts[++run] = u;
+    static long bytesFor(int window) {
+        return JunctionRuler.BYTES
+                + (long) MOST_ROADS * ROAD_BYTES
+                + 2L * window * Gates.BYTES_PER_PLACE
+                + Integer.BYTES * (ROW_CELLS + DEPTH_CELLS + 16L * window);
+    }
+
+    /** See {@link Gates#follow}. */
+    void follow(long[] places, int fromSlot) {
+        gates.follow(places, fromSlot);
+        slots = 0;
+        gatesAreLocated = false;
+    }
+
+    /** Turns to a <em>stretch</em> of slots that starts with this one, and says how many it has. Most windows are one stretch. */
+    int turnTo(int slot) {
+        if (slots == 0 || slot != firstSlot) {
+            firstSlot = slot;
+            slots = Math.min(Math.min(window - slot, MOST_SLOTS), DEPTH_CELLS / gates.count());
+            for (int gate = 0; gate < gates.count(); gate++) {
+                gates.depths(gate, slot, slots, depths, gate * slots);
             }
-            runOf[u] = run;
-            wests[run] = begins ? x : Math.min(wests[run], x);
-            easts[run] = begins ? x : Math.max(easts[run], x);
-            souths[run] = begins ? y : Math.min(souths[run], y);
-            norths[run] = begins ? y : Math.max(norths[run], y);
-            lowest[run] = begins || places[u] < places[lowest[run]] ? u : lowest[run];
-            highest[run] = begins || places[u] > places[highest[run]] ? u : highest[run];
+            chains.clear();
+            junctions.clear();
         }
-        starts[run + 1] = places.length;
+        return slots;
     }
 
-    /** A box for each run, which together hold every place that these slots of the window are compared with. */
-    Box[] boxesFor(int firstSlot, int slots) {
-        int from = firstSlot;
-        int to = firstSlot + slots - 1 + window;
-        Box[] boxes = new Box[runOf[to] - runOf[from] + 1];
-        for (int run = runOf[from]; run <= runOf[to]; run++) {
-            Box box = new Box(wests[run], easts[run], souths[run], norths[run]);
-            if (isCut(run, from, to)) {
-                box = boxOf(Math.max(from, starts[run]));
-                for (int u = Math.max(from, starts[run]); u <= to && runOf[u] == run; u++) {
-                    box = box.with(boxOf(u));
+    /**
+     * Reads a path's points in the stretch, for {@link #term}. It gives up, and says false, once the terms from that index on are
+     * sure to add up to more than so much.
+     */
+    boolean read(long[] points, int at, int firstCounted, int mostDm) {
+        // A bit for the last point of each run on one edge. A branch here would often be mispredicted.
+        long runEnds = 1L << (slots - 1);
+        for (int i = 0; i < slots - 1; i++) {
+            runEnds |= -((points[at + i] ^ points[at + i + 1]) >>> 32) >>> 63 << i;
+            offsets[i] = Point.offset(points[at + i]);
+        }
+        offsets[slots - 1] = Point.offset(points[at + slots - 1]);
+        long doubledSum = 0;
+        int summed = firstCounted;
+        for (int from = 0; runEnds != 0; runEnds &= runEnds - 1) {
+            int to = Long.numberOfTrailingZeros(runEnds) + 1;
+            long point = points[at + from];
+            long name = ruler.chainOf(point);
+            int number = chains.find(name);
+            if (number == Numbering.UNKNOWN && from > summed) {
+                doubledSum += sum(summed, from);
+                summed = from;
+                if (doubledSum > 2L * mostDm) {
+                    return false;
                 }
             }
-            boxes[run - runOf[from]] = box;
+            Road road = number == Numbering.UNKNOWN ? newRoad(name, point) : roads[number];
+            loops.readRun(offsets, from, to, ruler.startOf(point), road, firstSlot, terms);
+            from = to;
         }
-        return boxes;
+        return doubledSum + sum(summed, slots) <= 2L * mostDm;
     }
 
-    private Box boxOf(int u) {
-        return Box.of(Plane.x(located[u]), Plane.y(located[u]));
-    }
-
-    private boolean isCut(int run, int from, int to) {
-        return starts[run] < from || starts[run + 1] > to + 1;
-    }
-
-    /**
-     * The term of a path that has this point in that slot. It is exact up to the limit of a whole score, and otherwise one
-     * more. No coordinate changes faster than road distance, so a run whose box is no nearer than the best so far is passed over.
-     */
-    int term(int slot, long point) {
-        int to = slot + window;
-        long place = plane.locate(point);
-        int x = Plane.x(place);
-        int y = Plane.y(place);
-        int nearest = runOf[slot];
-        for (int run = nearest; run <= runOf[to]; run++) {
-            gaps[run] = Math.max(
-                    0, Math.max(Math.max(wests[run] - x, x - easts[run]), Math.max(souths[run] - y, y - norths[run])));
-            nearest = gaps[run] < gaps[nearest] ? run : nearest;
+    private long sum(int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += terms[i];
         }
-        long best = gaps[nearest] < beyondDm ? Math.min(beyondDm, toRun(point, nearest, slot, to)) : beyondDm;
-        for (int run = runOf[slot]; run <= runOf[to]; run++) {
-            if (gaps[run] < best && run != nearest) {
-                best = Math.min(best, toRun(point, run, slot, to));
+        return sum;
+    }
+
+    /** A term of the path that was read, if it is at most so much. Otherwise one more than that. */
+    int term(int index, long point, int mostDm) {
+        int doubled = Math.min(terms[index], 2 * (mostDm + 1));
+        return (doubled & 1) == 0 ? doubled >> 1 : farTerm(index, point, mostDm + 1);
+    }
+
+    private Road newRoad(long name, long point) {
+        if (chains.size() == MOST_ROADS || (junctions.size() + 2) * slots > ROW_CELLS) {
+            chains.clear();
+            junctions.clear();
+        }
+        Road road = roads[chains.numberOf(name)];
+        road.length = ruler.chainLength(point);
+        road.latestStand = gates.latestStandOn(name);
+        road.firstRow = rowOf(JunctionRuler.firstOf(name), point, ruler.toFirst(point));
+        road.lastRow = rowOf(JunctionRuler.lastOf(name), point, road.length - ruler.toFirst(point));
+        return road;
+    }
+
+    /** Where the row starts, for a junction that is so far from that point. */
+    private int rowOf(int junction, long point, int wayDm) {
+        int known = junctions.size();
+        int number = junctions.numberOf(junction);
+        if (number == known) {
+            for (int gate = 0; gate < gates.count(); gate++) {
+                ways[gate] = ruler.ifNear(gates.junction(gate), junction);
+            }
+            for (int gate = 0; gate < gates.count(); gate++) {
+                ways[gate] = ways[gate] >= 0 ? 2 * ways[gate] : 2 * floorTo(gate, point, wayDm) - 1;
+            }
+            lookups += gates.count();
+            loops.fillRow(number * slots, slots, ways);
+        }
+        return number * slots;
+    }
+
+    /** From a junction that is so far from the point. No coordinate changes faster than road distance, and the way between two points by the junction and the gate is a road. */
+    private int floorTo(int gate, long point, int wayDm) {
+        if (!gatesAreLocated) {
+            gatesAreLocated = true;
+            for (int each = 0; each < gates.count(); each++) {
+                gatePlaces[each] = plane.locate(gates.placeBy(each));
+                gateWays[each] = gates.wayToPlaceBy(each);
             }
         }
-        return (int) best;
+        if (point != locatedPoint) {
+            locatedPoint = point;
+            pointPlace = plane.locate(point);
+        }
+        long one = pointPlace;
+        long other = gatePlaces[gate];
+        long gap = Math.max(Math.abs(Plane.x(one) - Plane.x(other)), Math.abs(Plane.y(one) - Plane.y(other)));
+        return Math.clamp(gap - wayDm - gateWays[gate], 0, Gates.SHUT);
     }
 
-    /**
-     * A way to a place either stays on its edge or enters that by an end. One that enters by an end passes the run's place
-     * nearest to that end. So only the two outermost places need the index.
-     */
-    private long toRun(long point, int run, int from, int to) {
-        int first = Math.max(from, starts[run]);
-        int last = Math.min(to, starts[run + 1] - 1);
-        long low = points[lowest[run]];
-        long high = points[highest[run]];
-        if (isCut(run, from, to)) {
-            low = points[first];
-            high = low;
-            for (int u = first + 1; u <= last; u++) {
-                low = Math.min(low, points[u]);
-                high = Math.max(high, points[u]);
-            }
+    private int farTerm(int index, long point, int beyondDm) {
+        long name = ruler.chainOf(point);
+        int wayDm = ruler.toFirst(point);
+        long least = Math.min(beyondDm, gates.along(gates.latestStandOn(name), wayDm, firstSlot + index));
+        for (int gate = 0; gate < gates.count(); gate++) {
+            least = Math.min(least, through(JunctionRuler.firstOf(name), gate, index, point, wayDm, least));
         }
-        long best = Long.MAX_VALUE;
-        if (Point.edge(point) == Point.edge(low)) {
-            for (int u = first; u <= last; u++) {
-                best = Math.min(best, Math.abs(points[u] - point));
-            }
-            // Any way out of the edge from between the two passes one of them.
-            if (low <= point && point <= high) {
-                return best;
-            }
+        for (int gate = 0, restDm = ruler.chainLength(point) - wayDm; gate < gates.count(); gate++) {
+            least = Math.min(least, through(JunctionRuler.lastOf(name), gate, index, point, restDm, least));
         }
-        best = Math.min(best, between(point, low, run));
-        return low == high ? best : Math.min(best, between(point, high, run));
+        return (int) least;
     }
 
-    private long between(long point, long place, int run) {
+    /** The least way from a point by that junction and gate to a place, if that is at most so much. Otherwise some greater number. */
+    private long through(int junction, int gate, int index, long point, int wayDm, long mostDm) {
+        long ends = (long) wayDm + depths[gate * slots + index];
+        if (ends > mostDm) {
+            return ends;
+        }
+        int near = ruler.ifNear(gates.junction(gate), junction);
+        long way = ends + (near >= 0 ? near : floorTo(gate, point, wayDm));
         lookups++;
-        return rulers[run % RULERS].between(point, place);
+        return near >= 0 || way > mostDm ? way : ends + ruler.between(junction, gates.junction(gate));
     }
 
-    /** The ticks since the latest place that is as near to a match's newest point as any. */
-    int lagOf(long point) {
-        int term = term(window - 1, point);
-        long place = plane.locate(point);
-        for (int lag = 0; lag <= window; lag++) {
-            int u = points.length - 1 - lag;
-            int gap = Math.max(
-                    Math.abs(Plane.x(located[u]) - Plane.x(place)), Math.abs(Plane.y(located[u]) - Plane.y(place)));
-            boolean repeats = lag > 0 && points[u] == points[u + 1];
-            if (gap <= term && !repeats && between(point, points[u], runOf[u]) == term) {
-                return lag;
+    /** The ticks since the latest place that gives a newest point its term. */
+    int lagOf(long point, int term) {
+        if (slots == 0 || firstSlot + slots < window) {
+            turnTo(window - 1);
+        }
+        long name = ruler.chainOf(point);
+        int wayDm = ruler.toFirst(point);
+        int lag = gates.lagAlong(gates.latestStandOn(name), wayDm, term);
+        lag = Math.min(lag, lagBy(JunctionRuler.firstOf(name), point, wayDm, term));
+        return Math.min(lag, lagBy(JunctionRuler.lastOf(name), point, ruler.chainLength(point) - wayDm, term));
+    }
+
+    private int lagBy(int junction, long point, int wayDm, int term) {
+        int index = window - 1 - firstSlot;
+        int lag = Integer.MAX_VALUE;
+        for (int gate = 0; gate < gates.count() && wayDm <= term; gate++) {
+            if (through(junction, gate, index, point, wayDm, term) == term) {
+                lag = Math.min(lag, gates.lagAt(gate, depths[gate * slots + index]));
             }
         }
-        throw new IllegalStateException("no place of the trail gives a match's term");
+        return lag;
     }
 }

@@ -5,12 +5,9 @@ import io.tailwatch.engine.Watch;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.model.Measure;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +16,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class TrailWatch implements Watch {
     // CPU nanoseconds. Only their ratios to the other searches' matter.
-    private static final int SEARCH_NANOS = 20_000;
-    private static final int TERM_NANOS = 300;
-    private static final int CANDIDATE_NANOS = 40;
+    private static final int SEARCH_NANOS = 10_000;
+    private static final int TERM_NANOS = 40;
     private static final int COSTLY_NANOS = 500_000;
 
-    /** A guard is half as much again as the last k-th score, and this part of the limit more. */
+    private static final int TERMS_A_CANDIDATE = 25;
+
+    /** A guard is a quarter above the last k-th score, and this part of the limit more. */
     private static final int GUARD_PARTS = 16;
 
     private static final long USUAL_BYTES = 64 * 1024;
     private static final long[] NO_TRAIL = {};
+    private static final Candidates[] NO_GROUPS = {};
 
     private final Trails trails;
     private final PathStore paths;
@@ -36,15 +35,16 @@ final class TrailWatch implements Watch {
     private final long[] leftOut;
     private final int limitDm;
 
-    private List<Candidate> candidates = new ArrayList<>();
+    /** Those that the key began with, and those of each later search that met newcomers. */
+    private Candidates[] groups = NO_GROUPS;
+
     private long[] places = NO_TRAIL;
     private long tick = Long.MIN_VALUE;
     private @Nullable TrailIndex index;
-    private @Nullable Key key;
+    private @Nullable Corridor corridor;
     private int layersSeen;
     private int guardDm;
     private int lastBarDm;
-    private long termsRead;
     private int nanos;
     private long keptBytes;
     private boolean closed;
@@ -72,31 +72,34 @@ final class TrailWatch implements Watch {
         TrailIndex current = trails.index();
         if (index != current || !continuesAs(riderPlaces)) {
             forget();
+            places = new long[riderPlaces.length];
         }
-        boolean warm = key != null;
+        boolean warm = corridor != null;
+        int unread = warm ? (int) (paths.tick() - tick) : 0;
         index = current;
-        places = riderPlaces.clone();
+        System.arraycopy(riderPlaces, 0, places, 0, places.length);
         tick = paths.tick();
-        termsRead = 0;
-        Trails.Desk desk = trails.ownDesk();
-        desk.trail().follow(places);
+        Desk desk = trails.ownDesk();
+        desk.terms = 0;
         int wantedDm = (int) Math.min(limitDm, mostDm);
         lastBarDm = Math.min(lastBarDm, wantedDm);
-        update(current, desk.trail());
-        rank(current, Math.min(wantedDm, guardDm), desk);
-        while (desk.ranking().vacancies() > 0 && guardDm < wantedDm) {
-            collectAnew(current, guardAbove(guardDm + guardDm / 2), desk.trail());
-            rank(current, Math.min(wantedDm, guardDm), desk);
+        if (isOn(current.key())) {
+            catchUp(current, unread, desk);
+        } else {
+            collectAnew(current, guardAbove(lastBarDm), desk);
         }
-        lastBarDm = (int) desk.ranking().bar();
+        rank(current.key(), wantedDm, desk.ranking);
+        while (desk.ranking.vacancies() > 0 && guardDm < wantedDm) {
+            collectAnew(current, guardAbove(guardDm + guardDm / 2), desk);
+            rank(current.key(), wantedDm, desk.ranking);
+        }
+        lastBarDm = (int) desk.ranking.bar();
+        guardDm = warm ? guardDm : Math.min(guardDm, guardAbove(lastBarDm));
         Matches matches = withLags(desk);
-        // A first search says little of the next, unless it keeps nothing.
-        boolean kept = keep();
-        long terms = warm || !kept ? termsRead : 0;
-        nanos = (int) Math.min(
-                Integer.MAX_VALUE, SEARCH_NANOS + TERM_NANOS * terms + (long) CANDIDATE_NANOS * candidates.size());
-        paths.lookups.add(desk.trail().lookups);
-        desk.trail().lookups = 0;
+        // One that keeps its candidates still reads whole windows with every key, also of paths that it then drops.
+        long terms = keep() ? (long) TERMS_A_CANDIDATE * candidateCount() : desk.terms;
+        nanos = (int) Math.min(Integer.MAX_VALUE, SEARCH_NANOS + TERM_NANOS * terms);
+        desk.countLookups();
         return matches;
     }
 
@@ -110,74 +113,75 @@ final class TrailWatch implements Watch {
     }
 
     private int guardAbove(int barDm) {
-        return Math.min(limitDm, barDm + barDm / 2 + limitDm / GUARD_PARTS);
+        return Math.min(limitDm, barDm + barDm / 4 + limitDm / GUARD_PARTS);
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void update(TrailIndex current, Trail trail) {
-        if (key != current.key()) {
-            collectAnew(current, guardAbove(lastBarDm), trail);
-        } else if (layersSeen < current.layers().size()) {
-            collect(current, new Int2ObjectOpenHashMap<>(0), trail);
-        }
+    private boolean isOn(Key key) {
+        return corridor != null && corridor.key == key;
     }
 
-    private void collectAnew(TrailIndex current, int newGuardDm, Trail trail) {
-        Int2ObjectMap<Candidate> known = new Int2ObjectOpenHashMap<>(candidates.size());
-        candidates.forEach(candidate -> known.put(candidate.slot, candidate));
-        candidates = new ArrayList<>(candidates.size());
-        key = current.key();
+    /** Reads the terms of so many ticks, and takes in the paths that have come. */
+    private void catchUp(TrailIndex current, int unread, Desk desk) {
+        for (Candidates group : groups) {
+            group.dropGone(paths, current, layersSeen);
+        }
+        int[] newcomers = collect(current);
+        if (newcomers.length > 0 || candidateCount() > 0) {
+            desk.trail.follow(places, newcomers.length > 0 ? 0 : paths.window() - Math.max(1, unread));
+        }
+        for (Candidates group : groups) {
+            group.readFrom(paths.window() - unread, guardDm, paths, desk);
+        }
+        admit(newcomers, current.key(), desk);
+    }
+
+    private void collectAnew(TrailIndex current, int newGuardDm, Desk desk) {
+        groups = NO_GROUPS;
+        corridor = desk.corridorOf(places, current.key());
         guardDm = newGuardDm;
         layersSeen = 0;
-        collect(current, known, trail);
-        if (known.isEmpty()) {
-            candidates.sort(Comparator.comparingInt(candidate -> candidate.keyFloorDm));
+        int[] collected = collect(current);
+        if (collected.length > 0) {
+            desk.trail.follow(places, 0);
         }
+        admit(collected, current.key(), desk);
     }
 
-    private void collect(TrailIndex current, Int2ObjectMap<Candidate> known, Trail trail) {
-        Corridor corridor = new Corridor(trail, current.key(), tick);
+    /** From the layers that it has not seen. */
+    private int[] collect(TrailIndex current) {
+        IntArrayList slots = new IntArrayList();
         for (; layersSeen < current.layers().size(); layersSeen++) {
-            Outlines layer = current.layers().get(layersSeen);
-            layer.visit(corridor, guardDm, (slot, floorDm) -> {
-                long arrival = current.arrivalOf(slot);
-                if (arrival <= layer.load && !isLeftOut(paths.vehicle(slot))) {
-                    Candidate earlier = known.get(slot);
-                    Candidate candidate = earlier != null && earlier.arrival == arrival
-                            ? earlier
-                            : new Candidate(slot, paths.vehicle(slot), arrival);
-                    candidate.keyFloorDm = floorDm;
-                    candidates.add(candidate);
+            current.layers().get(layersSeen).visit(Objects.requireNonNull(corridor), guardDm, slot -> {
+                if (current.layerOf(slot) == layersSeen && paths.holds(slot)) {
+                    slots.add(slot);
                 }
             });
         }
+        return slots.toIntArray();
     }
 
-    /** The last tick's contenders go first, so that the bar falls at once. */
-    private void rank(TrailIndex current, int mostDm, Trails.Desk desk) {
-        Ranking ranking = desk.ranking();
-        ranking.reset(k, mostDm);
-        List<Candidate> others = desk.waiting();
-        for (Candidate candidate : candidates) {
-            if (candidate.isContender()) {
-                consider(candidate, current, desk);
-            } else if (candidate.floorAt(tick) <= ranking.bar()) {
-                others.add(candidate);
-            }
+    private void admit(int[] slots, Key key, Desk desk) {
+        Candidates group = slots.length == 0 ? null : new Candidates(slots, this::isLeftOut, key, guardDm, paths, desk);
+        if (group != null && group.count() > 0) {
+            groups = Arrays.copyOf(groups, groups.length + 1);
+            groups[groups.length - 1] = group;
         }
-        others.forEach(candidate -> consider(candidate, current, desk));
-        others.clear();
     }
 
-    private void consider(Candidate candidate, TrailIndex current, Trails.Desk desk) {
-        int slot = candidate.slot;
-        if (desk.ranking().admits(candidate.vehicle, candidate.floorAt(tick))
-                && paths.holds(slot)
-                && current.arrivalOf(slot) == candidate.arrival) {
-            termsRead += candidate.offerTo(desk.ranking(), desk.trail(), paths, desk.terms());
-        } else {
-            candidate.rest();
+    private void rank(Key key, int wantedDm, Ranking ranking) {
+        ranking.reset(k, Math.min(wantedDm, guardDm));
+        for (Candidates group : groups) {
+            group.offerTo(ranking, key.firstSlotAt(tick));
         }
+    }
+
+    private int candidateCount() {
+        int count = 0;
+        for (Candidates group : groups) {
+            count += group.count();
+        }
+        return count;
     }
 
     private boolean isLeftOut(long vehicle) {
@@ -189,29 +193,36 @@ final class TrailWatch implements Watch {
         return false;
     }
 
-    private Matches withLags(Trails.Desk desk) {
-        Matches best = desk.ranking().matches();
+    private Matches withLags(Desk desk) {
+        Matches best = desk.ranking.matches();
         int[] lags = new int[best.size()];
-        Arrays.setAll(lags, i -> desk.trail().lagOf(paths.latest(desk.ranking().slotAt(i))));
+        for (int i = 0; i < lags.length; i++) {
+            int slot = desk.ranking.slotAt(i);
+            int term = -1;
+            for (int group = 0; term < 0; group++) {
+                term = groups[group].newestTermOf(slot);
+            }
+            lags[i] = desk.trail.lagOf(paths.latest(slot), term);
+        }
         return new Matches(best.vehicles(), best.scoresDm(), best.silentTicks(), lags);
     }
 
-    /** Between ticks: collects by a new key and reads the new candidates, if it was searched in the loaded tick. */
+    /** Between ticks: collects by a new key, if it was searched in the loaded tick. */
     synchronized void plan(TrailIndex current) {
-        if (index == current && tick == paths.tick()) {
-            Trails.Desk desk = trails.ownDesk();
-            desk.trail().follow(places);
-            update(current, desk.trail());
-            rank(current, Math.min(lastBarDm, guardDm), desk);
+        if (index == current && tick == paths.tick() && !isOn(current.key())) {
+            Desk desk = trails.ownDesk();
+            desk.terms = 0;
+            collectAnew(current, guardAbove(lastBarDm), desk);
+            desk.countLookups();
             keep();
         }
     }
 
     /** Whether there is room for what it knows. If not, it forgets that. */
     private boolean keep() {
-        long bytes = (long) Long.BYTES * places.length;
-        for (Candidate candidate : candidates) {
-            bytes += candidate.bytes();
+        long bytes = (long) Long.BYTES * places.length + (corridor == null ? 0 : corridor.bytes());
+        for (Candidates group : groups) {
+            bytes += group.bytes();
         }
         long wanted = closed ? 0 : bytes;
         boolean fits = trails.budget.resize(keptBytes, wanted, wanted <= USUAL_BYTES) && !closed;
@@ -223,17 +234,20 @@ final class TrailWatch implements Watch {
     }
 
     private void forget() {
-        candidates = new ArrayList<>();
+        groups = NO_GROUPS;
         places = NO_TRAIL;
         index = null;
-        key = null;
+        corridor = null;
     }
 
     /** Its work falls on the paths that it has to look at. */
     synchronized void charge(float[] costs) {
         if (tick >= paths.tick() - 1) {
-            for (Candidate candidate : candidates) {
-                costs[candidate.slot] += paths.holds(candidate.slot) ? (float) nanos / candidates.size() : 0;
+            float each = (float) nanos / Math.max(1, candidateCount());
+            for (Candidates group : groups) {
+                for (int i = 0; i < group.count(); i++) {
+                    costs[group.slot(i)] += paths.holds(group.slot(i)) ? each : 0;
+                }
             }
         }
     }

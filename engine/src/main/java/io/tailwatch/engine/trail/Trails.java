@@ -3,11 +3,9 @@ package io.tailwatch.engine.trail;
 import io.tailwatch.engine.Watch;
 import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
-import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,9 +25,7 @@ public final class Trails {
     public static final int MOST_BYTES_PER_PATH = 128;
 
     private static final int IDLE_TICKS = 60;
-
-    /** One thread's means of searching. */
-    record Desk(Trail trail, Ranking ranking, int[] terms, List<Candidate> waiting) {}
+    private static final int WATCHES_PER_TASK = 32;
 
     final MemoryBudget budget;
     private final RoadIndex roads;
@@ -67,22 +63,24 @@ public final class Trails {
         }
     }
 
-    /** If the key ends with this tick, it takes the next one now, so that no result waits for that. */
+    /** If the key ends with this tick, it takes the next one now, so that no result waits for that. A second call goes on. */
     public void plan(Workers workers, BooleanSupplier hurry) {
         TrailIndex current = index;
-        if (current == null
-                || current.key().servesAt(paths.tick() + 1)
-                || current.key().lastTick() == paths.tick()
-                || hurry.getAsBoolean()) {
+        if (current == null || hurry.getAsBoolean()) {
             return;
         }
-        dropDesks(thread -> !thread.isAlive());
-        current.renew(workers);
-        workers.forEach(List.copyOf(watches), watch -> {
-            if (!hurry.getAsBoolean()) {
-                watch.plan(current);
-            }
-        });
+        if (!current.key().servesAt(paths.tick() + 1) && current.key().lastTick() != paths.tick()) {
+            dropDesks(thread -> !thread.isAlive());
+            current.renew(workers);
+        }
+        if (current.key().lastTick() == paths.tick()) {
+            List<TrailWatch> all = List.copyOf(watches);
+            workers.inBatches(all.size(), WATCHES_PER_TASK, (from, to) -> {
+                for (int i = from; i < to && !hurry.getAsBoolean(); i++) {
+                    all.get(i).plan(current);
+                }
+            });
+        }
     }
 
     /** Adds its searches' CPU nanoseconds a tick to the slots' costs. */
@@ -101,16 +99,15 @@ public final class Trails {
 
     Desk ownDesk() {
         return desks.computeIfAbsent(Thread.currentThread(), _ -> {
-            budget.take(Trail.BYTES);
-            return new Desk(
-                    new Trail(roads, paths.window()), new Ranking(paths), new int[paths.window()], new ArrayList<>());
+            budget.take(Desk.bytesFor(paths.window()));
+            return new Desk(roads, paths);
         });
     }
 
     private void dropDesks(Predicate<Thread> isDone) {
         int before = desks.size();
         desks.keySet().removeIf(isDone);
-        budget.take((desks.size() - before) * Trail.BYTES);
+        budget.take((desks.size() - before) * Desk.bytesFor(paths.window()));
     }
 
     void closed(TrailWatch watch) {

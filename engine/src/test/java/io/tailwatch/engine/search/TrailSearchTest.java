@@ -33,7 +33,7 @@ class TrailSearchTest {
     private record Match(long scoreDm, long vehicle, int silentTicks, int lagTicks) {}
 
     static IntStream seeds() {
-        return IntStream.range(0, 40);
+        return IntStream.rangeClosed(0, 40);
     }
 
     @ParameterizedTest
@@ -42,7 +42,8 @@ class TrailSearchTest {
         SplittableRandom random = new SplittableRandom(seed);
         RoadGraph graph = seed % 3 == 0 ? OddGraphs.random(seed, 80) : CityGenerator.generate(1500, seed);
         RoadIndex roads = RoadIndexes.build(graph);
-        int window = WINDOWS[seed % WINDOWS.length];
+        // The longest is read in two stretches.
+        int window = seed == 40 ? 66 : WINDOWS[seed % WINDOWS.length];
         // Some have room for only a few of their watches.
         TwoRegions regions =
                 new TwoRegions(roads, window, Predictor.FARTHEST_DM, seed % 5 == 4 ? 3000 : Long.MAX_VALUE);

@@ -1,0 +1,47 @@
+package io.tailwatch.engine.trail;
+
+/** A {@link Trail}'s loops over slots. Distances in rows and terms are doubled. */
+class SlotLoops {
+    /** A loop may read and overwrite so many cells past the end of its range. */
+    static final int SLACK = 64;
+
+    final Gates gates;
+
+    /** A row for each gate. */
+    final int[] depths;
+
+    final int[] rows;
+
+    SlotLoops(Gates gates, int[] depths, int[] rows) {
+        this.gates = gates;
+        this.depths = depths;
+        this.rows = rows;
+    }
+
+    /** Fills a junction's row of so many slots from its ways to the gates. */
+    void fillRow(int row, int count, int[] ways) {
+        for (int i = 0; i < count; i++) {
+            int least = Integer.MAX_VALUE;
+            for (int gate = 0; gate < gates.count(); gate++) {
+                least = Math.min(least, ways[gate] + 2 * depths[gate * count + i]);
+            }
+            rows[row + i] = least;
+        }
+    }
+
+    /**
+     * The terms of some points on one edge.
+     *
+     * @param start the edge's {@link io.tailwatch.roads.distance.JunctionRuler#startOf start} on its chain
+     * @param firstSlot that of index 0
+     */
+    void readRun(int[] offsets, int from, int to, int start, Road road, int firstSlot, int[] terms) {
+        for (int i = from; i < to; i++) {
+            int toFirst = Math.abs(start + offsets[i]);
+            int along = gates.along(road.latestStand, toFirst, firstSlot + i);
+            int byFirst = 2 * Math.min(toFirst, Gates.SHUT) + rows[road.firstRow + i];
+            int byLast = 2 * Math.min(road.length - toFirst, Gates.SHUT) + rows[road.lastRow + i];
+            terms[i] = Math.min(2 * along, Math.min(byFirst, byLast));
+        }
+    }
+}
