@@ -102,6 +102,25 @@ class KeptResultsTest {
     }
 
     @Test
+    void aSuddenCrowdPushesNoEarlierResultOffTheHeap() {
+        SteppedGateway gateway = new SteppedGateway(
+                Schedule.WALL,
+                server -> new ResultSpace(
+                        HEAP / 8, new ScratchFiles(folder.resolve("of" + server), _ -> {}), _ -> 1 << 30));
+        gateway.add("a", 20, LongStream.of(0, 1, 2));
+        gateway.begin(30);
+        gateway.add("sparse", 20, new SplittableRandom(1).longs(3000, 10, Long.MAX_VALUE));
+        gateway.run(START + 1, START + 5);
+
+        Client resumed = gateway.feed("a", START - 29);
+        gateway.pass(100);
+
+        assertThat(resumed.events).hasSize(35);
+        assertThat(resumed.statuses()).doesNotContain("i");
+        assertThat(gateway.stores).allMatch(store -> store.problems().isEmpty());
+    }
+
+    @Test
     void filesStayWithinTheirShare() {
         ResultStore store = begin(
                         new ResultSpace(HEAP, new ScratchFiles(folder.resolve("results"), _ -> {}), _ -> HEAP))

@@ -100,7 +100,7 @@ final class Archive {
             }
         }
         noteShortage();
-        while (heapBytes > space.heapBytes() && searchesIn(onHeap) > ResultSpace.ALWAYS_KEPT) {
+        while (heapIsOver(space.heapBytes())) {
             drop(onHeap.getFirst());
         }
         moveOldest();
@@ -114,6 +114,21 @@ final class Archive {
         } else {
             files.execute(() -> reader.accept(results));
         }
+    }
+
+    /** Small searches stay on the heap, and must not count as much as the large ones that may follow them. */
+    private boolean heapIsOver(long bytes) {
+        return heapBytes > bytes
+                && searchesIn(onHeap) > ResultSpace.ALWAYS_KEPT
+                && (double) heapBytes > ResultSpace.ALWAYS_KEPT * largestSearchBytes();
+    }
+
+    private double largestSearchBytes() {
+        return onHeap.stream()
+                .mapToDouble(part -> (double) part.results.heapBytes()
+                        / Math.max(part.label.share(), 1.0 / ResultOutlet.MOST_FULL_PARTS))
+                .max()
+                .orElse(0);
     }
 
     private static double searchesIn(Collection<Part> parts) {
@@ -174,7 +189,7 @@ final class Archive {
 
     /** It says so at three quarters of its room, so that others have made their copies before it drops one. */
     private void noteShortage() {
-        boolean heapFills = heapBytes > space.heapBytes() / 4 * 3 && searchesIn(onHeap) > ResultSpace.ALWAYS_KEPT;
+        boolean heapFills = heapIsOver(space.heapBytes() / 4 * 3);
         boolean filesFill = fileBytes > mostFileBytes / 4 * 3 || inFiles.size() > MOST_IN_FILES / 4 * 3;
         if ((heapFills && isResumable(onHeap.getFirst())) || (filesFill && isResumable(inFiles.getFirst()))) {
             shortThroughTick = newestTick + Schedule.RESUMABLE_TICKS;

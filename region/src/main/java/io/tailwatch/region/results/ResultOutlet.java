@@ -15,7 +15,7 @@ public final class ResultOutlet {
     /** A {@link ResultRun#weight} of about 300 kB. Each part costs a request and a reply for every gateway. */
     private static final int LEAST_WEIGHT = 20_000;
 
-    private static final int MOST_FULL_PARTS = 12;
+    static final int MOST_FULL_PARTS = 12;
 
     private final RegionView searched;
     private final int origin;
