@@ -1,5 +1,7 @@
 # Moving paths without making a result late
 
+> Followers do not work out keys any more, but [copy them](keys-on-every-replica.md).
+
 This overturns the handover in [handoff.md](handoff.md), the keys and the joining in [forty-regions.md](forty-regions.md), and the timing of maps in [partitioning.md](partitioning.md).
 
 ## The problem

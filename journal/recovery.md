@@ -1,5 +1,7 @@
 # Recovery
 
+> Followers do not work out keys any more, but [copy them](keys-on-every-replica.md).
+
 > **Partly overturned.** Backfills are gone: see [the-present](the-present.md).
 
 What the rewritten driver, store and write path left slow after a fault. Local figures are single runs on a machine with 4 to 10 runnable

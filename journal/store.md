@@ -1,5 +1,7 @@
 # A store that is mostly not on the heap
 
+> Followers do not work out keys any more, but [copy them](keys-on-every-replica.md).
+
 ## The problem
 
 Servers ran out of heap with most of their cores idle, and the log was five sixths of it. A replica kept 225 ticks at 4 bytes
