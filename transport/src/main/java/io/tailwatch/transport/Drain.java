@@ -34,7 +34,7 @@ public record Drain(Cause cause, Set<Work> givenUp) {
         SLOW_CORES("gets far less of its cores than the others"),
         FAILING_DISK("cannot write or read its disk"),
         LEFT_BEHIND("gets no news from the control group"),
-        SLOW_LEADS("serves its shards far later than the others");
+        SLOW_LEADS("answers far later than the others");
 
         private final String symptom;
 

@@ -3,53 +3,85 @@ package io.tailwatch.server.drain;
 import io.tailwatch.runtime.TickTrace.Step;
 import io.tailwatch.server.trace.TraceNews;
 import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Whether regions keep waiting far longer for this server's shards than for any other's. It goes by the effect, so it finds causes
- * that no {@link Symptom} measures, or that are too mild for one, such as a host that takes half of the cores.
+ * Whether this server should lead nothing, although no {@link Symptom} is bad enough to take its region. That is so if regions keep waiting far
+ * longer for its shards than for the others', whatever the cause, or if it alone keeps being stopped for moments.
  */
 final class SlowLeads {
     /** One stall delays a tick or two. */
     private static final int TICKS = 3;
 
-    private static final int SLOWER_BY = 2;
+    private static final int SERVES_LATER_BY = 2;
+    private static final int WAKES_LATER_BY = 3;
 
     /** A change of leader costs about as much. */
     private static final long LEAST_LAG_MILLIS = 100;
+
+    /** If all have begun to wake late, this server hears of it within that time. */
+    private static final long NEWS_MILLIS = 600;
 
     /** Until then it may be running code that is not compiled. */
     private static final long FIRST_TICKS = 30;
 
     private final int self;
     private final TraceNews news;
+    private final Liveness liveness;
+    private final LateWakes wakes;
     private long firstLedTick = Long.MAX_VALUE;
+    private long wokeWellMillis;
 
     SlowLeads(int self, TraceNews news) {
         this.self = self;
         this.news = news;
+        liveness = news.liveness();
+        wakes = new LateWakes(liveness);
     }
 
-    boolean review() {
-        long newest = news.schedule().lastClosedAt(news.liveness().nowMillis());
-        if (news.schedule().manual() || servedAt(news.own(newest)) == 0) {
+    /** Called many times a second, with how late that call is. */
+    boolean review(long lateNanos) {
+        if (news.schedule().manual() || !liveness.hasMajority()) {
+            return false;
+        }
+        long now = liveness.nowMillis();
+        long newest = news.schedule().lastClosedAt(now);
+        if (firstLedTick > newest && servedAt(news.own(newest)) == 0) {
             return false;
         }
         firstLedTick = Math.min(firstLedTick, newest);
+        wakes.add(lateNanos);
+        wokeWellMillis = wakesLate() ? wokeWellMillis : now;
+        return newest - firstLedTick >= FIRST_TICKS
+                && (now - wokeWellMillis >= NEWS_MILLIS || servesLate(newest))
+                && othersHaveRoom();
+    }
+
+    private boolean wakesLate() {
+        int own = wakes.ownTenths();
+        return own >= WAKES_LATER_BY
+                && usual(wakes::tenthsOf).stream().anyMatch(usual -> own >= WAKES_LATER_BY * usual);
+    }
+
+    private boolean servesLate(long newest) {
         long first = newest - TICKS + 1;
         long best = LongStream.rangeClosed(first, newest)
                 .map(tick -> servedAt(news.own(tick)))
                 .min()
                 .orElseThrow();
-        return newest - firstLedTick >= FIRST_TICKS
-                && best > LEAST_LAG_MILLIS
-                && othersHaveRoom()
-                && usualMillis(first).stream()
-                        .anyMatch(usual -> best >= Math.max(SLOWER_BY * usual, usual + LEAST_LAG_MILLIS));
+        IntToLongFunction worst = server -> news.toldBy(server).tailMap(first).values().stream()
+                .mapToLong(SlowLeads::servedAt)
+                .max()
+                .orElse(0);
+        return best > LEAST_LAG_MILLIS
+                && usual(worst).stream()
+                        .anyMatch(usual -> best >= Math.max(SERVES_LATER_BY * usual, usual + LEAST_LAG_MILLIS));
     }
 
     /** 0 for a server that led nothing. */
@@ -59,24 +91,19 @@ final class SlowLeads {
 
     /** One that has taken over leads is slower for that, and must not pass them on until few servers have them all. */
     private boolean othersHaveRoom() {
-        long out = others().filter(server -> !Drain.accepts(news.liveness(), server, Drain.Work.LEADS))
+        long out = others().filter(server -> !Drain.accepts(liveness, server, Drain.Work.LEADS))
                 .count();
-        return out <= news.liveness().members().size() / 10;
+        return out <= liveness.members().size() / 10;
     }
 
-    /** The time by which three quarters of the other leaders have served each tick from that one on. */
-    private OptionalLong usualMillis(long firstTick) {
-        long[] worst = others().mapToLong(server -> news.toldBy(server).tailMap(firstTick).values().stream()
-                        .mapToLong(SlowLeads::servedAt)
-                        .max()
-                        .orElse(0))
-                .filter(millis -> millis > 0)
-                .sorted()
-                .toArray();
-        return worst.length == 0 ? OptionalLong.empty() : OptionalLong.of(worst[worst.length * 3 / 4]);
+    /** What three quarters of the other servers are within, leaving out those with 0. */
+    private OptionalLong usual(IntToLongFunction ofServer) {
+        long[] all =
+                others().mapToLong(ofServer).filter(value -> value > 0).sorted().toArray();
+        return all.length == 0 ? OptionalLong.empty() : OptionalLong.of(all[all.length * 3 / 4]);
     }
 
     private IntStream others() {
-        return news.liveness().members().stream().mapToInt(Member::id).filter(server -> server != self);
+        return liveness.members().stream().mapToInt(Member::id).filter(server -> server != self);
     }
 }

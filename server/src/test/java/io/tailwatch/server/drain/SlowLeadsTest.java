@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,10 +24,23 @@ class SlowLeadsTest {
 
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(Schedule.WALL.closeMillis(0)));
     private final Loop world = time.newLoop("world");
+    private Set<Integer> robbed = Set.of();
 
     @Test
     void aServerThatIsFarLaterThanTheOthersKnowsItInItsThirdTick() {
         assertThat(firstVerdicts((server, _) -> server == 2 ? 200 : 60)).isEqualTo(Map.of(2, 2L));
+    }
+
+    @Test
+    void aServerThatAloneLosesHalfOfItsTimeKnowsItSooner() {
+        robbed = Set.of(3);
+        assertThat(firstVerdicts((_, _) -> 60)).isEqualTo(Map.of(3, 1L));
+    }
+
+    @Test
+    void noneIsSlowWhenAllLoseHalfOfTheirTime() {
+        robbed = Set.of(0, 1, 2, 3, 4);
+        assertThat(firstVerdicts((_, _) -> 60)).isEmpty();
     }
 
     @Test
@@ -55,7 +69,9 @@ class SlowLeadsTest {
             var leads = new SlowLeads(server, news);
             world.after(Duration.ofMillis(240L * server), () -> world.every(Duration.ofSeconds(1), news::tell));
             world.every(Duration.ofMillis(50), () -> {
-                if (leads.review()) {
+                long millis = time.wall().millis() - Schedule.WALL.closeMillis(HEALTHY_TICKS);
+                boolean late = robbed.contains(server) && millis >= 0 && millis % 100 == 0;
+                if (leads.review(late ? 15_000_000 : 100_000)) {
                     verdicts.putIfAbsent(
                             server, Schedule.WALL.lastClosedAt(time.wall().millis()) - HEALTHY_TICKS);
                 }
