@@ -194,6 +194,19 @@ class PositionsApiTest {
     }
 
     @Test
+    void eachPositionMayHaveItsOwnNamesInAnyOrderAndSpelling() {
+        String many = IntStream.range(0, 70).mapToObj(i -> "'x" + i + "':0,").reduce("", String::concat);
+        List<String> positions = List.of(
+                "{'vehicle':1,'edge':17,'offset_m':1}",
+                "{'vehicle_id':9,'edge' : 17,'offset_m':1,'vehicle':2}",
+                "{'vehicl\\u0065':3,'edge':17,'offset_m':1}",
+                "{" + many + "'offset_m':1,'edge':17,'vehicle':4}",
+                "{'edge':17,'vehicle':5,'offset_m':1}");
+        post("{'tick':1,'positions':" + positions + "}").assertJson("{'tick':1,'accepted':5,'rejected':[]}");
+        assertThat(api.cluster.saved).containsOnlyKeys(1L, 2L, 3L, 4L, 5L);
+    }
+
+    @Test
     void aPositionsOwnTickIsHeldToABatchsThatComesAfterIt() {
         String at = "{'vehicle':%d,'edge':17,'offset_m':1,'tick':%d}";
         post("{'positions':[" + at.formatted(5, 1) + "," + at.formatted(6, 2) + "],'tick':2}")
