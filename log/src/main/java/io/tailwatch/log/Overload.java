@@ -10,7 +10,8 @@ public enum Overload {
     NO_MEMORY("too many new vehicles: the cluster's memory is full"),
     TOO_MANY_REPEATS("too many repeated or late positions"),
     TOO_MANY_OPEN_TICKS("the memory for ticks that are not closed is full: close earlier ticks first"),
-    TOO_MANY_CONFLICTS("too many positions that differ from those saved for their vehicle");
+    TOO_MANY_CONFLICTS("too many positions that differ from those saved for their vehicle"),
+    TOO_SUDDEN("too many new vehicles at once");
 
     private static final Overload[] ALL = values();
 

@@ -14,7 +14,10 @@ public interface PositionLog {
     /** A standby's own servers. They alone save in the ticks that are not their cluster's. Tokens get odd numbers. */
     long COPIER = 2;
 
-    /** Added to a sender that floods, so that its positions share no batch with others', and leave their newcomers room. */
+    /**
+     * Added to a sender that floods, or is too new to tell. Its positions share no batch with others', and its new vehicles
+     * get in gradually and leave others' room.
+     */
     long APART = 4;
 
     /** A saved position. */

@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * Decides, at one shard's leader, which positions are refused: new vehicles that memory has no room for, and a flood of
+ * Decides, at one shard's leader, which positions are refused: new vehicles that memory has no room for or that come too suddenly, and a flood of
  * repeats. A known vehicle's next position always passes, and so does a rider's. Telling these apart takes a lookup for each position, so it is
  * done only within reach of a limit. On its loop only.
  */
@@ -26,7 +26,9 @@ final class ShardAdmission {
 
     private final VehicleRoom room;
     private final long secondsKept;
+    private final boolean hasDeadlines;
     private final LongSupplier nanos;
+    private final NewcomerPace pace = new NewcomerPace();
 
     /** Positions in flight that may each bring a vehicle. */
     private long maybeNew;
@@ -44,7 +46,8 @@ final class ShardAdmission {
     private long repeats;
 
     /** A vehicle that reports once holds its room for {@code secondsKept}. */
-    ShardAdmission(VehicleRoom room, long secondsKept, LongSupplier nanos) {
+    ShardAdmission(VehicleRoom room, long secondsKept, boolean hasDeadlines, LongSupplier nanos) {
+        this.hasDeadlines = hasDeadlines;
         this.room = room;
         this.secondsKept = secondsKept;
         flowedAtNanos = nanos.getAsLong();
@@ -67,8 +70,10 @@ final class ShardAdmission {
         int count = batch.count();
         long limit = room.perShard().getAsLong();
         renewRations(limit, vehicles);
+        boolean apart = (sender & PositionLog.APART) != 0;
+        boolean paced = apart && hasDeadlines;
         // Half of the room stays for what has been examined, so that a guess never keeps a vehicle out.
-        if (unexamined < ration && (sealed || 2 * (maybeNew + count) <= limit - vehicles)) {
+        if (unexamined < ration && (sealed || (!paced && 2 * (maybeNew + count) <= limit - vehicles))) {
             unexamined += count;
             return withRoomFor(sealed ? 0 : count, save.apply(batch));
         }
@@ -77,7 +82,9 @@ final class ShardAdmission {
         long free = Math.max(0, limit - vehicles - maybeNew);
         long newcomers =
                 Arrays.stream(novelties).filter(Novelty.NEW_VEHICLE::equals).count();
-        long freshAllowed = free + takeFromReserve(newcomers - free, (sender & PositionLog.APART) != 0);
+        long wanted = paced && free > 0 ? pace.take(newcomers, limit, nanos.getAsLong()) : newcomers;
+        long freshAllowed = Math.min(wanted, free + takeFromReserve(wanted - free, apart));
+        Overload whyNot = freshAllowed < wanted ? Overload.NO_MEMORY : Overload.TOO_SUDDEN;
         long repeatsAllowed = Math.max(FEW_REPEATS, ration - repeats);
         byte[] codes = new byte[count];
         int[] kept = new int[count];
@@ -89,8 +96,10 @@ final class ShardAdmission {
             if (novelty == Novelty.NEW_VEHICLE
                     && fresh >= freshAllowed
                     && !room.isRider().test(positions.vehicles()[i])) {
-                codes[i] = Overload.NO_MEMORY.code();
-                room.onRefusal().run();
+                codes[i] = whyNot.code();
+                if (whyNot == Overload.NO_MEMORY) {
+                    room.onRefusal().run();
+                }
             } else if (novelty == Novelty.REPEAT && repeated >= repeatsAllowed) {
                 codes[i] = Overload.TOO_MANY_REPEATS.code();
             } else {

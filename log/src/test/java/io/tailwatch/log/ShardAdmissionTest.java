@@ -93,6 +93,41 @@ class ShardAdmissionTest {
     }
 
     @Test
+    void aStrangersNewVehiclesGetInGraduallyAndKeepOutNobody() {
+        int perSecond = 4000;
+        cluster.shardVehicles = (long) NewcomerPace.SECONDS_TO_FILL * perSecond;
+        assertThat(save(0, FLEET)).containsOnly(ACCEPTED);
+        cluster.advance(1000);
+        assertThat(saveApart(cluster, cluster.tick(), 0)).as("known vehicles").containsOnly(ACCEPTED.code());
+
+        cluster.riders.add(2L * FLEET - 1);
+        byte[] first = saveApart(cluster, cluster.tick(), FLEET);
+        assertThat(first).containsOnly(ACCEPTED.code(), Overload.TOO_SUDDEN.code());
+        assertThat(first).as("a rider").endsWith(ACCEPTED.code());
+        assertThat(cluster.log(0).fullestShard()).isBetween(FLEET + 2, FLEET + perSecond);
+        assertThat(save(2L * FLEET, FLEET)).as("another sender").containsOnly(ACCEPTED);
+
+        for (int attempt = 0; attempt < 8 * FLEET / perSecond; attempt++) {
+            var _ = saveApart(cluster, cluster.tick(), FLEET);
+            cluster.advance(250);
+        }
+        assertThat(cluster.log(0).fullestShard()).isEqualTo(3 * FLEET);
+        assertThat(cluster.refusedVehicles).as("refusals for memory").isZero();
+    }
+
+    @Test
+    void theManualClockHasNoDeadlinesForAStrangerToSpoil() {
+        var manual = new SimulatedLog(1, 1, 1, Schedule.MANUAL);
+        manual.shardVehicles = FLEET;
+        assertThat(saveApart(manual, 0, 0)).containsOnly(ACCEPTED.code());
+    }
+
+    private static byte[] saveApart(SimulatedLog log, long tick, long firstVehicle) {
+        long[] vehicles = LongStream.range(firstVehicle, firstVehicle + FLEET).toArray();
+        return log.await(log.log(0).save(PositionLog.APART, tick, vehicles, new long[FLEET]));
+    }
+
+    @Test
     void aFloodThatNeverEndsStaysWithinTheReserveAndNeverEmptiesIt() {
         cluster.shardVehicles = 4000;
         for (int second = 0; second < 400; second++) {

@@ -73,6 +73,10 @@ final class Bodies {
         return later;
     }
 
+    static Refusal cutOff() {
+        return new Refusal(408, "the body did not arrive in full");
+    }
+
     private static long refusalMillis(long bytes) {
         return Math.clamp(bytes / REFUSED_BYTES_PER_MILLI, 1, 1000);
     }
@@ -104,7 +108,7 @@ final class Bodies {
             request.handler(this::append)
                     .endHandler(_ -> end())
                     .exceptionHandler(
-                            _ -> body.completeExceptionally(new Refusal(408, "the body did not arrive in full")))
+                            _ -> body.completeExceptionally(cutOff()))
                     .resume();
         }
 

@@ -1,5 +1,8 @@
 package io.tailwatch.gateway.http;
 
+import io.vertx.core.Context;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import io.vertx.core.http.HttpServerRequest;
@@ -22,6 +25,10 @@ final class Floods {
     /** A fleet that has outgrown the cluster threefold still has its known vehicles saved. */
     private static final int CREDIT = 2;
 
+    /** Once a stranger has sent this much, the rest waits unread for its first outcome. */
+    static final int TRIAL_BYTES = 1 << 20;
+
+    private static final int LONGEST_TRIAL_MILLIS = 1000;
     private static final int MOST_SENDERS = 4096;
     private static final int UNSTATED_BYTES = 64 << 10;
     private static final AttributeKey<Standing> STANDING = AttributeKey.valueOf("standing");
@@ -34,12 +41,15 @@ final class Floods {
     }
 
     /** Senders may share a token or have none, so anything else that tells them apart before the body counts too. */
-    private record Sender(@Nullable String token, int machineAndProgram, int sizeClass, Standing standing) {}
+    private record Sender(Program program, int sizeClass, Standing standing) {}
+
+    private record Program(@Nullable String token, int machineAndAgent) {}
 
     private static final class Debt {
         double bytes;
         long atNanos;
         long bytesInFlight;
+        final CompletableFuture<Boolean> firstOutcome = new CompletableFuture<>();
 
         boolean owesMuch() {
             return bytes > MOST_DEBT_BYTES / 8.0;
@@ -51,46 +61,71 @@ final class Floods {
     /** The longest unheard first. */
     private final SequencedMap<Sender, Debt> debts = new LinkedHashMap<>(16, 0.75f, true);
 
+    private final Strangers strangers;
+
     Floods(LongSupplier nanos) {
         this.nanos = nanos;
+        strangers = new Strangers(nanos.getAsLong());
     }
 
     static Refusal refusal() {
         return new Refusal(
                 429,
                 "this body was not read, since most of this sender's latest positions were refused: too many new"
-                        + " vehicles for the cluster's memory, repeats, conflicts or invalid ones");
+                        + " vehicles, repeats, conflicts or invalid ones");
     }
 
-    /** Null if the request is to be refused. */
-    @Nullable
-    Pass admit(RoutingContext context) {
+    /** Gives null if the request is to be refused. It completes on the request's event loop, nearly always at once. */
+    CompletableFuture<@Nullable Pass> admit(RoutingContext context) {
         HttpServerRequest request = context.request();
         Access.Caller caller = Access.callerOf(context);
         String length = request.getHeader("Content-Length");
         long bytes = length == null ? UNSTATED_BYTES : Math.min(Long.parseLong(length), Integer.MAX_VALUE);
         Attribute<Standing> standing =
                 Connections.channelOf(request.connection()).attr(STANDING);
-        var sender = new Sender(
+        var program = new Program(
                 caller == null ? null : caller.token().name(),
                 Objects.hash(
                         request.remoteAddress().hostAddress(),
                         request.getHeader("X-Forwarded-For"),
-                        request.getHeader("User-Agent")),
+                        request.getHeader("User-Agent")));
+        var sender = new Sender(
+                program,
                 length == null ? -1 : Long.numberOfLeadingZeros(bytes) / 2,
                 Objects.requireNonNullElse(standing.get(), Standing.NEW));
+        CompletableFuture<Boolean> firstOutcome;
         synchronized (this) {
+            boolean stranger = strangers.includes(program, bytes, nanos.getAsLong());
             Debt debt = debtOf(sender);
-            // What such a sender has under way is taken to be wasted too.
-            if (debt.owesMuch() && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
-                return null;
+            if (!stranger || debt.firstOutcome.isDone() || debt.bytesInFlight < TRIAL_BYTES) {
+                return CompletableFuture.completedFuture(pass(debt, standing, bytes, stranger));
             }
-            debt.bytesInFlight += bytes;
-            return new Pass(debt, standing, bytes);
+            firstOutcome = debt.firstOutcome;
         }
+        request.pause();
+        Context eventLoop = context.vertx().getOrCreateContext();
+        return firstOutcome
+                .completeOnTimeout(false, LONGEST_TRIAL_MILLIS, TimeUnit.MILLISECONDS)
+                .<@Nullable Pass>thenApplyAsync(
+                        _ -> {
+                            if (context.response().closed()) {
+                                throw Bodies.cutOff();
+                            }
+                            return pass(debtOf(sender), standing, bytes, true);
+                        },
+                        task -> eventLoop.runOnContext(_ -> task.run()));
     }
 
-    private Debt debtOf(Sender sender) {
+    private synchronized @Nullable Pass pass(Debt debt, Attribute<Standing> standing, long bytes, boolean stranger) {
+        // What such a sender has under way is taken to be wasted too.
+        if (debt.owesMuch() && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
+            return null;
+        }
+        debt.bytesInFlight += bytes;
+        return new Pass(debt, standing, bytes, stranger);
+    }
+
+    private synchronized Debt debtOf(Sender sender) {
         long now = nanos.getAsLong();
         Debt debt = debts.computeIfAbsent(sender, _ -> new Debt());
         debt.bytes = Math.max(0, debt.bytes - (double) Math.max(0, now - debt.atNanos) / 1e9 * BYTES_FORGIVEN_A_SECOND);
@@ -109,11 +144,11 @@ final class Floods {
         private final boolean suspect;
         private volatile int bytes;
 
-        private Pass(Debt debt, Attribute<Standing> standing, long statedBytes) {
+        private Pass(Debt debt, Attribute<Standing> standing, long statedBytes, boolean stranger) {
             this.debt = debt;
             this.standing = standing;
             this.statedBytes = statedBytes;
-            suspect = standing.get() == Standing.WASTING || debt.owesMuch();
+            suspect = stranger || standing.get() == Standing.WASTING || debt.owesMuch();
         }
 
         boolean isSuspect() {
@@ -131,14 +166,17 @@ final class Floods {
                 standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
             }
             synchronized (Floods.this) {
-                debt.bytes = Math.clamp(debt.bytes + owed, 0, 1.25 * MOST_DEBT_BYTES);
+                // Past the limit it owes for one request, so that it is soon seen to have mended.
+                debt.bytes = Math.clamp(debt.bytes + owed, 0, MOST_DEBT_BYTES + Math.min(bytes, MOST_DEBT_BYTES / 4.0));
             }
+            debt.firstOutcome.complete(true);
         }
 
         void end() {
             synchronized (Floods.this) {
                 debt.bytesInFlight -= statedBytes;
             }
+            debt.firstOutcome.complete(true);
         }
     }
 }
