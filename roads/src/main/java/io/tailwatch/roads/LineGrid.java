@@ -120,6 +120,7 @@ final class LineGrid {
         private double east;
         private double partMetres;
         private double narrowing;
+        private double othersMetres;
 
         /** @param narrowing a degree east there, over a degree north */
         void start(int level, int row, int column, double lat, double lon, double narrowing) {
@@ -147,12 +148,23 @@ final class LineGrid {
         int likeliest() {
             // Doubles that are not negative are in the order of their bits, so this has no branch to guess.
             long least = Long.MAX_VALUE;
+            long second = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
             for (int i = at + 2; i < end; i += 2) {
                 long rank = Double.doubleToRawLongBits(squaredParts(entries[i + 1])) >>> 32 << 32;
                 long foreign = (0L - Integer.toUnsignedLong(cellOf(entries[i]) ^ cell)) >> 63 >>> 1;
-                least = Math.min(least, rank | (entries[i] & 0xFFFF_FFFFL) | foreign);
+                long ranked = rank | (entries[i] & 0xFFFF_FFFFL) | foreign;
+                long lowering = (ranked - least) & (ranked - least) >> 63;
+                least += lowering;
+                long beyondSecond = ranked - lowering - second;
+                second += beyondSecond & beyondSecond >> 63;
             }
+            othersMetres = (Math.sqrt(Double.longBitsToDouble(second >>> 32 << 32)) - SKETCH_ERROR_PARTS) * partMetres;
             return (int) least;
+        }
+
+        /** No line of its cell but the {@link #likeliest} is nearer than this. */
+        double othersMetres() {
+            return othersMetres;
         }
 
         private double squaredParts(long sketch) {

@@ -1,5 +1,6 @@
 package io.tailwatch.roads;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.Metres;
@@ -128,10 +129,34 @@ public final class PositionFields {
             vehicle = number;
         } else if (field == Field.EDGE && number >= 0) {
             edgeId = number;
-        } else {
+        } else if (!takes(field, (double) number)) {
             set(field, Long.toString(number));
         }
         given.add(field);
+    }
+
+    /** The same, for the characters of a JSON number. */
+    public void set(Field field, char[] number, int from, int length) {
+        boolean isMeasure = field.compareTo(Field.LAT) >= 0 && length <= MAX_CHARS;
+        if (isMeasure && takes(field, NumberInput.parseDouble(number, from, length, true))) {
+            given.add(field);
+        } else {
+            set(field, new String(number, from, length));
+        }
+    }
+
+    /** False for a value out of range, and for a field that no double may round. */
+    private boolean takes(Field field, double value) {
+        switch (field) {
+            case LAT -> lat = value;
+            case LON -> lon = value;
+            case BEARING -> addBearing(value);
+            case SPEED -> speed = value;
+            default -> {
+                return false;
+            }
+        }
+        return field == Field.LAT ? Math.abs(lat) <= 90 : field != Field.LON || Math.abs(lon) <= 180;
     }
 
     private boolean read(Field field, String text) {
@@ -141,10 +166,7 @@ public final class PositionFields {
                 case VEHICLE_TEXT -> vehicleOfText = WholeNumbers.parse(text);
                 case EDGE -> edgeId = WholeNumbers.parse(text);
                 case OFFSET_M -> offsetDm = Metres.toDecimetres(text);
-                case LAT -> lat = Decimals.parse(text);
-                case LON -> lon = Decimals.parse(text);
-                case BEARING -> addBearing(Decimals.parse(text));
-                case SPEED -> speed = Decimals.parse(text);
+                default -> {}
             }
         } catch (NumberFormatException _) {
             return false;
@@ -153,9 +175,8 @@ public final class PositionFields {
             case VEHICLE -> vehicle >= 0;
             case VEHICLE_TEXT -> vehicleOfText >= 0;
             case EDGE -> edgeId >= 0;
-            case LAT -> Math.abs(lat) <= 90;
-            case LON -> Math.abs(lon) <= 180;
-            case OFFSET_M, BEARING, SPEED -> true;
+            case OFFSET_M -> true;
+            case LAT, LON, BEARING, SPEED -> takes(field, Decimals.parse(text));
         };
     }
 

@@ -27,10 +27,12 @@ public final class Snapper {
 
     private final RoadGraph graph;
     private final LineGrid grid;
+    private final EdgeLines lines;
 
     public Snapper(RoadGraph graph) {
         this.graph = graph;
         grid = new LineGrid(graph);
+        lines = new EdgeLines(graph);
     }
 
     /**
@@ -58,12 +60,7 @@ public final class Snapper {
                 found[i] = Math.max(0, searches[i].guess());
             }
             for (int i = 0; i < count; i++) {
-                points[from + i] += graph.to(found[i]) + graph.lengthDm(found[i]) + graph.from(found[i]);
-            }
-            for (int i = 0; i < count; i++) {
-                int start = graph.from(found[i]);
-                int end = graph.to(found[i]);
-                points[from + i] += (long) (graph.lat(start) + graph.lon(start) + graph.lat(end) + graph.lon(end));
+                points[from + i] += lines.fetch(found[i]);
             }
             for (int i = 0; i < count; i++) {
                 points[from + i] = searches[i].findBest();
@@ -154,7 +151,7 @@ public final class Snapper {
                 lon = fix.lon() + 360 * turns;
                 for (int level = 0; level < LineGrid.LEVELS; level++) {
                     if (grid.isNear(level, lat, lon, limitNorth, limitEast)) {
-                        visit(level, turns == 0 ? guessed : -1);
+                        visit(level, turns == 0 ? guessed : -1, turns == 0 && level == 0);
                     }
                 }
             }
@@ -169,13 +166,19 @@ public final class Snapper {
             limitEast = Math.min(metres / metresPerDegreeEast + LineGrid.SLACK_DEGREES, 720);
         }
 
-        private void visit(int level, int considered) {
+        private void visit(int level, int considered, boolean hasGuessedCell) {
             for (int row = LineGrid.indexOf(level, lat - limitNorth);
                     row <= LineGrid.indexOf(level, lat + limitNorth);
                     row++) {
                 for (int column = LineGrid.indexOf(level, lon - limitEast);
                         column <= LineGrid.indexOf(level, lon + limitEast);
                         column++) {
+                    if (hasGuessedCell
+                            && scan.othersMetres() > limitMetres
+                            && row == LineGrid.indexOf(0, lat)
+                            && column == LineGrid.indexOf(0, lon)) {
+                        continue;
+                    }
                     startScan(level, row, column);
                     for (int edge = scan.nextWithin(limitMetres); edge >= 0; edge = scan.nextWithin(limitMetres)) {
                         if (edge != considered) {
@@ -191,7 +194,7 @@ public final class Snapper {
         }
 
         private void consider(int edge) {
-            LineGrid.Line line = LineGrid.Line.of(graph, edge);
+            LineGrid.Line line = lines.line(edge);
             double startY = (line.startLat() - lat) * Earth.METRES_PER_DEGREE;
             double startX = (line.startLon() - lon) * metresPerDegreeEast;
             double endY = (line.endLat() - lat) * Earth.METRES_PER_DEGREE;
@@ -211,12 +214,12 @@ public final class Snapper {
             if (steps > REACH_METRES * STEPS_PER_METRE) {
                 return;
             }
-            boolean reversed = squaredLength > 0 && graph.from(edge) > graph.to(edge);
+            boolean reversed = squaredLength > 0 && lines.isReversed(edge);
             if (!Double.isNaN(fix.bearing())) {
-                int oneWay = reversed ? -graph.oneWay(edge) : graph.oneWay(edge);
+                int oneWay = reversed ? -lines.oneWay(edge) : lines.oneWay(edge);
                 steps += Math.rint(askewMetres(alongX, alongY, oneWay) * STEPS_PER_METRE);
             }
-            offer(Point.of(edge, (int) Math.round((reversed ? 1 - share : share) * graph.lengthDm(edge))), steps);
+            offer(Point.of(edge, (int) Math.round((reversed ? 1 - share : share) * lines.lengthDm(edge))), steps);
         }
 
         /** It is never negative, so a road beyond the limit still cannot win. */
