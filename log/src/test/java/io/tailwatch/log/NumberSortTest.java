@@ -14,7 +14,8 @@ class NumberSortTest {
     @ValueSource(ints = {0, 1, 2, 255, 256, 400_000, 1 << 27})
     void equalNumbersKeepTheirOrder(int greatest) {
         int count = 3000;
-        long[] numbers = new SplittableRandom(greatest).longs(count, 0, greatest + 1L).toArray();
+        long[] numbers =
+                new SplittableRandom(greatest).longs(count, 0, greatest + 1L).toArray();
         numbers[0] = greatest;
         long[] gaps = Arrays.copyOf(numbers, count + 5);
         int[] origins = new int[count];
@@ -22,8 +23,12 @@ class NumberSortTest {
         NumberSort.toGaps(gaps, count, greatest, new long[count], origins);
 
         BitColumn.addUp(0, gaps, 0, count);
-        assertThat(Arrays.copyOf(gaps, count)).isEqualTo(Arrays.stream(numbers).sorted().toArray());
+        assertThat(Arrays.copyOf(gaps, count))
+                .isEqualTo(Arrays.stream(numbers).sorted().toArray());
         assertThat(Arrays.stream(origins).boxed().toList())
-                .isEqualTo(IntStream.range(0, count).boxed().sorted(Comparator.comparingLong(i -> numbers[i])).toList());
+                .isEqualTo(IntStream.range(0, count)
+                        .boxed()
+                        .sorted(Comparator.comparingLong(i -> numbers[i]))
+                        .toList());
     }
 }

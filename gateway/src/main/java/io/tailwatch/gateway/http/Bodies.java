@@ -107,8 +107,7 @@ final class Bodies {
             share.add(OVERHEAD_BYTES);
             request.handler(this::append)
                     .endHandler(_ -> end())
-                    .exceptionHandler(
-                            _ -> body.completeExceptionally(cutOff()))
+                    .exceptionHandler(_ -> body.completeExceptionally(cutOff()))
                     .resume();
         }
 

@@ -1,15 +1,15 @@
 package io.tailwatch.gateway.http;
 
-import io.vertx.core.Context;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
+import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

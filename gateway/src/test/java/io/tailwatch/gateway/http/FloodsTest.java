@@ -32,21 +32,28 @@ class FloodsTest {
     private final Floods floods = new Floods(nanos::get);
     private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     private final BlockingQueue<Integer> bodies = new LinkedBlockingQueue<>();
-    private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Vertx vertx = Vertx.vertx();
     private final int port;
 
     FloodsTest() {
         Router router = Router.router(vertx);
         router.route().handler(this::admit);
-        port = vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await().actualPort();
+        port = vertx.createHttpServer()
+                .requestHandler(router)
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort();
     }
 
     /** Nothing is answered, so each request comes on a new connection. */
     private void admit(RoutingContext request) {
         CompletableFuture<Floods.@Nullable Pass> admitted = floods.admit(request);
         arrivals.add(new Arrival(admitted, !admitted.isDone()));
-        Futures.ifSucceeds(admitted.thenApply(_ -> request.request()), head -> head.bodyHandler(body -> bodies.add(body.length())).resume());
+        Futures.ifSucceeds(
+                admitted.thenApply(_ -> request.request()),
+                head -> head.bodyHandler(body -> bodies.add(body.length())).resume());
     }
 
     @AfterEach

@@ -57,6 +57,18 @@ class PositionTableTest {
     }
 
     @Test
+    void aVehicleIsCountedAsLiveForItsWindowAndNotMuchLonger() {
+        PositionTable table = new PositionTable(new Window(60));
+        for (int tick = 0; tick < 400; tick++) {
+            table.store(tick, new long[] {tick}, new long[1], 1, new byte[1]);
+            table.seal(tick);
+            table.dropBefore(tick - 225);
+            assertThat(table.liveCount()).isBetween(Math.min(tick + 1, 60), 60 + 2 * TickSpans.TICKS);
+        }
+        assertThat(table.vehicleCount()).isGreaterThan(225);
+    }
+
+    @Test
     void farApartTicksCostAFewBitsASlot() {
         PositionTable table = new PositionTable(WINDOW);
         fill(table, 0, 0, 100_000);

@@ -56,7 +56,7 @@ public final class MemoryAccount {
         this.config = config;
         this.edges = edges;
         this.heapBytes = heapBytes;
-        limits = divide(0, false, QueryLoad.NONE, Set.of());
+        limits = divide(0, 0, false, QueryLoad.NONE, Set.of());
     }
 
     /** Refuses a heap in which a server could not even start. */
@@ -73,9 +73,10 @@ public final class MemoryAccount {
      * Tells the other servers what this one holds, and divides the heap again. From one thread, a few times a second.
      *
      * @param fullestShard the most vehicles in a replica here
+     * @param liveliestShard the most live ones
      * @param retiring servers whose heaps no longer count
      */
-    public void update(long fullestShard, QueryLoad queries, Set<Integer> retiring) {
+    public void update(long fullestShard, long liveliestShard, QueryLoad queries, Set<Integer> retiring) {
         if (refused) {
             refused = false;
             refusingUntilMillis = liveness.nowMillis() + REFUSAL_MILLIS;
@@ -86,9 +87,10 @@ public final class MemoryAccount {
                 new ByteWriter(16)
                         .unsigned(heapBytes)
                         .unsigned(rounded(fullestShard))
+                        .unsigned(rounded(liveliestShard))
                         .unsigned(refusing ? 1 : 0)
                         .toArray());
-        limits = divide(fullestShard, refusing, queries, retiring);
+        limits = divide(fullestShard, liveliestShard, refusing, queries, retiring);
     }
 
     /** From any thread. */
@@ -102,9 +104,15 @@ public final class MemoryAccount {
         return Math.ceilDiv(count, step) * step;
     }
 
-    private Limits divide(long ownFullestShard, boolean refusingHere, QueryLoad queries, Set<Integer> retiring) {
+    private Limits divide(
+            long ownFullestShard,
+            long ownLiveliestShard,
+            boolean refusingHere,
+            QueryLoad queries,
+            Set<Integer> retiring) {
         long heap = heapBytes;
         long fullestShard = ownFullestShard;
+        long liveliestShard = ownLiveliestShard;
         boolean refusing = refusingHere;
         List<Member> counted = new ArrayList<>();
         List<Member> members = liveness.members();
@@ -119,22 +127,29 @@ public final class MemoryAccount {
                 heap = Math.min(heap, said.get().unsigned());
                 long theirs = said.get().unsigned();
                 fullestShard = Math.max(fullestShard, liveness.isUp(member.id()) ? theirs : 0);
+                long theirLive = said.get().unsigned();
+                liveliestShard = Math.max(liveliestShard, liveness.isUp(member.id()) ? theirLive : 0);
                 refusing |= said.get().unsigned() > 0 && liveness.isUp(member.id());
             }
         }
         Footprint footprint = Footprint.of(counted.isEmpty() ? config.members().subList(0, 1) : counted, config, edges);
         double pool = pool(heap, footprint);
         long vehicles = fullestShard * config.shards();
-        double forQueries =
-                pool - Math.max(KEPT_FOR_VEHICLES * pool, (double) (vehicles * footprint.bytesPerVehicle()));
+        // No region holds a vehicle that is no longer live. Any may return, so this counts only so many that they would
+        // fit then.
+        long departed = Math.clamp(
+                vehicles - liveliestShard * config.shards(), 0, (long) (footprint.spareShare() * (double) vehicles));
+        long unusedBytes = departed * footprint.regionBytesPerVehicle();
+        double forQueries = pool
+                - Math.max(KEPT_FOR_VEHICLES * pool, (double) (vehicles * footprint.bytesPerVehicle() - unusedBytes));
         QueryLimit queryLimit =
                 new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
         double withReserve = Math.min(
-                Math.max(0, forVehicles) / (double) footprint.bytesPerVehicle(),
+                (Math.max(0, forVehicles) + (double) unusedBytes) / (double) footprint.bytesPerVehicle(),
                 (double) footprint.mostPathsInReplies() / footprint.regionShare());
         long vehicleLimit = (long) (withReserve / (1 + VehicleRoom.RESERVE)) / config.shards() * config.shards();
-        long regionPaths = (long) (withReserve * footprint.regionShare());
+        long regionPaths = (long) (Math.max(0, withReserve - (double) departed) * footprint.regionShare());
         double leftHere = pool(heapBytes, footprint)
                 - (double) queryLimit.bytesOf(queries)
                 - (double) (vehicles * footprint.logBytesPerVehicle());

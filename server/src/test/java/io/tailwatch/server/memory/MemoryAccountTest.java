@@ -45,15 +45,47 @@ class MemoryAccountTest {
 
     private MemoryAccount account(int server, long heap, long vehicles, QueryLoad queries) {
         MemoryAccount account = new MemoryAccount(network.ends.get(server), foundedByThree, CITY_EDGES, heap);
-        account.update(vehicles / SHARDS, queries, Set.of());
+        account.update(vehicles / SHARDS, vehicles / SHARDS, queries, Set.of());
         return account;
     }
 
     @Test
     void theCityFitsThreeSmallMachinesWithItsTurnoverButThreeCitiesDoNot() {
-        Headroom headroom = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES).headroom();
-        assertThat(headroom.roomForVehicles()).isBetween(400_000L, 4_000_000L);
+        MemoryAccount account = account(0, SMALL_MACHINE, 0, CITY_QUERIES);
+        account.update(2_600_000 / SHARDS, 2_200_000 / SHARDS, CITY_QUERIES, Set.of());
+        Headroom headroom = account.headroom();
+
+        assertThat(headroom.roomForVehicles()).isBetween(1L, 3_400_000L);
         assertThat(headroom.roomForQueries()).isPositive();
+    }
+
+    /** Five machines of 16 GiB, of which the kernel keeps a little. */
+    private MemoryAccount country(long inTheLog, long live, long queries) {
+        var config = new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, 5, 60, Schedule.WALL, "cost");
+        var account = new MemoryAccount(network.ends.getFirst(), config, 2_300_000, (16_000L << 20) * 60 / 100);
+        account.update(inTheLog / 5, live / 5, new QueryLoad(queries * 5 / 4, queries, 10 * queries), Set.of());
+        return account;
+    }
+
+    @Test
+    void bothCountriesFitFiveMachinesWithTheirTurnover() {
+        for (MemoryAccount account :
+                List.of(country(7_900_000, 6_600_000, 180_000), country(2_000_000, 1_650_000, 550_000))) {
+            assertThat(account.headroom().roomForVehicles()).isGreaterThan(300_000);
+            assertThat(account.headroom().roomForQueries()).isGreaterThan(100_000);
+        }
+    }
+
+    @Test
+    void allThatHaveLeftMayReturnWhileAServerIsDown() {
+        long admitted = 0;
+        for (int flood = 0; flood < 20; flood++) {
+            admitted = (long) (5
+                    * (1 + VehicleRoom.RESERVE)
+                    * (double) country(admitted, 0, 180_000).shardVehicles());
+        }
+        assertThat(admitted).isGreaterThan(country(0, 0, 180_000).shardVehicles() * 7);
+        assertThat(country(admitted, admitted, 180_000).mostRegionPaths()).isGreaterThan(admitted / 4);
     }
 
     @Test
@@ -149,7 +181,7 @@ class MemoryAccountTest {
         assertThat(account(0, SMALL_MACHINE, 0, QueryLoad.NONE).problems()).isEmpty();
 
         leader.refusedAVehicle();
-        leader.update(1_000_000, QueryLoad.NONE, Set.of());
+        leader.update(1_000_000, 1_000_000, QueryLoad.NONE, Set.of());
         assertThat(account(0, SMALL_MACHINE, 0, QueryLoad.NONE).problems())
                 .isEqualTo(leader.problems())
                 .singleElement()
@@ -157,7 +189,7 @@ class MemoryAccountTest {
                 .contains("new vehicles get in only slowly");
 
         time.advance(Duration.ofSeconds(21));
-        leader.update(1_000_000, QueryLoad.NONE, Set.of());
+        leader.update(1_000_000, 1_000_000, QueryLoad.NONE, Set.of());
         assertThat(account(0, SMALL_MACHINE, 0, QueryLoad.NONE).problems()).isEmpty();
         assertThat(leader.headroom().roomForVehicles()).isZero();
     }
@@ -177,9 +209,9 @@ class MemoryAccountTest {
         long ofThree = account.shardVehicles();
         var _ = account(3, SMALL_MACHINE, 0, QueryLoad.NONE);
         var _ = account(4, SMALL_MACHINE, 0, QueryLoad.NONE);
-        account.update(0, QueryLoad.NONE, Set.of());
+        account.update(0, 0, QueryLoad.NONE, Set.of());
         assertThat(account.shardVehicles()).isGreaterThan(ofThree * 3 / 2);
-        account.update(0, QueryLoad.NONE, Set.of(3, 4));
+        account.update(0, 0, QueryLoad.NONE, Set.of(3, 4));
         assertThat(account.shardVehicles()).isEqualTo(ofThree);
     }
 
