@@ -1,8 +1,11 @@
 package io.tailwatch.region;
 
 import io.tailwatch.paths.Workers;
-import java.util.Comparator;
-import java.util.PriorityQueue;
+import java.util.ArrayDeque;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +23,21 @@ public final class Agenda {
     /** Merging replies finishes queries that are paid for already. */
     private static final int MERGING = -1;
 
+    private static final int ORDINARY_SEARCH = 1;
+
     private static final int[] RUN_BY_RANK = {64, 16, 1};
 
     /** More than any rank within a tier. */
     private static final int RANKS_PER_TIER = 256;
 
-    private record Step(int turn, long serial, Runnable job) {}
+    private record Step(int turn, Runnable job) {}
 
-    private final PriorityQueue<Step> steps =
-            new PriorityQueue<>(Comparator.comparingInt(Step::turn).thenComparingLong(Step::serial));
-    private long added;
+    /** By turn. None is empty. */
+    private final NavigableMap<Integer, Queue<Step>> steps = new TreeMap<>();
+
+    private int size;
+    private boolean longestFirst;
+    private boolean hadCostly;
 
     /**
      * Rises with the product of what a query took in all regions and what it took in this one. When one region is short of
@@ -70,20 +78,35 @@ public final class Agenda {
     }
 
     private synchronized void add(int turn, Runnable job) {
-        steps.add(new Step(turn, added++, job));
+        steps.computeIfAbsent(turn, _ -> new ArrayDeque<>()).add(new Step(turn, job));
+        size++;
+        hadCostly |= turn >= 2 * (FIRST_COSTLY_RANK + 1) && turn < 2 * RANKS_PER_TIER;
+    }
+
+    /** Whether the first tier has had a costly rider. The first in a long while may take long, as it wakes the forest. */
+    public synchronized boolean hadCostly() {
+        return hadCostly;
+    }
+
+    /**
+     * For while there is time for everything. In the first tier, answers then go first, and searches from the costliest down. So the
+     * ordinary ones fill the time in which the others' probes travel.
+     */
+    public synchronized void takeLongestFirst(boolean wanted) {
+        longestFirst = wanted;
     }
 
     public synchronized int size() {
-        return steps.size();
+        return size;
     }
 
     /** Whether the next step is for queries that cost more than warm ordinary ones. */
     synchronized boolean nextIsCostly() {
-        return !steps.isEmpty() && steps.element().turn > 1;
+        return !steps.isEmpty() && steps.firstKey() > 1;
     }
 
     /**
-     * Takes steps until told to stop, or until ordinary ones give way to another kind. After a search it also ends once there
+     * Takes steps until told to stop, or until ordinary ones begin or end. After a search it also ends once there
      * has been enough, since that search's probes are waiting to be sent.
      */
     public void work(BooleanSupplier stop, BooleanSupplier enough) {
@@ -94,7 +117,11 @@ public final class Agenda {
             int turn = step.turn;
             searched |= turn % 2 == 1;
             boolean ends = stop.getAsBoolean() || (searched && enough.getAsBoolean());
-            step = ends ? null : take(next -> turn == MERGING || turn >= 2 * FIRST_COSTLY_RANK || next.turn == turn);
+            step = ends
+                    ? null
+                    : take(next -> turn == MERGING
+                            || next.turn == turn
+                            || (turn >= 2 * FIRST_COSTLY_RANK && next.turn != ORDINARY_SEARCH));
         }
     }
 
@@ -106,6 +133,29 @@ public final class Agenda {
     }
 
     private synchronized @Nullable Step take(Predicate<Step> wanted) {
-        return !steps.isEmpty() && wanted.test(steps.element()) ? steps.remove() : null;
+        if (steps.isEmpty()) {
+            return null;
+        }
+        int turn = longestFirst ? turnOfLongest() : steps.firstKey();
+        Queue<Step> due = Objects.requireNonNull(steps.get(turn));
+        if (!wanted.test(due.element())) {
+            return null;
+        }
+        if (due.size() == 1) {
+            steps.remove(turn);
+        }
+        size--;
+        return due.remove();
+    }
+
+    private int turnOfLongest() {
+        int chosen = steps.firstKey();
+        for (int turn : steps.headMap(2 * RANKS_PER_TIER).keySet()) {
+            chosen = turn;
+            if (turn % 2 != 1) {
+                break;
+            }
+        }
+        return chosen;
     }
 }

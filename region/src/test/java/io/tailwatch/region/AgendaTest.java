@@ -2,6 +2,7 @@ package io.tailwatch.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.paths.Workers;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,26 @@ class AgendaTest {
         while (agenda.size() > 0) {
             agenda.work(() -> false, () -> false);
         }
+    }
+
+    @Test
+    void whileThereIsTimeAnswersAndThenTheCostliestGoFirstButNeverAHigherTier() {
+        Agenda easy = new Agenda();
+        List<String> taken = new ArrayList<>();
+        easy.addSearch(0, () -> taken.add("ordinary"));
+        easy.addSearch(30, () -> taken.add("costly"));
+        easy.addSearch(40, () -> {
+            taken.add("costliest");
+            easy.takeLongestFirst(false);
+        });
+        easy.addAnswer(Agenda.inTier(1, 0), () -> taken.add("beyond its share"));
+        easy.addAnswer(50, () -> taken.add("answer"));
+        easy.addMerge(() -> taken.add("merge"));
+
+        easy.takeLongestFirst(true);
+        easy.finish(Workers.INLINE);
+
+        assertThat(taken).containsExactly("merge", "answer", "costliest", "ordinary", "costly", "beyond its share");
     }
 
     @Test
