@@ -10,11 +10,15 @@ import java.util.BitSet;
 final class Grid {
     static final int SIDE = 1 << Short.SIZE;
 
+    private static final int MARK_EVERY = 4;
     private static final int STRIPS_PER_TASK = 8;
 
     private final int stripShift;
     private final int[] stripStart;
     private final long[] entries;
+
+    /** The x of every so many entries. Neighbours' searches keep these in the cache. */
+    private final char[] marks;
 
     /** Strips are two to the given power high, unless there are too few entries for so many. */
     Grid(long[] unsorted, int wantedShift, Workers workers) {
@@ -34,11 +38,15 @@ final class Grid {
         for (long entry : unsorted) {
             entries[next[strip(y(placeOf(entry)))]++] = entry;
         }
+        marks = new char[Math.ceilDiv(entries.length, MARK_EVERY)];
         workers.inBatches(strips, STRIPS_PER_TASK, (from, to) -> {
             for (int strip = from; strip < to; strip++) {
                 Arrays.sort(entries, stripStart[strip], stripStart[strip + 1]);
             }
         });
+        for (int mark = 0; mark < marks.length; mark++) {
+            marks[mark] = (char) x(placeOf(entries[mark * MARK_EVERY]));
+        }
     }
 
     static int place(int x, int y) {
@@ -66,15 +74,14 @@ final class Grid {
         return Math.clamp(y, 0, SIDE - 1) >> stripShift;
     }
 
-    /** The index of the strip's first entry at or beyond x. */
+    /** An index in the strip, at or a little before its first entry at or beyond x. */
     int seek(int strip, int x) {
-        long wanted = (long) x << (Short.SIZE + PathStore.SLOT_BITS);
-        int first = stripStart[strip];
+        int mark = (stripStart[strip] + MARK_EVERY - 1) / MARK_EVERY;
         // A branch on each comparison would often be mispredicted.
-        for (int left = stripStart[strip + 1] - first; left > 0; left /= 2) {
-            first += (left - left / 2) & (int) ((entries[first + left / 2] - wanted) >> 63);
+        for (int left = (stripStart[strip + 1] + MARK_EVERY - 1) / MARK_EVERY - mark; left > 0; left /= 2) {
+            mark += (left - left / 2) & ((marks[mark + left / 2] - x) >> 31);
         }
-        return first;
+        return Math.max(stripStart[strip], (mark - 1) * MARK_EVERY + 1);
     }
 
     int[] slots(int from, int to) {
