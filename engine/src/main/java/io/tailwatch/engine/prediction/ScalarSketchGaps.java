@@ -5,8 +5,6 @@ import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 import io.tailwatch.engine.store.PathStore;
 
 final class ScalarSketchGaps implements SketchGaps {
-    private static final int HALF = LANDMARKS / 2;
-
     @Override
     public void sum(
             Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
@@ -18,17 +16,7 @@ final class ScalarSketchGaps implements SketchGaps {
                 for (int i = lane; i < lane + LANDMARKS; i++) {
                     widest = Math.max(widest, (short) Math.abs((short) (rider.sums[rider.at + i] - paths[at + i])));
                 }
-                gaps[n - from] += widest & lanes[lane];
-            }
-        }
-    }
-
-    @Override
-    public void add(int[] readings, int firstPoint, int count, short sign, short[] sums, int at, int step) {
-        for (int point = 0; point < count; point++) {
-            for (int i = 0; i < LANDMARKS; i++) {
-                int reading = readings[(firstPoint + point) * LANDMARKS + i / 2 + i % 2 * HALF];
-                sums[at + point * step + i] += (short) (sign * reading);
+                gaps[n - from] += (long) (widest & lanes[lane + 2]) << 32 | widest;
             }
         }
     }

@@ -1,7 +1,5 @@
 package io.tailwatch.engine.prediction;
 
-import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
-import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import io.tailwatch.engine.store.PathStore;
@@ -14,7 +12,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * No vector is carried round a loop or returned by a helper. The compiler may lose the class of one that is, and then boxes every
- * vector here, for the life of the process.
+ * vector here, for the life of the process. All are of the preferred width, as a third width of ints has that effect on every kernel.
  */
 final class VectorSketchGaps implements SketchGaps {
     private static final VectorSpecies<Short> SHORTS =
@@ -24,7 +22,6 @@ final class VectorSketchGaps implements SketchGaps {
     private static final VectorShuffle<Integer> SWAP = VectorShuffle.fromOp(SHORTS.withLanes(int.class), i -> i ^ 2);
 
     private static final VectorMask<Integer> SECOND_HALVES = VectorMask.fromLong(SWAP.vectorSpecies(), 0xCCCC);
-    private static final VectorSpecies<Integer> HALF = IntVector.SPECIES_128;
 
     @Override
     public void sum(
@@ -56,28 +53,14 @@ final class VectorSketchGaps implements SketchGaps {
             ShortVector four = a.blend(b, SECOND_HALVES)
                     .reinterpretAsShorts()
                     .max(b.blend(a, SECOND_HALVES).rearrange(SWAP).reinterpretAsShorts());
-            ShortVector two =
-                    four.max(four.reinterpretAsLongs().lanewise(LSHR, 32).reinterpretAsShorts());
+            ShortVector two = four.max(
+                    four.reinterpretAsLongs().lanewise(VectorOperators.ROL, 32).reinterpretAsShorts());
             gaps[n - from] += two.max(two.reinterpretAsInts().lanewise(LSHR, 16).reinterpretAsShorts())
                     .max((short) 0)
                     .reinterpretAsInts()
                     .and(counted)
+                    .reinterpretAsLongs()
                     .reduceLanes(VectorOperators.ADD);
-        }
-    }
-
-    @Override
-    public void add(int[] readings, int firstPoint, int count, short sign, short[] sums, int at, int step) {
-        for (int point = 0; point < count; point++) {
-            int from = (firstPoint + point) * LANDMARKS;
-            IntVector high = IntVector.fromArray(HALF, readings, from + HALF.length());
-            IntVector.fromArray(HALF, readings, from)
-                    .and(0xFFFF)
-                    .or(high.lanewise(LSHL, 16))
-                    .reinterpretAsShorts()
-                    .mul(sign)
-                    .add(ShortVector.fromArray(ShortVector.SPECIES_128, sums, at + point * step))
-                    .intoArray(sums, at + point * step);
         }
     }
 }

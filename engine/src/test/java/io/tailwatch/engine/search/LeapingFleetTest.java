@@ -82,7 +82,7 @@ class LeapingFleetTest {
         List<Matches> found = new ArrayList<>();
         for (int tick = 0; tick < 6; tick++) {
             PositionBatch.Builder batch = new PositionBatch.Builder(tick);
-            for (int vehicle = 0; vehicle < 1800; vehicle++) {
+            for (int vehicle = 0; vehicle < 3600; vehicle++) {
                 batch.add(vehicle, ROADS.graph().edgeId(vehicle % 3 * 1000), random.nextInt(3));
             }
             regions.advance(batch.build(), _ -> false);
