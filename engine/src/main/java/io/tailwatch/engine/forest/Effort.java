@@ -6,12 +6,12 @@ import io.tailwatch.roads.distance.Field;
 /** Counts one thread's work in the forest. The engine reads no clock, so that a simulated run can be repeated. */
 final class Effort {
     // Nanoseconds, from profiles of the city. Only their ratios to the other costs steer the partitioning.
-    static final int SEARCH = 6000;
-    static final int RIDER = 2000;
-    static final int NODE = 80;
-    static final int MEASURED_TICK = 20;
+    static final int SEARCH = 5000;
+    static final int RIDER = 3500;
+    static final int NODE = 140;
+    static final int MEASURED_TICK = 17;
     static final int TERM = 90;
-    static final int CENTRE = 60;
+    static final int CENTRE = 250;
     static final int LABEL = 700;
 
     private final Field field;

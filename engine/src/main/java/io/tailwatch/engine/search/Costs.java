@@ -11,7 +11,7 @@ import io.tailwatch.engine.store.PathStore;
 final class Costs {
     // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
     private static final float PATH = 65;
-    private static final float PATH_IN_FOREST = 200;
+    private static final float PATH_IN_FOREST = 150;
     private static final float WATCH = 1000;
     private static final float PAIR = 120;
     private static final float DUE = 30;

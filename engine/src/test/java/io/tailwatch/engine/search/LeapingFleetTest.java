@@ -52,6 +52,14 @@ class LeapingFleetTest {
         assertThat(growth / more).isBetween(8L * window, (long) PredictingEngine.mostBytesPerPath(window));
     }
 
+    /** The bunches that it had, old and new, are still held when every path has a loose row too. */
+    @Test
+    void aFleetThatStartsToLeapTakesNoMoreThanItIsChargedFor() throws IllegalAccessException {
+        int more = 2 * PathStore.CHUNK_SLOTS;
+        long growth = heapOf(60, PathStore.CHUNK_SLOTS + more, 1, 0, 45) - heapOf(60, PathStore.CHUNK_SLOTS, 1, 0, 45);
+        assertThat(growth / more).isBetween(8L * 60, (long) PredictingEngine.mostBytesPerPath(60));
+    }
+
     @Test
     void ridersKeepNoMoreThanTheirShare() throws IllegalAccessException {
         long share = 1 << 19;
@@ -131,6 +139,12 @@ class LeapingFleetTest {
     }
 
     private static long heapOf(int window, int vehicles, int riders, long cursorBytes) throws IllegalAccessException {
+        return heapOf(window, vehicles, riders, cursorBytes, 0);
+    }
+
+    /** All but the riders stand still in the first so many ticks. */
+    private static long heapOf(int window, int vehicles, int riders, long cursorBytes, int calmTicks)
+            throws IllegalAccessException {
         Engine engine = new PredictingEngine(ROADS, new Window(window), Predictor.FARTHEST_DM, cursorBytes);
         SplittableRandom random = new SplittableRandom(1);
         long[] masts = random.ints(4L * vehicles, 0, ROADS.graph().edgeCount())
@@ -140,17 +154,18 @@ class LeapingFleetTest {
         List<Watch> watches = LongStream.range(0, riders)
                 .mapToObj(rider -> engine.watch(10, new long[] {rider}))
                 .toList();
-        for (int tick = 0; tick <= window / 4; tick++) {
+        for (int tick = 0; tick <= calmTicks + window / 4; tick++) {
+            int leaping = tick < calmTicks ? riders : vehicles;
             engine.beginLoad(tick, Workers.INLINE);
             for (int slot = 0; tick == 0 && slot < vehicles; slot++) {
                 int first = 4 * slot;
-                long[] points = random.ints(window, first, first + 4)
+                long[] points = random.ints(window, first, first + (slot < leaping ? 4 : 1))
                         .mapToLong(mast -> masts[mast])
                         .toArray();
                 engine.add(new VehiclePath(slot, points, 0));
             }
             long[] points = Arrays.stream(slots)
-                    .mapToLong(slot -> masts[4 * slot + random.nextInt(4)])
+                    .mapToLong(slot -> masts[4 * slot + random.nextInt(slot < leaping ? 4 : 1)])
                     .toArray();
             engine.append(slots, points, tick == 0 ? 0 : vehicles);
             engine.endLoad(Workers.INLINE);

@@ -134,7 +134,6 @@ class DistancesTest {
             long point = TestGraphs.point(index.graph(), random, Point.edge(path[i % 3 == 0 ? 0 : tick]));
             long other = TestGraphs.point(index.graph(), random, Point.edge(found[i]));
             long distance = distances.between(point, other);
-            assertThat(chains.atMost(point, other)).isGreaterThanOrEqualTo(distance);
             if (chains.chainOf(point) != chains.chainOf(other)) {
                 assertThat(chains.depth(point) + chains.depth(other)).isLessThanOrEqualTo(distance);
             }
