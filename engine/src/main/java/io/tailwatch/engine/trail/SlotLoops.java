@@ -32,12 +32,11 @@ class SlotLoops {
     /**
      * The terms of some points on one edge.
      *
-     * @param start the edge's {@link io.tailwatch.roads.distance.JunctionRuler#startOf start} on its chain
      * @param firstSlot that of index 0
      */
-    void readRun(int[] offsets, int from, int to, int start, Road road, int firstSlot, int[] terms) {
+    void readRun(int[] offsets, int from, int to, Road road, int firstSlot, int[] terms) {
         for (int i = from; i < to; i++) {
-            int toFirst = Math.abs(start + offsets[i]);
+            int toFirst = Math.abs(road.start + offsets[i]);
             int along = gates.along(road.latestStand, toFirst, firstSlot + i);
             int byFirst = 2 * Math.min(toFirst, Gates.SHUT) + rows[road.firstRow + i];
             int byLast = 2 * Math.min(road.length - toFirst, Gates.SHUT) + rows[road.lastRow + i];

@@ -16,9 +16,9 @@ import java.util.Arrays;
  */
 final class Trail {
     private static final int MOST_SLOTS = Long.SIZE;
-    private static final int MOST_ROADS = 255;
-    private static final int ROAD_BYTES = 36 + 3 * Numbering.BYTES_PER_KEY;
-    private static final int ROW_CELLS = 1 << 14;
+    private static final int ROADS = 512;
+    private static final int MOST_ROWS = 255;
+    private static final int ROW_CELLS = MOST_ROWS * MOST_SLOTS;
 
     /** One slot of the longest window can have 14,400 gates. */
     private static final int DEPTH_CELLS = 1 << 14;
@@ -28,9 +28,8 @@ final class Trail {
     private final JunctionRuler ruler;
     private final int window;
     private final Gates gates;
-    private final Numbering chains = new Numbering(MOST_ROADS);
-    private final Road[] roads = new Road[MOST_ROADS];
-    private final Numbering junctions = new Numbering(2 * MOST_ROADS);
+    private final Road[] roads = new Road[ROADS];
+    private final Numbering junctions = new Numbering(MOST_ROWS);
     private final int[] rows = new int[ROW_CELLS + SlotLoops.SLACK];
     private final int[] depths = new int[DEPTH_CELLS + SlotLoops.SLACK];
     private final int[] ways;
@@ -38,6 +37,7 @@ final class Trail {
     private final int[] terms;
     private int firstSlot;
     private int slots;
+    private long rowsTag;
 
     // For floors: a place on the plane by each gate and the way to it, and the last point that was located.
     private final long[] gatePlaces;
@@ -65,7 +65,7 @@ final class Trail {
 
     static long bytesFor(int window) {
         return JunctionRuler.BYTES
-                + (long) MOST_ROADS * ROAD_BYTES
+                + (long) ROADS * Road.BYTES + (long) MOST_ROWS * Numbering.BYTES_PER_KEY
                 + 2L * window * Gates.BYTES_PER_PLACE
                 + Integer.BYTES * (ROW_CELLS + DEPTH_CELLS + 16L * window);
     }
@@ -85,8 +85,7 @@ final class Trail {
             for (int gate = 0; gate < gates.count(); gate++) {
                 gates.depths(gate, slot, slots, depths, gate * slots);
             }
-            chains.clear();
-            junctions.clear();
+            forgetRows();
         }
         return slots;
     }
@@ -108,17 +107,19 @@ final class Trail {
         for (int from = 0; runEnds != 0; runEnds &= runEnds - 1) {
             int to = Long.numberOfTrailingZeros(runEnds) + 1;
             long point = points[at + from];
-            long name = ruler.chainOf(point);
-            int number = chains.find(name);
-            if (number == Numbering.UNKNOWN && from > summed) {
+            Road road = roads[Point.edge(point) & (ROADS - 1)];
+            boolean isNew = road.tag != rowsTag + Point.edge(point);
+            if (isNew && from > summed) {
                 doubledSum += sum(summed, from);
                 summed = from;
                 if (doubledSum > 2L * mostDm) {
                     return false;
                 }
             }
-            Road road = number == Numbering.UNKNOWN ? newRoad(name, point) : roads[number];
-            loops.readRun(offsets, from, to, ruler.startOf(point), road, firstSlot, terms);
+            if (isNew) {
+                lookUp(road, point);
+            }
+            loops.readRun(offsets, from, to, road, firstSlot, terms);
             from = to;
         }
         return doubledSum + sum(summed, slots) <= 2L * mostDm;
@@ -138,17 +139,27 @@ final class Trail {
         return (doubled & 1) == 0 ? doubled >> 1 : farTerm(index, point, mostDm + 1);
     }
 
-    private Road newRoad(long name, long point) {
-        if (chains.size() == MOST_ROADS || (junctions.size() + 2) * slots > ROW_CELLS) {
-            chains.clear();
-            junctions.clear();
+    private void forgetRows() {
+        junctions.clear();
+        rowsTag += 1L << 31;
+        // Tags come round again after so many, which takes a busy thread a day.
+        if (rowsTag < 0) {
+            rowsTag = 0;
+            Arrays.setAll(roads, _ -> new Road());
         }
-        Road road = roads[chains.numberOf(name)];
+    }
+
+    private void lookUp(Road road, long point) {
+        if (junctions.size() + 2 > MOST_ROWS) {
+            forgetRows();
+        }
+        long name = ruler.chainOf(point);
+        road.tag = rowsTag + Point.edge(point);
+        road.start = ruler.startOf(point);
         road.length = ruler.chainLength(point);
         road.latestStand = gates.latestStandOn(name);
         road.firstRow = rowOf(JunctionRuler.firstOf(name), point, ruler.toFirst(point));
         road.lastRow = rowOf(JunctionRuler.lastOf(name), point, road.length - ruler.toFirst(point));
-        return road;
     }
 
     /** Where the row starts, for a junction that is so far from that point. */

@@ -33,13 +33,13 @@ final class VectorSlotLoops extends SlotLoops {
     }
 
     @Override
-    void readRun(int[] offsets, int from, int to, int start, Road road, int firstSlot, int[] terms) {
+    void readRun(int[] offsets, int from, int to, Road road, int firstSlot, int[] terms) {
         if (to - from == 1) {
-            super.readRun(offsets, from, to, start, road, firstSlot, terms);
+            super.readRun(offsets, from, to, road, firstSlot, terms);
             return;
         }
         for (int i = from; i < to; i += INTS.length()) {
-            IntVector toFirst = IntVector.fromArray(INTS, offsets, i).add(start).abs();
+            IntVector toFirst = IntVector.fromArray(INTS, offsets, i).add(road.start).abs();
             IntVector slots = IntVector.fromArray(INTS, LANES, 0).add(firstSlot + i);
             IntVector along = IntVector.broadcast(INTS, Gates.SHUT);
             for (int stand = road.latestStand; stand != Gates.NO_STAND; stand = gates.earlierStands[stand]) {
