@@ -16,8 +16,6 @@ final class Corridor {
     private static final int RECENT_BOXES = 8;
     private static final int SIDES = 4;
 
-    final Key key;
-
     /** Each box's west, east, south and north, block after block. */
     private final int[] sides;
 
@@ -27,7 +25,6 @@ final class Corridor {
 
     /** Takes the trail's places on the plane at that tick. */
     Corridor(long[] places, Key key, long tick) {
-        this.key = key;
         blockStarts = new int[key.blocks() + 1];
         IntArrayList found = new IntArrayList(64 * SIDES);
         long west = 0;

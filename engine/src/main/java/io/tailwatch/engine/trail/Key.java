@@ -21,6 +21,15 @@ record Key(long lastTick, int blocks, int blockTicks, int window) {
         return tick >= lastTick && firstSlotAt(tick) >= 0;
     }
 
+    /** Half of the ticks that it serves after its last, but at least one. */
+    int halfLife() {
+        return Math.max(1, (window - ticks()) / 2);
+    }
+
+    boolean isHalfOverAt(long tick) {
+        return tick >= lastTick + halfLife();
+    }
+
     /** Where it starts in the window at that tick, whose oldest slot is 0. */
     int firstSlotAt(long tick) {
         return (int) Math.max(-1, window - ticks() - (tick - lastTick));

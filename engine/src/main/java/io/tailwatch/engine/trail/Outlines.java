@@ -5,6 +5,7 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.Plane;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -43,7 +44,7 @@ final class Outlines {
         unitShift = Math.max(0, Integer.numberOfTrailingZeros(side) - Character.SIZE);
         rowShift = Math.max(unitShift, ROW_BITS);
         int size = SIDES * key.blocks();
-        char[] unsorted = new char[Math.multiplyExact(slots.length, size)];
+        boxes = new char[Math.multiplyExact(slots.length, size)];
         entries = new long[slots.length];
         workers.inBatches(slots.length, BATCH, (from, to) -> {
             long[] points = new long[key.ticks()];
@@ -51,18 +52,26 @@ final class Outlines {
             for (int i = from; i < to; i++) {
                 paths.copy(slots[i], key.firstSlotAt(paths.tick()), points.length, points, 0);
                 plane.locate(points, points.length, places);
-                entries[i] = draw(places, unsorted, i * size) | i;
+                entries[i] = draw(places, boxes, i * size) | i;
             }
         });
         Arrays.sort(entries);
-        boxes = new char[unsorted.length];
-        workers.inBatches(slots.length, BATCH, (from, to) -> {
-            for (int at = from; at < to; at++) {
+        putBoxesInOrder(slots, size);
+    }
+
+    /** Moves each path's boxes to its entry, cycle by cycle, since a copy would take as much memory again. The entry then gets its slot. */
+    private void putBoxesInOrder(int[] slots, int size) {
+        BitSet done = new BitSet(slots.length);
+        for (int start = 0; start < slots.length; start = done.nextClearBit(start)) {
+            char[] displaced = Arrays.copyOfRange(boxes, start * size, (start + 1) * size);
+            for (int at = start; !done.get(at); ) {
                 int i = (int) (entries[at] & SLOT_MASK);
-                System.arraycopy(unsorted, i * size, boxes, at * size, size);
+                System.arraycopy(i == start ? displaced : boxes, i == start ? 0 : i * size, boxes, at * size, size);
                 entries[at] += slots[i] - i;
+                done.set(at);
+                at = i;
             }
-        });
+        }
     }
 
     /** Writes a path's boxes, and gives its entry without the slot. */

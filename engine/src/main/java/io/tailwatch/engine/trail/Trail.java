@@ -65,7 +65,8 @@ final class Trail {
 
     static long bytesFor(int window) {
         return JunctionRuler.BYTES
-                + (long) ROADS * Road.BYTES + (long) MOST_ROWS * Numbering.BYTES_PER_KEY
+                + (long) ROADS * Road.BYTES
+                + (long) MOST_ROWS * Numbering.BYTES_PER_KEY
                 + 2L * window * Gates.BYTES_PER_PLACE
                 + Integer.BYTES * (ROW_CELLS + DEPTH_CELLS + 16L * window);
     }

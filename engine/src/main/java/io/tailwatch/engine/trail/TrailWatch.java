@@ -69,29 +69,28 @@ final class TrailWatch implements Watch {
             throw new IllegalArgumentException(
                     "a trail has " + 2 * paths.window() + " places, not " + riderPlaces.length);
         }
-        TrailIndex current = trails.index();
-        if (index != current || !continuesAs(riderPlaces)) {
+        TrailIndex newest = trails.index();
+        if (!continuesAs(riderPlaces)) {
             forget();
             places = new long[riderPlaces.length];
         }
-        boolean warm = corridor != null;
+        boolean warm = index != null;
         int unread = warm ? (int) (paths.tick() - tick) : 0;
-        index = current;
         System.arraycopy(riderPlaces, 0, places, 0, places.length);
         tick = paths.tick();
         Desk desk = trails.ownDesk();
         desk.terms = 0;
         int wantedDm = (int) Math.min(limitDm, mostDm);
         lastBarDm = Math.min(lastBarDm, wantedDm);
-        if (isOn(current.key())) {
-            catchUp(current, unread, desk);
+        if (index != null && index.serves()) {
+            catchUp(index, unread, desk);
         } else {
-            collectAnew(current, guardAbove(lastBarDm), desk);
+            collectAnew(newest, guardAbove(lastBarDm), desk);
         }
-        rank(current.key(), wantedDm, desk.ranking);
+        rank(wantedDm, desk.ranking);
         while (desk.ranking.vacancies() > 0 && guardDm < wantedDm) {
-            collectAnew(current, guardAbove(guardDm + guardDm / 2), desk);
-            rank(current.key(), wantedDm, desk.ranking);
+            collectAnew(newest, guardAbove(guardDm + guardDm / 2), desk);
+            rank(wantedDm, desk.ranking);
         }
         lastBarDm = (int) desk.ranking.bar();
         guardDm = warm ? guardDm : Math.min(guardDm, guardAbove(lastBarDm));
@@ -116,11 +115,6 @@ final class TrailWatch implements Watch {
         return Math.min(limitDm, barDm + barDm / 4 + limitDm / GUARD_PARTS);
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private boolean isOn(Key key) {
-        return corridor != null && corridor.key == key;
-    }
-
     /** Reads the terms of so many ticks, and takes in the paths that have come. */
     private void catchUp(TrailIndex current, int unread, Desk desk) {
         for (Candidates group : groups) {
@@ -138,6 +132,7 @@ final class TrailWatch implements Watch {
 
     private void collectAnew(TrailIndex current, int newGuardDm, Desk desk) {
         groups = NO_GROUPS;
+        index = current;
         corridor = desk.corridorOf(places, current.key());
         guardDm = newGuardDm;
         layersSeen = 0;
@@ -169,10 +164,10 @@ final class TrailWatch implements Watch {
         }
     }
 
-    private void rank(Key key, int wantedDm, Ranking ranking) {
+    private void rank(int wantedDm, Ranking ranking) {
         ranking.reset(k, Math.min(wantedDm, guardDm));
         for (Candidates group : groups) {
-            group.offerTo(ranking, key.firstSlotAt(tick));
+            group.offerTo(ranking, Objects.requireNonNull(index).key().firstSlotAt(tick));
         }
     }
 
@@ -207,9 +202,13 @@ final class TrailWatch implements Watch {
         return new Matches(best.vehicles(), best.scoresDm(), best.silentTicks(), lags);
     }
 
+    synchronized @Nullable Key key() {
+        return index == null ? null : index.key();
+    }
+
     /** Between ticks: collects by a new key, if it was searched in the loaded tick. */
-    synchronized void plan(TrailIndex current) {
-        if (index == current && tick == paths.tick() && !isOn(current.key())) {
+    synchronized void moveTo(TrailIndex current) {
+        if (index != null && tick == paths.tick()) {
             Desk desk = trails.ownDesk();
             desk.terms = 0;
             collectAnew(current, guardAbove(lastBarDm), desk);

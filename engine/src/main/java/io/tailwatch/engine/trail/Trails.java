@@ -6,6 +6,7 @@ import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,14 +15,13 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A region's trail searches. It has an index only from the first search until there has been none for a while, so it costs a
  * region without trail queries nothing. Its owner keeps changing and reading apart, as for any {@link io.tailwatch.engine.Engine}.
  */
 public final class Trails {
-    /** The heap that a path's outline takes. Half of it is needed only while outlines are sorted. */
+    /** A path's outline takes 56 bytes, and 12 more while they are sorted. The rest is for two older indexes' newcomers. */
     public static final int MOST_BYTES_PER_PATH = 128;
 
     private static final int IDLE_TICKS = 60;
@@ -35,7 +35,9 @@ public final class Trails {
     /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
     private final Map<Thread, Desk> desks = new ConcurrentHashMap<>();
 
-    private @Nullable TrailIndex index;
+    /** Those that serve, the newest last. */
+    private final List<TrailIndex> indexes = new ArrayList<>();
+
     private long searchedTick;
 
     public Trails(RoadIndex roads, PathStore paths, MemoryBudget budget) {
@@ -53,34 +55,65 @@ public final class Trails {
 
     /** Call it at the end of every load, with the slots that it added. */
     public void loaded(IntArrayList added, Workers workers) {
-        if (index != null && Math.abs(paths.tick() - searchedTick) > IDLE_TICKS) {
-            index = null;
+        if (!indexes.isEmpty() && Math.abs(paths.tick() - searchedTick) > IDLE_TICKS) {
+            indexes.forEach(TrailIndex::end);
+            indexes.clear();
             dropDesks(_ -> true);
             List.copyOf(watches).forEach(TrailWatch::release);
         }
-        if (index != null) {
-            index.loaded(added, workers);
+        if (indexes.isEmpty()) {
+            return;
+        }
+        indexes.forEach(index -> index.loaded(added, workers));
+        indexes.removeIf(index -> !index.serves());
+        if (indexes.isEmpty()) {
+            addIndex(workers);
         }
     }
 
-    /** If the key ends with this tick, it takes the next one now, so that no result waits for that. A second call goes on. */
+    private void addIndex(Workers workers) {
+        indexes.forEach(TrailIndex::dropFirstLayer);
+        indexes.add(new TrailIndex(paths, roads.plane(), workers));
+    }
+
+    /**
+     * Takes a new key twice in each key's life, and moves half of the watches to it, so that no result waits for that and no one
+     * pause has it all. A second call goes on where the first was hurried.
+     */
     public void plan(Workers workers, BooleanSupplier hurry) {
-        TrailIndex current = index;
-        if (current == null || hurry.getAsBoolean()) {
+        if (indexes.isEmpty() || hurry.getAsBoolean()) {
             return;
         }
-        if (!current.key().servesAt(paths.tick() + 1) && current.key().lastTick() != paths.tick()) {
+        if (indexes.getLast().key().isHalfOverAt(paths.tick())) {
             dropDesks(thread -> !thread.isAlive());
-            current.renew(workers);
+            addIndex(workers);
         }
-        if (current.key().lastTick() == paths.tick()) {
-            List<TrailWatch> all = List.copyOf(watches);
-            workers.inBatches(all.size(), WATCHES_PER_TASK, (from, to) -> {
+        TrailIndex newest = indexes.getLast();
+        if (newest.key().lastTick() == paths.tick()) {
+            List<TrailWatch> moving = movingTo(newest);
+            workers.inBatches(moving.size(), WATCHES_PER_TASK, (from, to) -> {
                 for (int i = from; i < to && !hurry.getAsBoolean(); i++) {
-                    all.get(i).plan(current);
+                    moving.get(i).moveTo(newest);
                 }
             });
         }
+    }
+
+    /** Those whose keys will not last until the next, and then any by which the rest are well over half of all. */
+    private List<TrailWatch> movingTo(TrailIndex newest) {
+        List<TrailWatch> moving = new ArrayList<>();
+        List<TrailWatch> staying = new ArrayList<>();
+        List<TrailWatch> all = List.copyOf(watches);
+        for (TrailWatch watch : all) {
+            Key key = watch.key();
+            if (key != null && key.lastTick() != paths.tick()) {
+                (key.servesAt(paths.tick() + newest.key().halfLife()) ? staying : moving).add(watch);
+            }
+        }
+        if (staying.size() > all.size() * 2L / 3) {
+            moving.addAll(staying.subList(all.size() / 2, staying.size()));
+        }
+        return moving;
     }
 
     /** Adds its searches' CPU nanoseconds a tick to the slots' costs. */
@@ -88,13 +121,13 @@ public final class Trails {
         List.copyOf(watches).forEach(watch -> watch.charge(costs));
     }
 
-    /** For a search. */
+    /** The newest, for a search. */
     synchronized TrailIndex index() {
         searchedTick = paths.tick();
-        if (index == null) {
-            index = new TrailIndex(paths, roads.plane(), Workers.INLINE);
+        if (indexes.isEmpty()) {
+            addIndex(Workers.INLINE);
         }
-        return index;
+        return indexes.getLast();
     }
 
     Desk ownDesk() {

@@ -39,7 +39,8 @@ final class VectorSlotLoops extends SlotLoops {
             return;
         }
         for (int i = from; i < to; i += INTS.length()) {
-            IntVector toFirst = IntVector.fromArray(INTS, offsets, i).add(road.start).abs();
+            IntVector toFirst =
+                    IntVector.fromArray(INTS, offsets, i).add(road.start).abs();
             IntVector slots = IntVector.fromArray(INTS, LANES, 0).add(firstSlot + i);
             IntVector along = IntVector.broadcast(INTS, Gates.SHUT);
             for (int stand = road.latestStand; stand != Gates.NO_STAND; stand = gates.earlierStands[stand]) {
