@@ -31,11 +31,6 @@ public final class Cadence {
         return Math.ceilDiv(closed + LEAST_LEAD_TICKS, TICKS_PER_REPORT) * TICKS_PER_REPORT;
     }
 
-    /** Whether a map may be planned while an earlier one is. One in mid-epoch was drawn for keys that the next epoch replaces. */
-    public static boolean mayFollowAtOnce(Window window, long plannedTick, long firstTick) {
-        return window.epochOf(plannedTick) < plannedTick && window.epochOf(firstTick) == firstTick;
-    }
-
     /** The epoch in which a map from this tick's report will start, or the nearest whose keys are known. */
     public static long epochOfNextMap(Window window, long reportTick) {
         return Math.min(window.epochOf(reportTick + REPORT_LEAD_TICKS), window.newestKeyedEpoch(reportTick));
