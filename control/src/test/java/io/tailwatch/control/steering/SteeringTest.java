@@ -280,6 +280,22 @@ class SteeringTest {
         assertThat(latest().map().number()).isEqualTo(2);
     }
 
+    @Test
+    void aSuddenRiseIsAnsweredThoughTheEpochsMapIsStillPlanned() {
+        cluster.advance(3000);
+        while (cluster.closedTick() % 8 != 3) {
+            cluster.advance(100);
+        }
+        cluster.reportCosts(server -> server == 3 ? 150 : 100);
+        long epoch = latest().fromTick();
+        assertThat(epoch).isEqualTo(cluster.closedTick() + 5);
+
+        cluster.advance(3900);
+        cluster.reportCosts(server -> server == 1 ? 900 : 100);
+
+        assertThat(latest().fromTick()).isEqualTo(epoch + 4);
+    }
+
     private void loseAndRegain(int server) {
         cluster.advance(3000);
         cluster.reportCosts(_ -> 100);

@@ -1,0 +1,175 @@
+package io.tailwatch.region.tick;
+
+import io.tailwatch.control.QuerySet;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.region.Region;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * What a region does for later ticks: it fetches the paths that it will gain, and plans. Those are the last {@link Phase}s of a
+ * tick, but a region that others keep waiting does them sooner. For the loop.
+ */
+final class Pause {
+    /** How far a region works ahead. Each includes the one before. */
+    enum Reach {
+        NOTHING,
+        /** The coming paths and the engine's plan. A search that only waits for answers can go on after those. */
+        PLAN,
+        /** Also the queries of the next tick, which take the place of this one's. */
+        QUERIES
+    }
+
+    private static final Consumer<Workers> NO_HANDOVER = _ -> {};
+
+    private final TickParts parts;
+    private final Itinerary itinerary;
+    private final RegionFeed feed;
+    private final Jobs jobs;
+    private final Deadlines deadlines;
+    private final TickMeter meter;
+    private Reach reached = Reach.NOTHING;
+    private long aheadMillis;
+    private long handoverMillis;
+    private TickMeter.Timeline timeline = new TickMeter.Timeline(0, 0, 1);
+
+    Pause(TickParts parts, Itinerary itinerary, RegionFeed feed, Jobs jobs, Deadlines deadlines, TickMeter meter) {
+        this.parts = parts;
+        this.itinerary = itinerary;
+        this.feed = feed;
+        this.jobs = jobs;
+        this.deadlines = deadlines;
+        this.meter = meter;
+    }
+
+    /** The region has loaded a task, and all of its pause is yet to be done. */
+    void expect() {
+        reached = Reach.NOTHING;
+        aheadMillis = Long.MAX_VALUE;
+    }
+
+    /**
+     * For a region with no job and nothing to do. It goes on holding its tick, so cancel the job for a probe or an answer, and call
+     * this again afterwards. The manual clock's pauses are as long as they need to be.
+     */
+    void workAhead(RegionView now, Reach reach) {
+        aheadMillis = Math.min(aheadMillis, parts.liveness().nowMillis() + parts.timing().patienceMillis());
+        if (parts.clock().manual() || reached.compareTo(reach) >= 0 || !deadlines.hasCome(aheadMillis)) {
+            return;
+        }
+        // Paths that came after the plan would undo it.
+        startFetch(now);
+        if (feed.isReading() && !feed.hasReplies()) {
+            return;
+        }
+        Consumer<Workers> handover = hasFetched() ? feed.takeLoad() : NO_HANDOVER;
+        Region region = feed.region();
+        QuerySet queries = queriesAfter(now);
+        // Broken off at once for every probe, it would never get anywhere.
+        BooleanSupplier hadItsTurn = jobs.after(parts.timing().slice());
+        jobs.startAlone(
+                cancelled -> {
+                    BooleanSupplier hurry = () -> cancelled.getAsBoolean() && hadItsTurn.getAsBoolean();
+                    handover.accept(jobs.workers());
+                    region.plan(jobs.workers(), hurry);
+                    if (reach == Reach.QUERIES && !hurry.getAsBoolean()) {
+                        region.prepare(queries, jobs.workers(), hurry);
+                    }
+                    return hurry.getAsBoolean() ? Reach.NOTHING : reach;
+                },
+                done -> reached = done);
+    }
+
+    /** Late searches leave a short pause, and all of it would go in waiting for a fetch that started then. */
+    void fetchIfLate(RegionView now) {
+        if (deadlines.hasCome(deadlines.latestFetchMillis(now.tick()))) {
+            startFetch(now);
+        }
+    }
+
+    /** Once the searches are over, and no job runs. */
+    Phase begin(RegionView now, TickMeter.Timeline times) {
+        timeline = times;
+        handoverMillis = parts.clock().manual()
+                ? 0
+                : Math.min(
+                        parts.liveness().nowMillis() + parts.timing().deliveryMillis(),
+                        deadlines.latestFetchMillis(now.tick()));
+        if (feed.isReading()) {
+            return Phase.HANDING_OVER;
+        }
+        Region region = feed.region();
+        RegionView later = itinerary.handoverAfter(now).orElse(null);
+        if (isOver(now) || later == null) {
+            return plan(now, NO_HANDOVER);
+        }
+        return region.fetchRequests(later).isEmpty()
+                ? plan(now, workers -> region.fetch(later, Map.of(), workers))
+                : Phase.DELIVERING;
+    }
+
+    Phase deliver(RegionView now) {
+        if (!deadlines.hasCome(handoverMillis)) {
+            return Phase.DELIVERING;
+        }
+        startFetch(now);
+        return feed.isReading() ? Phase.HANDING_OVER : plan(now, NO_HANDOVER);
+    }
+
+    /** The next tick does not wait for a fetch, and one that has no room is dropped. What is missing comes in a later pause, or with the tick that needs it. */
+    Phase awaitFetch(RegionView now) {
+        boolean replied = feed.hasReplies();
+        if (replied && hasFetched()) {
+            return plan(now, feed.takeLoad());
+        }
+        if (replied || isOver(now)) {
+            feed.cancel();
+            return plan(now, NO_HANDOVER);
+        }
+        return Phase.HANDING_OVER;
+    }
+
+    Phase awaitPlan(RegionView now) {
+        if (isOver(now)) {
+            jobs.cancel();
+        }
+        return jobs.idle() ? Phase.IDLE : Phase.PLANNING;
+    }
+
+    /** Asks for paths that are about to change owner, so that they move while no result waits for them. */
+    private void startFetch(RegionView now) {
+        if (!feed.isReading() && !jobs.isChanging()) {
+            itinerary.handoverAfter(now).ifPresent(later -> feed.fetch(later, now.tick()));
+        }
+    }
+
+    private boolean hasFetched() {
+        return feed.hasReplies() && feed.weigh() == RegionFeed.Fit.FITS;
+    }
+
+    /** It runs at matching's priority: on a thread that can starve, it would keep the region from the next tick. */
+    private Phase plan(RegionView now, Consumer<Workers> handover) {
+        Region region = feed.region();
+        region.keepAtMost(parts.queryBytes().getAsLong());
+        QuerySet queries = queriesAfter(now);
+        TickMeter.Timeline times = timeline;
+        jobs.startAlone(hurry -> {
+            handover.accept(jobs.workers());
+            meter.report(region, times);
+            region.prepare(queries, jobs.workers(), hurry);
+            meter.measure(region, times);
+        });
+        return Phase.PLANNING;
+    }
+
+    private boolean isOver(RegionView now) {
+        return deadlines.hasClosed(now.tick() + 1);
+    }
+
+    /** The next tick's queries if it is fixed, or else those of the last one that is. */
+    private QuerySet queriesAfter(RegionView now) {
+        return parts.control().querySetAt(Math.min(now.tick() + 1, parts.control().closed()));
+    }
+}
