@@ -17,7 +17,7 @@ public final class Balancer {
 
     static final double URGENT_STRAIN = 1.15;
 
-    /** A server that has less than this calls for a new map too. */
+    /** A server that has less than this calls for a new map too, but not for an urgent one. */
     private static final double IDLE_STRAIN = 0.8;
 
     /** A new map must remove this much overload, or a path too heavy for any server would be passed round for ever. */
@@ -77,9 +77,10 @@ public final class Balancer {
     }
 
     private static boolean rebalance(MapBuilder builder, double toleratedStrain) {
+        double leastStrain = toleratedStrain < URGENT_STRAIN ? IDLE_STRAIN : 0;
         if (IntStream.range(0, builder.serverCount())
                 .mapToDouble(builder::strain)
-                .allMatch(strain -> strain >= IDLE_STRAIN && strain <= toleratedStrain)) {
+                .allMatch(strain -> strain >= leastStrain && strain <= toleratedStrain)) {
             return false;
         }
         double before = overload(builder);
