@@ -14,6 +14,7 @@ final class Costs {
     private static final float PATH_IN_FOREST = 150;
     private static final float WATCH = 1000;
     private static final float PAIR = 120;
+    private static final float TERM = 30;
     private static final float DUE = 30;
     private static final float EXAMINED = 25;
 
@@ -56,7 +57,7 @@ final class Costs {
         ForestCursor cursor = tracker.cursor;
         int count = cursor == null ? forecast.pairCount() : cursor.keptCount();
         float upkeep = cursor == null
-                ? WATCH + DUE * forecast.due() + EXAMINED * forecast.examined() / horizon.period()
+                ? WATCH + TERM * horizon.window() * forecast.newPairs() + DUE * forecast.due() + EXAMINED * forecast.examined() / horizon.period()
                 : cursor.nanos();
         float each = PAIR;
         if (tracker.rider.slot() != Engine.ABSENT) {
