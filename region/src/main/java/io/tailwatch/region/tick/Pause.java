@@ -31,9 +31,10 @@ final class Pause {
     private final Deadlines deadlines;
     private final TickMeter meter;
     private Reach reached = Reach.NOTHING;
+    private boolean reported;
     private long aheadMillis;
     private long handoverMillis;
-    private TickMeter.Timeline timeline = new TickMeter.Timeline(0, 0, 1);
+    private TickMeter.Timeline timeline = new TickMeter.Timeline(0, 0);
 
     Pause(TickParts parts, Itinerary itinerary, RegionFeed feed, Jobs jobs, Deadlines deadlines, TickMeter meter) {
         this.parts = parts;
@@ -47,6 +48,7 @@ final class Pause {
     /** The region has loaded a task, and all of its pause is yet to be done. */
     void expect() {
         reached = Reach.NOTHING;
+        reported = false;
         aheadMillis = Long.MAX_VALUE;
     }
 
@@ -67,12 +69,14 @@ final class Pause {
         Consumer<Workers> handover = hasFetched() ? feed.takeLoad() : NO_HANDOVER;
         Region region = feed.region();
         QuerySet queries = queriesAfter(now);
+        Runnable report = reach == Reach.QUERIES ? reportOnce() : () -> {};
         // Broken off at once for every probe, it would never get anywhere.
         BooleanSupplier hadItsTurn = jobs.after(parts.timing().slice());
         jobs.startAlone(
                 cancelled -> {
                     BooleanSupplier hurry = () -> cancelled.getAsBoolean() && hadItsTurn.getAsBoolean();
                     handover.accept(jobs.workers());
+                    report.run();
                     region.plan(jobs.workers(), hurry);
                     if (reach == Reach.QUERIES && !hurry.getAsBoolean()) {
                         region.prepare(queries, jobs.workers(), hurry);
@@ -155,13 +159,25 @@ final class Pause {
         region.keepAtMost(parts.queryBytes().getAsLong());
         QuerySet queries = queriesAfter(now);
         TickMeter.Timeline times = timeline;
+        Runnable report = reportOnce();
         jobs.startAlone(hurry -> {
             handover.accept(jobs.workers());
-            meter.report(region, times);
+            report.run();
             region.prepare(queries, jobs.workers(), hurry);
             meter.measure(region, times);
         });
         return Phase.PLANNING;
+    }
+
+    /** For a job, before it warms any query: those first searches say nothing of later ticks' cost. */
+    private Runnable reportOnce() {
+        if (reported) {
+            return () -> {};
+        }
+        reported = true;
+        Region region = feed.region();
+        double stretch = jobs.takeStretch();
+        return () -> meter.report(region, stretch);
     }
 
     private boolean isOver(RegionView now) {

@@ -31,8 +31,8 @@ final class TickMeter {
     private Totals last;
     private WeakReference<Region> counted = new WeakReference<>(null);
 
-    /** How a search went: see {@link TickStats} and {@link Jobs#takeStretch}. */
-    record Timeline(long loadedMs, long searchedMs, double stretch) {}
+    /** How a search went: see {@link TickStats}. */
+    record Timeline(long loadedMs, long searchedMs) {}
 
     TickMeter(TickParts parts, Consumer<CostProfile> reports) {
         this.parts = parts;
@@ -61,14 +61,14 @@ final class TickMeter {
         last = now;
     }
 
-    /** Before the region plans, so that a new map is known by the next pause. For the same worker. */
-    void report(Region region, Timeline times) {
+    /** Before the region plans, so that a new map is known by the next pause. For the same worker. See {@link Jobs#takeStretch}. */
+    void report(Region region, double stretch) {
         RegionView held = Objects.requireNonNull(region.held());
         parts.log().searched(held.tick());
         // A region that skips ticks needs a better map more than any.
         boolean skipped =
                 counted.refersTo(region) && held.tick() > recent().getLast().tick() + 1;
-        stretches.add(times.stretch());
+        stretches.add(stretch);
         if (stretches.size() > STRETCH_TICKS) {
             stretches.remove();
         }
