@@ -1,5 +1,6 @@
 package io.tailwatch.engine.partition;
 
+import java.util.Arrays;
 import io.tailwatch.paths.map.RegionMap;
 import java.time.Duration;
 import java.util.Map;
@@ -45,19 +46,23 @@ public final class Balancer {
     /**
      * A map for these servers, numbered one above the current one, or nothing if that will do. When servers have only
      * been lost, their ranges are shared out and no other path moves. With the same servers, nothing moves until one's
-     * expected time is the tolerated strain times the mean.
+     * expected time is the tolerated strain times the mean. An urgent map goes by predicted cost alone: the times before it include the last map's loading, so each
+     * map would call for the next.
      *
      * @param profiles by server. Between them they have every path about once, though perhaps under an older map.
      */
     public Optional<RegionMap> next(
             RegionMap current, Map<Integer, CostProfile> profiles, int[] servers, double toleratedStrain) {
-        calibration.learn(profiles);
+        boolean byCostAlone = toleratedStrain >= URGENT_STRAIN && Arrays.equals(servers, current.servers());
+        if (!byCostAlone) {
+            calibration.learn(profiles);
+        }
         int[] joiners = IntStream.of(servers)
                 .filter(server -> !current.includes(server))
                 .toArray();
         IntStream.of(joiners).forEach(calibration::join);
         int lost = current.servers().length + joiners.length - servers.length;
-        Map<Integer, CostProfile> corrected = calibration.corrected(profiles);
+        Map<Integer, CostProfile> corrected = byCostAlone ? profiles : calibration.corrected(profiles);
         MapBuilder builder = new MapBuilder(
                 corrected, current, servers, calibration, new Loading(corrected, calibration, tickNanos), pathRoom);
         if (lost > 0) {
