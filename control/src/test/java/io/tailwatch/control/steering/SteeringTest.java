@@ -1,5 +1,7 @@
 package io.tailwatch.control.steering;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
@@ -280,20 +282,21 @@ class SteeringTest {
         assertThat(latest().map().number()).isEqualTo(2);
     }
 
-    @Test
-    void aSuddenRiseIsAnsweredThoughTheEpochsMapIsStillPlanned() {
+    @ParameterizedTest
+    @CsvSource({"100, 900, 4", "1, 9, 0", "100, 90, 0"})
+    void onlyALargeRiseIsAnsweredWhileTheEpochsMapIsStillPlanned(int usualMillis, int newMillis, int ticksLater) {
         cluster.advance(3000);
         while (cluster.closedTick() % 8 != 3) {
             cluster.advance(100);
         }
-        cluster.reportCosts(server -> server == 3 ? 150 : 100);
+        cluster.reportCosts(server -> server == 3 ? 130 : 100);
         long epoch = latest().fromTick();
         assertThat(epoch).isEqualTo(cluster.closedTick() + 5);
 
         cluster.advance(3900);
-        cluster.reportCosts(server -> server == 1 ? 900 : 100);
+        cluster.reportCosts(server -> server == 1 ? newMillis : usualMillis);
 
-        assertThat(latest().fromTick()).isEqualTo(epoch + 4);
+        assertThat(latest().fromTick()).isEqualTo(epoch + ticksLater);
     }
 
     private void loseAndRegain(int server) {

@@ -1,5 +1,6 @@
 package io.tailwatch.engine.partition;
 
+import java.util.Collection;
 import io.tailwatch.paths.Window;
 
 /**
@@ -19,6 +20,9 @@ public final class Cadence {
     /** A map that starts in mid-epoch costs the servers that it fills about this many ticks' matching. */
     private static final double MID_EPOCH_MOVE_TICKS = 1.6;
 
+    /** Nor is it drawn for a smaller excess of predicted cost. That may be just a few costly riders' first searches. */
+    private static final double LEAST_URGENT_NANOS = 20e6;
+
     private Cadence() {}
 
     /** Whether a region sends its profile when it has finished this tick. */
@@ -37,7 +41,14 @@ public final class Cadence {
     }
 
     /** The strain above which it pays to start a map at this tick. Paths change owner as an epoch starts anyway. */
-    public static double toleratedStrain(Window window, long firstTick) {
+    public static double toleratedStrain(Window window, long firstTick, Collection<CostProfile> regions) {
+        double mean = regions.stream().mapToLong(CostProfile::predictedNanos).average().orElse(0);
+        double noise = window.epochOf(firstTick) == firstTick ? 0 : LEAST_URGENT_NANOS / mean;
+        return Math.max(toleratedStrain(window, firstTick), 1 + noise);
+    }
+
+    /** The same for large regions. */
+    static double toleratedStrain(Window window, long firstTick) {
         long epoch = window.epochOf(firstTick);
         long ticksGained = epoch + window.period() - firstTick;
         return epoch == firstTick
