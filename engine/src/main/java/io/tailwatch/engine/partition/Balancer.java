@@ -21,9 +21,6 @@ public final class Balancer {
     /** A server that has less than this calls for a new map too, but not for an urgent one. */
     private static final double IDLE_STRAIN = 0.8;
 
-    /** An urgent map must be for this much excess, in predicted nanoseconds. Less may be just a few costly riders' first searches. */
-    private static final double LEAST_URGENT_EXCESS = 20e6;
-
     /** A new map must remove this much overload, or a path too heavy for any server would be passed round for ever. */
     private static final double MIN_RELIEF = 0.02;
 
@@ -85,12 +82,10 @@ public final class Balancer {
     }
 
     private static boolean rebalance(MapBuilder builder, double toleratedStrain) {
-        boolean urgent = toleratedStrain >= URGENT_STRAIN;
-        double leastStrain = urgent ? 0 : IDLE_STRAIN;
-        double mostStrain = Math.max(toleratedStrain, urgent ? 1 + LEAST_URGENT_EXCESS / builder.meanNanos() : 0);
+        double leastStrain = toleratedStrain < URGENT_STRAIN ? IDLE_STRAIN : 0;
         if (IntStream.range(0, builder.serverCount())
                 .mapToDouble(builder::strain)
-                .allMatch(strain -> strain >= leastStrain && strain <= mostStrain)) {
+                .allMatch(strain -> strain >= leastStrain && strain <= toleratedStrain)) {
             return false;
         }
         double before = overload(builder);

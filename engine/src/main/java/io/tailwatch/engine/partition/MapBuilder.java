@@ -35,7 +35,6 @@ final class MapBuilder {
     }
 
     private final int[] servers;
-    private final double unit;
 
     // By piece.
     private final Cut[] starts;
@@ -72,7 +71,7 @@ final class MapBuilder {
         starts = pieces.keySet().toArray(Cut[]::new);
         List<Held> row = List.copyOf(pieces.values());
         double total = row.stream().mapToDouble(held -> held.piece.cost()).sum();
-        unit = total > 0 ? total / servers.length : 1;
+        double unit = total > 0 ? total / servers.length : 1;
         costs = row.stream().mapToDouble(held -> held.piece.cost() / unit).toArray();
         loadingCosts =
                 row.stream().mapToDouble(held -> Loading.of(held.piece) / unit).toArray();
@@ -99,11 +98,6 @@ final class MapBuilder {
         allowances = IntStream.of(servers)
                 .mapToDouble(server -> loading.allowance(server) / unit)
                 .toArray();
-    }
-
-    /** The predicted cost of the mean server. */
-    double meanNanos() {
-        return unit;
     }
 
     int serverCount() {
