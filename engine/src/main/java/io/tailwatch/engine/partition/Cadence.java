@@ -35,6 +35,11 @@ public final class Cadence {
         return Math.ceilDiv(closed + LEAST_LEAD_TICKS, TICKS_PER_REPORT) * TICKS_PER_REPORT;
     }
 
+    /** Whether a map may be planned while an earlier one is: an urgent one after an epoch's, or the other way round, since the epoch replaces its keys. */
+    public static boolean mayFollowAtOnce(Window window, long plannedTick, long firstTick) {
+        return firstTick > plannedTick && (window.epochOf(plannedTick) == plannedTick) != (window.epochOf(firstTick) == firstTick);
+    }
+
     /** The epoch in which a map from this tick's report will start, or the nearest whose keys are known. */
     public static long epochOfNextMap(Window window, long reportTick) {
         return Math.min(window.epochOf(reportTick + REPORT_LEAD_TICKS), window.newestKeyedEpoch(reportTick));
