@@ -46,7 +46,9 @@ final class Stripes {
         Map<Integer, CostProfile> rest = new TreeMap<>(profiles);
         rest.replaceAll((_, profile) -> new CostProfile(
                 profile.tick(),
-                profile.pieces().stream().filter(piece -> !spots.containsKey(squareOf(piece))).toList(),
+                profile.pieces().stream()
+                        .filter(piece -> !spots.containsKey(squareOf(piece)))
+                        .toList(),
                 spots.isEmpty() ? profile.measuredNanos() : 0));
         return rest;
     }

@@ -1,8 +1,8 @@
 package io.tailwatch.engine.partition;
 
-import java.util.Arrays;
 import io.tailwatch.paths.map.RegionMap;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;

@@ -1,7 +1,7 @@
 package io.tailwatch.engine.partition;
 
-import java.util.Collection;
 import io.tailwatch.paths.Window;
+import java.util.Collection;
 
 /**
  * When regions report their cost, and when a new map starts. With a window of 60, a report follows the last key tick of an epoch, so it places
@@ -37,7 +37,8 @@ public final class Cadence {
 
     /** Whether a map may be planned while an earlier one is: an urgent one after an epoch's, or the other way round, since the epoch replaces its keys. */
     public static boolean mayFollowAtOnce(Window window, long plannedTick, long firstTick) {
-        return firstTick > plannedTick && (window.epochOf(plannedTick) == plannedTick) != (window.epochOf(firstTick) == firstTick);
+        return firstTick > plannedTick
+                && (window.epochOf(plannedTick) == plannedTick) != (window.epochOf(firstTick) == firstTick);
     }
 
     /** The epoch in which a map from this tick's report will start, or the nearest whose keys are known. */
@@ -47,7 +48,10 @@ public final class Cadence {
 
     /** The strain above which it pays to start a map at this tick. Paths change owner as an epoch starts anyway. */
     public static double toleratedStrain(Window window, long firstTick, Collection<CostProfile> regions) {
-        double mean = regions.stream().mapToLong(CostProfile::predictedNanos).average().orElse(0);
+        double mean = regions.stream()
+                .mapToLong(CostProfile::predictedNanos)
+                .average()
+                .orElse(0);
         double noise = window.epochOf(firstTick) == firstTick ? 0 : LEAST_URGENT_NANOS / mean;
         return Math.max(toleratedStrain(window, firstTick), 1 + noise);
     }

@@ -57,7 +57,10 @@ final class Costs {
         ForestCursor cursor = tracker.cursor;
         int count = cursor == null ? forecast.pairCount() : cursor.keptCount();
         float upkeep = cursor == null
-                ? WATCH + TERM * horizon.window() * forecast.newPairs() + DUE * forecast.due() + EXAMINED * forecast.examined() / horizon.period()
+                ? WATCH
+                        + TERM * horizon.window() * forecast.newPairs()
+                        + DUE * forecast.due()
+                        + EXAMINED * forecast.examined() / horizon.period()
                 : cursor.nanos();
         float each = PAIR;
         if (tracker.rider.slot() != Engine.ABSENT) {

@@ -57,7 +57,8 @@ final class Pause {
      * this again afterwards. The manual clock's pauses are as long as they need to be.
      */
     void workAhead(RegionView now, Reach reach) {
-        aheadMillis = Math.min(aheadMillis, parts.liveness().nowMillis() + parts.timing().patienceMillis());
+        aheadMillis = Math.min(
+                aheadMillis, parts.liveness().nowMillis() + parts.timing().patienceMillis());
         if (parts.clock().manual() || reached.compareTo(reach) >= 0 || !deadlines.hasCome(aheadMillis)) {
             return;
         }
@@ -186,6 +187,7 @@ final class Pause {
 
     /** The next tick's queries if it is fixed, or else those of the last one that is. */
     private QuerySet queriesAfter(RegionView now) {
-        return parts.control().querySetAt(Math.min(now.tick() + 1, parts.control().closed()));
+        return parts.control()
+                .querySetAt(Math.min(now.tick() + 1, parts.control().closed()));
     }
 }
