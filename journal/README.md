@@ -51,6 +51,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [sharing-a-spot](sharing-a-spot.md) | Should a spot that is too much for one server be cut, or held by several? | Cut. Sharing saves only cheap probes, and pays upkeep many times. | Yes |
 | [drafts](drafts.md) | Is it worth matching a tick before it closes? | It saved 50 ms, and cost a tenth more CPU and twice the stale results | No. Drafts were deleted, as the last section says. |
 | [old-maps](old-maps.md) | How do old region maps leave the disks? | Every cut moves each 30 s | Yes |
+| [keys-on-every-replica](keys-on-every-replica.md) | How can any replica serve a tick at once? | The leader works out the keys, and the others copy them | Yes |
 
 ## Saving positions
 
@@ -404,3 +405,6 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [seat-never-given-back](bug-seat-never-given-back.md) | A leader that could never give a seat back | Yes |
 | [two-owners-after-force](bug-two-owners-after-force.md) | Two owners after a takeover by force | Yes |
 | [one-of-two-vouched-for-itself](bug-one-of-two-vouched-for-itself.md) | One voter of two vouched for itself | Yes |
+| [former-voters-proved-a-snapshot](bug-former-voters-proved-a-snapshot.md) | Former voters proved a snapshot | Yes |
+| [last-tick-sent-to-the-successor](bug-last-tick-sent-to-the-successor.md) | The client spent the last tick on the successor | Yes |
+| [resume-waited-for-a-verdict](bug-resume-waited-for-a-verdict.md) | A resume waited for the verdict on a second server | Yes |
