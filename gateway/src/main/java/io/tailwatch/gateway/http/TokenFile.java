@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailwatch.model.BadInputException;
@@ -37,6 +38,7 @@ public final class TokenFile implements TokenSource {
     private final Path file;
     private final LongSupplier nanos;
     private final Map<Tokens.Token, Long> missingSince = new HashMap<>();
+    private byte[] lastUsed = {};
     private volatile Tokens tokens;
     private volatile Optional<String> mistake = Optional.empty();
     private volatile long readAtNanos;
@@ -87,7 +89,10 @@ public final class TokenFile implements TokenSource {
             return;
         }
         try {
-            use(Tokens.parse(bytes, file));
+            if (mistake.isPresent() || !Arrays.equals(bytes, lastUsed)) {
+                use(Tokens.parse(bytes, file));
+                lastUsed = bytes;
+            }
             missingSince.clear();
             mistake = Optional.empty();
         } catch (BadInputException e) {
