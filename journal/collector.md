@@ -1,5 +1,7 @@
 # The collector and the heap
 
+> **Partly overturned.** The pause goal is 100 ms: see [the-way-in](the-way-in.md).
+
 Every batch waits for every server, so on 40 servers a pause anywhere is a pause everywhere. There were about seven a
 second, of 10 to 40 ms.
 

@@ -60,7 +60,7 @@ very path was never listed, and nothing reported it.
 | Option | Verdict |
 | --- | --- |
 | Evict vehicles that reported once | They are saved, and results must count them. |
-| Charge a vehicle less once it is no longer live | Room returns after 60 s, but any of them may come back, and a known vehicle is never refused. |
+| Charge a vehicle less once it is no longer live | Room returns after 60 s, but any of them may come back, and a known vehicle is never refused. [Later](#the-countries) done for a bounded part. |
 | Limit the rate of all newcomers | A real fleet also arrives at once. |
 | Admit an id when it is seen a second time | Clients repeat what is `unavailable`, a flood's ids too. |
 | **Give out the last fifth at a rate that outlasts the log** | Built. Room is back a second after the flood, and the bound on memory stands. |
@@ -78,6 +78,21 @@ more than there is gets half of it. Since small requests go first, the same flee
 
 We left the reserve at a fifth. It is not idle room: it is given out to a fleet that grows slowly. Its flow, a thousandth of the limit a second, is about the city's own turnover, so half
 of it would refuse real vehicles during a flood.
+
+## The countries
+
+The log keeps an id for four minutes, and trips turn over. Counted in the simulator, 258 ticks hold 1.30 to 1.32 times as many ids as there are vehicles, by day and by night. So after four minutes the country
+by day has up to 7.9M in its log, where five default heaps had room for about 7.6M. Shorter runs never showed it.
+
+| Option | Verdict |
+| --- | --- |
+| A heap of two thirds of the memory | The index and the window's scratch files would no longer fit beside it. |
+| Charge a path less | There is little to take. With 1.2M everyday vehicles and 15,000 queries on three servers, a heap held 1.2 to 1.3 GB after its mixed collections, and the account's sum for an even share is 1.35. |
+| No room for a second loss | 5% more, and results would stop with two of five down. |
+| Charge regions only for live vehicles | Floods that take turns could then admit more than the regions hold. |
+| **The same, for as many as would still fit if all returned with a server down** | A fifth on five servers. The day then has room for over 8.2M, and the night was never near a limit. |
+
+That close to its limit a leader looks most positions up once more, which cost that cluster 5 ms a tick on each server.
 
 ## Ten times what fits
 

@@ -29,5 +29,28 @@ These were reasoned, and not built.
 
 In the first run at 1M, a newcomer that came each second was still refused in 8 of 39. It shared a batch with the flood, which took the reserve. Batches apart alone left 5 of 39, since the flood still kept the reserve next to empty. So a suspect also leaves half of what can be saved up, and then none was refused.
 
-**What is left.** A flood's first vehicles are valid and there is room for them, so the fleet grows eightfold in a second or two. The results that were not exact fell there, in one to four ticks, and not when the memory was already full. A flood of positions for closed ticks is still decoded, and bounded
+## Its first seconds
+
+The results that were not exact fell in one to four ticks at the flood's start, and not when the memory was already full. There were two causes. A flood's first vehicles are valid and there is room
+for them, so the fleet grew eightfold in a second. And about fifty requests of a megabyte were read before the first refusal came back.
+
+| Option | Verdict |
+| --- | --- |
+| Pace all new vehicles | Reasoned. Counted as waste, the refusals would turn away the known vehicles of a sender that only adds a city. Not counted, they leave a flood to be read in full until memory is gone. |
+| Pace a new sender's bytes | Reasoned. A fleet whose senders are redeployed, or fail over, would lose positions. |
+| Refuse a round whose newcomers alone exceed the room | Reasoned. It helps only heaps as small as this test's. |
+| **Pace a new sender's new vehicles, and read only its first megabyte until that has an outcome** | Built: `Strangers`, `NewcomerPace`. Known vehicles and known senders are never paced. |
+
+One run a row, as above. The flood's own JVM starts cold at that moment, which matters where it shares the servers' cores.
+
+| | Flood on the servers' five cores: exact and on time | Flood on two cores, servers on three: exact and on time | Its latest result, ms after the close |
+| --- | ---: | ---: | ---: |
+| Before | 96.6% | 100% | 730 |
+| The pace alone | 98.8% | | |
+| And the first megabyte, and one text for each run of equal refusals | 99.9%: 6 results in one tick | 100% | 240 |
+
+The price is a real fleet that joins through a new program: it loses its own first seconds. A sender that fails over is looked at vehicle by vehicle for 20 s, and may wait once for a round.
+A debt now ends one request past its limit, not 1 MiB past it, so that such a fleet is not shut out for 4 s at a time.
+
+**What is left.** A flood from a program that is known already is not paced. A flood of positions for closed ticks is still decoded, and bounded
 only at the leaders. A sender that changes its headers for each request gets past, and meets those same limits.
