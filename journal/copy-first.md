@@ -1,6 +1,6 @@
 # A result is copied before it is delivered
 
-> **Partly overturned.** The twin is no longer simply the next server: see [twins](twins.md). [the-way-out](the-way-out.md) has later timings.
+> **Partly overturned.** The twin is no longer simply the next server: see [twins](twins.md). [the-way-out](the-way-out.md) has later timings, and parts are [no longer split by hash](results-in-parts.md).
 
 [Two copies](two-copies.md) left three holes in promise 3. Stepped tests showed each, and now guard it.
 

@@ -1,5 +1,7 @@
 # The way from a finished search to the subscriber
 
+> **Partly overturned.** Results are now packed by the search, and leave in parts while it goes on: see [results-in-parts](results-in-parts.md).
+
 A result is packed, copied to a twin, collected by a gateway, encoded and written. The goal was 10 ms for all of that. It is not reached.
 
 ## The roofline
