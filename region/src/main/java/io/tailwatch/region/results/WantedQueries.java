@@ -37,7 +37,7 @@ public final class WantedQueries {
     private void enter(int place) {
         int at = find(idAt(place));
         table[at] = idAt(place);
-        table[at + 1] = place + 1;
+        table[at + 1] = place + 1L;
     }
 
     /** Where the id is, or would be put. */
