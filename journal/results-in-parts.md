@@ -57,6 +57,7 @@ The later build also has a cheaper engine, a larger young generation and a secon
 
 Parts save time, not CPU. `DeliveryBenchmark --servers 3 --queries 90000` hands over whole searches, and took 0.58 cores before and after: more messages used up what the rest saved. The cheaper lookup then took its streams' loops from 0.065 to 0.041.
 At full size on 5 × 4, the critical path after the last search was 17 ms for the everyday city in one run, where [it had been 42 to 54](copy-first.md) between separate machines.
+The whole night was then 100% on time at 17.2 µs a result, and at 15.7 with a server down, in one run each. Both include a cheaper engine.
 
 ## Probes first
 
@@ -74,7 +75,7 @@ A surge of ordinary queries that doubled the load made every result of its first
 Beyond 512 starts in one region and tick, queries now go a tier behind for 8 ticks, in searches, probes and plans.
 
 With three servers on three cores, 45,000 queries started and later ended beside 30,000. For each core that is as many as 300,000 on 5 × 4. In two runs all the earlier queries were on time throughout, and all of the crowd were exact from its third tick.
-Warming a crowd over several pauses before its `from_tick` might save its first two. That was not built.
+A crowd of 10,000 on four cores was all exact in its first tick, by 300 ms after the close. Warming a crowd over several pauses before its `from_tick` might save its first two. That was not built.
 
 ## Kept results: two bugs
 

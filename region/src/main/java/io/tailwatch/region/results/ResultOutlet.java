@@ -55,7 +55,11 @@ public final class ResultOutlet {
         partsAtLastFlush = parts;
     }
 
-    /** @param complete whether every query whose rider the region owns has been added, if only as incomplete */
+    /**
+     * Sends the last part.
+     *
+     * @param complete whether every query whose rider the region owns has been added, if only as incomplete
+     */
     public synchronized void end(boolean complete) {
         cut(
                 true,
