@@ -9,7 +9,8 @@ Later the two new voters are down, the dead one returns, and the third's disk is
 
 **Cost.** With a server dead, a voter's disk lost and another voter restarted, a shard waits for a new generation.
 
-**What is left.** A rolled-back replica that has its fence and has not caught up counts as running. Both later voters would have to fail in that moment.
+**A wrong guess.** The first fix counted every replica with a fence as sound, since both later voters would have to fail before it caught up. An independent check showed that a pause of both is enough.
+The rolled-back replica then asked again, took its own word, and lowered its fence from entry 170 to 60, having acknowledged 158. So only a replica that has reached its fence counts.
 
 **Tests.** `DisksTest` plays this order of faults and others, since 24 random seeds had let a weakened `Fence` pass. Each of these changes was tried against its seven tests:
 
@@ -22,3 +23,5 @@ Later the two new voters are down, the dead one returns, and the third's disk is
 | A replica's own word counts before all voters answer | None: the new rule refuses those answers too |
 
 The simulation also runs `Upkeep`, with damaged files and failing disks, and empties disks in groups of two. Such a group has no leader until the snapshot is fetched, and `DisksTest` allows that 7 s.
+
+One seed then found a low fence that was the model's fault. It went from four voters to three with the entry on only two of the four, which Ratis's joint consensus never does, and on which the proof rests. The model gives the entry to a majority of the old voters too.

@@ -121,6 +121,10 @@ public final class SimulatedConsensus {
         return groups.get(group).hasFilesAt(server);
     }
 
+    public boolean isCatchingUp(int server, int group) {
+        return groups.get(group).isCatchingUpAt(server);
+    }
+
     public boolean hasDamagedFiles(int server) {
         return groups.values().stream().anyMatch(group -> group.isDamagedAt(server));
     }

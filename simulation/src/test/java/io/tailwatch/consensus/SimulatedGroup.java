@@ -8,6 +8,7 @@ import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +131,10 @@ final class SimulatedGroup {
                 : replica.damaged && replica.upkeep.state() != Upkeep.State.DAMAGED;
     }
 
+    boolean isCatchingUpAt(int server) {
+        return replicas.get(server).takesPart() && !replicas.get(server).caughtUp();
+    }
+
     boolean isDamagedAt(int server) {
         return hasFilesAt(server) && replicas.get(server).damaged;
     }
@@ -198,6 +203,7 @@ final class SimulatedGroup {
                 List.of(log.votersAt(replica.held)),
                 log.votersIndex(replica.held),
                 replica.fence != null,
+                replica.caughtUp(),
                 consensus.running(server).leads(number),
                 false,
                 replica.isReplaying(),
@@ -259,8 +265,17 @@ final class SimulatedGroup {
             return false;
         }
         world.trace("group " + number + " is now on " + voters);
+        // Ratis changes voters by joint consensus, so most of the old ones hold the entry too.
+        List<Integer> oldMajority = voters().stream()
+                .filter(voter -> follows(reign, voter))
+                .sorted(Comparator.comparing(voter -> !voters.contains(voter)))
+                .limit(voters().size() / 2 + 1)
+                .toList();
         log.setVoters(voters);
         replicate(0, 1);
+        oldMajority.stream()
+                .filter(voter -> !voters.contains(voter))
+                .forEach(leaver -> replicas.get(leaver).copyFrom(replicas.get(reign.server.id())));
         return true;
     }
 

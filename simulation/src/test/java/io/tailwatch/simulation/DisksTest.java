@@ -110,6 +110,38 @@ class DisksTest {
         });
     }
 
+    @Test
+    void aFenceIsNotLoweredWhileItsReplicaCatchesUp() {
+        pass(5, (crew, injector) -> {
+            var consensus = crew.cluster.consensus;
+            crew.world.run(6000);
+            List<Integer> first = voters(crew);
+            int stays = first.get(0);
+            int moved = first.get(1);
+            int dead = first.get(2);
+            hold(crew, injector, Fault.CRASH, dead);
+            await(crew, () -> !voters(crew).contains(dead));
+            crew.world.run(500);
+            Runnable rollBack = consensus.snapshot(stays, GROUP);
+            hold(crew, injector, Fault.FULL_DISK, moved);
+            await(crew, () -> !consensus.hasFiles(moved, GROUP) && voters(crew).size() == 3);
+            crew.world.run(5000);
+            List<Integer> later =
+                    voters(crew).stream().filter(id -> id != stays).toList();
+
+            injector.inject(Fault.CRASH, crew.cluster.server(stays), 100);
+            rollBack.run();
+            crew.world.run(50);
+            // It catches up within milliseconds.
+            for (int ms = 0; ms < 20_000 && !consensus.isCatchingUp(stays, GROUP); ms++) {
+                crew.world.run(1);
+            }
+            assertThat(consensus.isCatchingUp(stays, GROUP)).isTrue();
+            later.forEach(id -> injector.inject(Fault.PAUSE, crew.cluster.server(id), 9000));
+            crew.world.run(9000);
+        });
+    }
+
     private static Runnable hold(Crew crew, Injector injector, Fault fault, int server) {
         return injector.inject(fault, crew.cluster.server(server), UNTIL_CURED);
     }

@@ -54,11 +54,11 @@ public record Fence(long term, LogPlace last) {
             return count(voter -> doubtOf(voter).compareTo(worst) <= 0) >= enough();
         }
 
-        /** Only the disk of one that has restarted can have gone back. */
+        /** A disk that has gone back stays short until its replica has caught up, even once that has a fence. */
         boolean outlastARollback() {
             Predicate<Integer> hasFiles = voter -> doubtOf(voter) != Doubt.LOST;
             return count(hasFiles) > enough()
-                    || count(hasFiles.and(voter -> statusOf(voter).fenced())) >= enough();
+                    || count(hasFiles.and(voter -> statusOf(voter).caughtUp())) >= enough();
         }
 
         private int enough() {

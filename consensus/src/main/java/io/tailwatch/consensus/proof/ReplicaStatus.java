@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param voterSets the voters, and during a change those before it too; empty if it has no replica
  * @param fenced it takes part in its group
+ * @param caughtUp its log has reached its fence, and so holds all that it has acknowledged
  * @param settledLeader it leads the group, and its voters are committed
  * @param missesLeader it has no leader that it means to keep, and could vote for another now
  * @param replaying it has many committed entries yet to apply, and could not lead until it has
@@ -20,12 +21,13 @@ public record ReplicaStatus(
         List<List<Integer>> voterSets,
         long votersIndex,
         boolean fenced,
+        boolean caughtUp,
         boolean settledLeader,
         boolean missesLeader,
         boolean replaying,
         List<UnprovenRestart> restarts) {
     public static final ReplicaStatus ABSENT =
-            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, false, false, List.of());
+            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, false, false, false, List.of());
 
     List<Integer> voters() {
         return voterSets.stream().flatMap(List::stream).distinct().sorted().toList();

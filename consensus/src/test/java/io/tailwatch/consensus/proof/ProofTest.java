@@ -127,8 +127,9 @@ class ProofTest {
     @Test
     void aReplicaThatIsNoVoterLeavesTheLeapToTheVoters() {
         List<List<Integer>> two = List.of(List.of(1, 2));
-        var stopped = new ReplicaStatus(Doubt.NONE, TERM, TERM, 20, two, 15, false, false, false, false, List.of());
-        var resumed = new ReplicaStatus(Doubt.NONE, 9, TERM, 20, two, 15, true, false, false, false, List.of());
+        var stopped =
+                new ReplicaStatus(Doubt.NONE, TERM, TERM, 20, two, 15, false, false, false, false, false, List.of());
+        var resumed = new ReplicaStatus(Doubt.NONE, 9, TERM, 20, two, 15, true, true, false, false, false, List.of());
         ReplicaStatus none = ReplicaStatus.ABSENT;
 
         assertThat(proof.weigh(restarted, WIDE, Map.of(1, stopped, 2, stopped, 3, none, 4, none), 0))
@@ -200,17 +201,19 @@ class ProofTest {
 
     private static ReplicaStatus status(long lastIndex, boolean fenced) {
         return new ReplicaStatus(
-                Doubt.NONE, TERM, TERM, lastIndex, List.of(VOTERS), 5, fenced, false, false, false, List.of());
+                Doubt.NONE, TERM, TERM, lastIndex, List.of(VOTERS), 5, fenced, fenced, false, false, false, List.of());
     }
 
     private static ReplicaStatus leaderOfOthers(long votersIndex) {
         List<List<Integer>> others = List.of(List.of(1, 2, 3));
-        return new ReplicaStatus(Doubt.NONE, TERM, TERM, 60, others, votersIndex, true, true, false, false, List.of());
+        return new ReplicaStatus(
+                Doubt.NONE, TERM, TERM, 60, others, votersIndex, true, true, true, false, false, List.of());
     }
 
     private static ReplicaStatus resumedAt(long index) {
         long leapt = UnprovenRestart.leap(TERM, 1_000);
         List<UnprovenRestart> restarts = List.of(new UnprovenRestart(leapt, index));
-        return new ReplicaStatus(Doubt.NONE, leapt, leapt, 60, List.of(VOTERS), 5, true, false, false, false, restarts);
+        return new ReplicaStatus(
+                Doubt.NONE, leapt, leapt, 60, List.of(VOTERS), 5, true, true, false, false, false, restarts);
     }
 }
