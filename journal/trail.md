@@ -1,5 +1,7 @@
 # Trail queries
 
+**The search was rebuilt in [trail-rows](trail-rows.md), which overturns the last three sections here.**
+
 ## The problem
 
 A real tail stays some cars back, and the same-tick score loses it: downtown, a follower 30 s behind is in the top 10 about 6% of the time ([meaning](../docs/meaning.md)). A trail query compares each point of a path
