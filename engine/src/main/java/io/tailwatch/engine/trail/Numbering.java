@@ -53,7 +53,7 @@ final class Numbering {
 
     /** The key's number, or the complement of a free cell for it. */
     private int search(long key) {
-        for (int cell = (int) (key * 0x9E3779B97F4A7C15L >>> shift); ; cell = (cell + 1) & (cells.length - 1)) {
+        for (int cell = (int) ((key * 0x9E3779B97F4A7C15L) >>> shift); ; cell = (cell + 1) & (cells.length - 1)) {
             int number = cells[cell];
             if (number >= size || cellOfNumber[number] != cell) {
                 return ~cell;
