@@ -1,5 +1,7 @@
 # Searching costly riders before the close
 
+> **Overturned.** The forest is searched once a tick, after the close: see [one search](one-search.md).
+
 This replaced the search of [the forest](bunches.md), whose last commit with the old search is `c06c42b`.
 
 ## The problem

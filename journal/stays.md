@@ -1,6 +1,6 @@
 # Stays in place of traces
 
-> **Partly overturned.** The forest is now searched before the close, and lanes are called readings: see [shortlists](shortlists.md).
+> **Partly overturned.** Loose paths have a tree for each kind, and lanes are called readings: see [one search](one-search.md).
 
 This changed the loose paths of [the forest](bunches.md), whose last commit with traces is `959febb`.
 

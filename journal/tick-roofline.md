@@ -1,5 +1,7 @@
 # The roofline of matching
 
+> **Partly overturned.** [One search](one-search.md) has the forest's later counts.
+
 The aim was 0.7 core-seconds a tick for the everyday city, where matching took 2.4 on five servers. **We missed it, and the total rose.** [Shortlists](shortlists.md) and
 [the spread turn](spread-turn.md) change when the work is done, and each adds a little to it.
 
