@@ -1,6 +1,6 @@
 # One driver for a tick, and what overload may cost
 
-> **Partly overturned.** Backfills, drafts and slices are gone: see [the-present](the-present.md) and [drafts](drafts.md).
+> **Partly overturned.** Backfills, drafts and slices are gone: see [the-present](the-present.md) and [drafts](drafts.md). A region plans without waiting for the barrier: see [fair-shares](fair-shares.md).
 
 ## The problem
 
