@@ -22,8 +22,6 @@ final class Pause {
         QUERIES
     }
 
-    private static final Consumer<Workers> NO_HANDOVER = _ -> {};
-
     private final TickParts parts;
     private final Itinerary itinerary;
     private final RegionFeed feed;
@@ -67,7 +65,7 @@ final class Pause {
         if (feed.isReading() && !feed.hasReplies()) {
             return;
         }
-        Consumer<Workers> handover = hasFetched() ? feed.takeLoad() : NO_HANDOVER;
+        Consumer<Workers> handover = hasFetched() ? feed.takeLoad() : _ -> {};
         Region region = feed.region();
         QuerySet queries = queriesAfter(now);
         Runnable report = reach == Reach.QUERIES ? reportOnce() : () -> {};
@@ -108,7 +106,7 @@ final class Pause {
         Region region = feed.region();
         RegionView later = itinerary.handoverAfter(now).orElse(null);
         if (isOver(now) || later == null) {
-            return plan(now, NO_HANDOVER);
+            return plan(now, _ -> {});
         }
         return region.fetchRequests(later).isEmpty()
                 ? plan(now, workers -> region.fetch(later, Map.of(), workers))
@@ -120,7 +118,7 @@ final class Pause {
             return Phase.DELIVERING;
         }
         startFetch(now);
-        return feed.isReading() ? Phase.HANDING_OVER : plan(now, NO_HANDOVER);
+        return feed.isReading() ? Phase.HANDING_OVER : plan(now, _ -> {});
     }
 
     /** The next tick does not wait for a fetch, and one that has no room is dropped. What is missing comes in a later pause, or with the tick that needs it. */
@@ -131,7 +129,7 @@ final class Pause {
         }
         if (replied || isOver(now)) {
             feed.cancel();
-            return plan(now, NO_HANDOVER);
+            return plan(now, _ -> {});
         }
         return Phase.HANDING_OVER;
     }
