@@ -11,4 +11,6 @@ That caution is for moving regions, which a resume does not do.
 
 **Cost.** If the two servers that hold a result both stall for over half a second, a resume in that time gets it `incomplete`. Promise 3 covers one loss.
 
-**Test.** `FoundBugsTest.noResumeWaitsForTheVerdictOnASecondSilentServer`.
+**What that missed.** A third server that answered and then died could never say that it missed the second, and the resume waited 2 s. Its word no longer counts, if those that agree are a majority.
+
+**Tests.** `FoundBugsTest.noResumeWaitsForTheVerdictOnASecondSilentServer` and `noResumeWaitsForTheWordOfAServerThatDiedAfterItAnswered`.

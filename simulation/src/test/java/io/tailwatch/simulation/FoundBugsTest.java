@@ -142,6 +142,25 @@ class FoundBugsTest {
     }
 
     @Test
+    void noResumeWaitsForTheWordOfAServerThatDiedAfterItAnswered() {
+        Simulation.pass(new Scenario(1, 9, 2, 3, false, 20, (crew, injector) -> {
+            crew.world.run(6000);
+            long unsearched = crew.tick() + 1;
+            crew.cluster.servers().forEach(server -> injector.inject(Fault.CRASH, server, 3000));
+            crew.world.run(12_000);
+            injector.inject(Fault.POWER_CUT, crew.cluster.server(8), 8000);
+            crew.world.run(2500);
+            injector.inject(Fault.PAUSE, crew.cluster.server(7), 4000);
+            for (int subscriber = 0; subscriber < 8; subscriber++) {
+                Clients.lookBack(crew, unsearched - 3, unsearched);
+            }
+            crew.world.run(150);
+            injector.inject(Fault.CRASH, crew.cluster.server(6), 4000);
+            crew.world.run(5000);
+        }));
+    }
+
+    @Test
     void aGenerationWhoseFoundersRestartBeforeTheyHearOfItIsSucceeded() {
         pass(2, false, (crew, injector) -> {
             crew.world.run(6000);
