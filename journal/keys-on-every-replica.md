@@ -2,7 +2,7 @@
 
 A shard can serve a tick only if it has each path's key, which is made from 48 positions. A leader adds 8 an epoch. A replica that starts from nothing reads all 48, for 0.6 to 1.2 core-seconds with
 600,000 vehicles. So a follower began that whenever a seal was 143 ms late, in case the leader was dead. It nearly never was: the leader had stalled, or the cores were full, and the keying made the next seal late too.
-In a profile of the country by day, with no fault at all, three fifths of all keying was of that kind.
+In a profile of the country by day, with no fault at all, about three fifths of all keying was of that kind.
 
 ## Options
 

@@ -22,7 +22,7 @@ final class Deadlines {
 
     boolean answersAreOver(long tick) {
         return hasCome(
-                parts.clock().afterClose(tick, searchMillis() - parts.timing().mergeMillis()));
+                parts.clock().afterClose(tick, parts.config().schedule().answerMillis()));
     }
 
     /** Never on the manual clock. */

@@ -30,16 +30,16 @@ class CriticalPathsTest {
 
     @Test
     void everyServerNamesTheStepAndTheServerThatMadeATickLate() {
-        play(0, 0, 20, 40, 630, 700, 700, 750, 760, 790);
-        play(1, 0, 600, 610, 620, 740, 700, 750, 770, 780);
-        play(2, 0, 20, 40, 620, 700, 710, 745, 760, 780);
+        play(0, 0, 20, 40, 630, 700, 700, 833, 840, 870);
+        play(1, 0, 600, 610, 620, 740, 700, 833, 850, 860);
+        play(2, 0, 20, 40, 620, 700, 710, 745, 760, 860);
         time.advance(Duration.ofSeconds(6));
         for (Server server : servers) {
             assertThat(server.paths.recent()).singleElement().satisfies(path -> {
                 assertThat(path.late()).isTrue();
                 assertThat(path.longest()).isEqualTo(new Leg("seal", 1, 600));
                 assertThat(path.steps()).contains(new Leg("load", 0, 20), new Leg("probe", 2, 0));
-                assertThat(path.steps().stream().mapToLong(Leg::ms).sum()).isEqualTo(790);
+                assertThat(path.steps().stream().mapToLong(Leg::ms).sum()).isEqualTo(870);
             });
             assertThat(server.registry
                             .counter("tailwatch.late.ticks", "step", "seal")
@@ -66,10 +66,10 @@ class CriticalPathsTest {
 
     @Test
     void aRegionThatTellsNothingIsCharged() {
-        play(0, 0, 20, 40, 60, 200, 210, 750, 760, 900);
-        play(1, 0, 20, 40, 60, 200, 210, 750, 760, 900);
+        play(0, 0, 20, 40, 60, 200, 210, 833, 840, 900);
+        play(1, 0, 20, 40, 60, 200, 210, 833, 840, 900);
         time.advance(Duration.ofSeconds(6));
-        assertThat(servers.getFirst().paths.recent().getFirst().longest()).isEqualTo(new Leg("start", 2, 750));
+        assertThat(servers.getFirst().paths.recent().getFirst().longest()).isEqualTo(new Leg("start", 2, 833));
     }
 
     private void play(int server, long... ends) {
