@@ -28,7 +28,7 @@ public final class HandoffBenchmark {
     private static final Window WINDOW = new Window(60);
     private static final int FIRST_LOADED_TICK = 24;
     private static final int FIRST_TIMED_TICK = 72;
-    private static final int TICKS = 120;
+    private static final long TICKS = 120;
 
     private final ShardSet shard;
     private final List<PathRoster> regions;

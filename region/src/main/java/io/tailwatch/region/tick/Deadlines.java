@@ -21,8 +21,7 @@ final class Deadlines {
     }
 
     boolean answersAreOver(long tick) {
-        return hasCome(
-                parts.clock().afterClose(tick, parts.config().schedule().answerMillis()));
+        return hasCome(parts.clock().afterClose(tick, parts.config().schedule().answerMillis()));
     }
 
     /** Never on the manual clock. */
