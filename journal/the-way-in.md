@@ -49,8 +49,9 @@ A plain sender with 200,000 positions a second for each server, no queries, tick
 
 | Form | Event loops | Workers | For a position |
 | --- | ---: | ---: | --- |
+| Binary, 2,000 a request | 145 | | |
 | JSON, 2,000 a request | 130 | 100 | 0.5 µs to parse |
-| Binary, 100 a request | 280 | | 0.8 µs more on the loops than with 2,000 |
+| Binary, 100 a request | 280 | | 0.7 µs more |
 | Coordinates with 5 m of noise and a bearing, 2,000 a request | 120 | 340 | 1.7 µs: 0.6 to parse and 1.1 to snap |
 
 Coordinates were the worst. An edge's line now lies in one record, not in eight places. A cell is not scanned again if its second nearest sketch is too far. Numbers are parsed without strings,

@@ -43,7 +43,7 @@ final class NumberSort {
         for (int i = 0, before = 0; i < count; i++) {
             int number = (int) numbers[i];
             origins[i] = (int) (numbers[i] >>> Integer.SIZE);
-            numbers[i] = number - before;
+            numbers[i] = (long) number - before;
             before = number;
         }
     }
