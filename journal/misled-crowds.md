@@ -1,5 +1,7 @@
 # Riders that leap with a crowd
 
+> **Partly overturned.** Sketches that cover the whole window replaced the floors for pairs' ends: see [running-scores](running-scores.md).
+
 ## The problem
 
 In the `wrong-place` scenario a district's phones all report one far spot, or go round one small circle, and later recover at once. With 1M vehicles, 16,000 of them on a circle of 136 m, a tick

@@ -1,6 +1,7 @@
 # Predicting which pairs come due
 
 > **Partly overturned.** A key is now six blocks of eight ticks, and the turn takes five pauses: see [spread-turn](spread-turn.md).
+> Sketches now slide in every tick, and pairs keep their terms: see [running-scores](running-scores.md).
 
 ## The problem
 
