@@ -58,6 +58,8 @@ The failure detector calls a server lost after 350 ms, and a map cannot be undon
 | Heirs fetch on a suspicion, and drop it if the server returns | About 0.8 core-seconds of reading for each long stall, just as the stalled server catches up. Not built. |
 | **Only the map waits**, 300 ms more, unless the process is known to have ended | With own results first, that wait costs at most 0.3 × 0.3 of a tick on average. |
 
+On the four small servers, 30 stalls of 100 to 500 ms in a minute drew no recovery, though servers called one another down 12 times. 99.71% of results were on time.
+
 ## Still open
 
 A SIGTERM on 5 × 4 cost 0.03 of a tick, where the aim is none: 2.6% of the tick in which its leads moved, and 0.3% five seconds later. On servers of one core it cost 0.4, mostly in the two ticks after its leads moved.
