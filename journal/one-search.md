@@ -49,9 +49,12 @@ Old and new side by side. "All matching" includes the gains of prediction, whose
 | --- | --- | --- | --- |
 | Everyday city, one region | 2,610 to 1,270 | 3,750 to 2,000 | 790 to 1,530 |
 | Half of it on five regions, another seed | 1,230 to 700 | 1,950 to 1,290 | 740 to 1,030 |
+| A fifth of it on 40 regions | 760 to 450 | 1,210 to 850 | |
+| A quarter city with a hot spot | | 990 to 490 | 210 to 370 |
+| Nanjing with 300,000 vehicles, in turn | | 310 to 190 | 70 to 130 |
 
 Shortlists served only a rider's own region. On five regions, where probes are half of the searching, they took about 190 ms off the 540 that the forest spends after the close, and added about 270 to the total.
-The total decides what load five servers hold, and an overloaded region makes no shortlists anyway. So we gave up the latency. Shortlists for riders with one place only would be the middle way, and are not built.
+The total decides what load five servers hold, and an overloaded region makes no shortlists anyway. So we gave up the latency: on five real servers, one run each, the city's p99 rose from 330 ms to 438, while matching fell from about 4.5 core-seconds to 3.7. Shortlists for riders with one place only would be the middle way, and are not built.
 
 ## What failed
 
