@@ -47,7 +47,7 @@ One run a row, as above. The flood's own JVM starts cold at that moment, which m
 | --- | ---: | ---: | ---: |
 | Before | 96.6% | 100% | 730 |
 | The pace alone | 98.8% | | |
-| And the first megabyte, and one text for each run of equal refusals | 99.9%: 6 results in one tick | 100% | 240 |
+| And the first megabyte, and one text for each run of equal refusals | 99.9%: 6 results in one tick; 100% in a second run | 100% | 240 |
 
 The price is a real fleet that joins through a new program: it loses its own first seconds. A sender that fails over is looked at vehicle by vehicle for 20 s, and may wait once for a round.
 A debt now ends one request past its limit, not 1 MiB past it, so that such a fleet is not shut out for 4 s at a time.
