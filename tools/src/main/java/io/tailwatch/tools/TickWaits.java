@@ -11,7 +11,9 @@ import java.util.stream.Collectors;
 public record TickWaits(List<JsonNode> paths) {
     /** Such as "120 ms: start 0, seal 20, search 100". */
     public String mean() {
+        // A tick that lacks steps must not set their order.
         Map<String, Long> sums = paths.stream()
+                .sorted(Comparator.comparingInt(path -> -path.path("steps").size()))
                 .flatMap(path -> path.path("steps").valueStream())
                 .collect(Collectors.groupingBy(
                         step -> step.path("step").asText(),
