@@ -871,6 +871,7 @@ components:
           items:
             title: CriticalPath
             type: object
+            additionalProperties: true
             required: [tick, late, steps]
             properties:
               tick: {type: integer, format: int64}
@@ -880,6 +881,7 @@ components:
                 items:
                   title: CriticalStep
                   type: object
+                  additionalProperties: true
                   required: [step, server, ms]
                   properties:
                     step: {type: string}
