@@ -20,7 +20,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 
 | Entry | Question | Answer | Still holds? |
 | --- | --- | --- | --- |
-| [prediction](prediction.md) | How can a query look only at the few paths that may enter its top k? | Plan once an epoch, and let a pair sleep until the floor from its sketch comes due | In part. The turn is now spread: see [spread-turn](spread-turn.md). |
+| [prediction](prediction.md) | How can a query look only at the few paths that may enter its top k? | Plan once an epoch, and let a pair sleep until the floor from its sketch comes due | In part. The turn is now spread: see [spread-turn](spread-turn.md). See also [running-scores](running-scores.md). |
 | [lower-bounds](lower-bounds.md) | Which cheap function never exceeds a road distance? | Repaired coordinates place paths, and eight landmarks give the floors | Yes |
 | [distance-index](distance-index.md) | How are millions of exact distances read in a tick? | Folded chains, a table for near pairs, and hub labels for the rest | Yes |
 | [searching-together](searching-together.md) | Why did the same code sometimes take three times as long? | The compiler boxed vectors. Searching queries together also overlaps their cache misses. | In part. Ticks are no longer amended: see [drafts](drafts.md). |
@@ -31,11 +31,16 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [forest](forest.md) | Can one structure serve every rider that prediction does not suit? | Trees over whole paths, which sleep in clean traffic | No. This forest was replaced: see [bunches](bunches.md). |
 | [bunches](bunches.md) | Why are flickering riders so costly? | Landmarks tie falsely between far places, so paths are bunched round exact distances | In part. Loose paths no longer keep traces: see [stays](stays.md). |
 | [stays](stays.md) | How little can a leaping path keep? | Its few stays, in place of every tick | In part. The search now runs in the pause: see [shortlists](shortlists.md). |
-| [shortlists](shortlists.md) | Can costly riders be ranked before the close? | Yes, for a few places, and a short list proves the result after it. Probes cannot. | Yes |
+| [shortlists](shortlists.md) | Can costly riders be ranked before the close? | Yes, for a few places, and a short list proves the result after it. Probes cannot. | Overturned by [one-search](one-search.md) |
 | [spread-turn](spread-turn.md) | How is the dear tick of each cycle avoided? | Two keys serve at once for five pauses, and planting takes the other three | Yes |
 | [misled-crowds](misled-crowds.md) | What if a district's phones all report one spot? | Riders that leap with a crowd stay in prediction | Yes |
 | [tick-roofline](tick-roofline.md) | How far is matching from its limit, and why? | About five times on a quiet machine, spread over many kinds of cache miss | Yes |
-| [trail](trail.md) | How is a trail query answered exactly, at no cost to other queries? | The region reads its rider's older places from the shard once, and searches an index that exists only while it is asked | Yes |
+| [trail](trail.md) | How is a trail query answered exactly, at no cost to other queries? | The region reads its rider's older places from the shard once, and searches an index that exists only while it is asked | In part: see [trail-rows](trail-rows.md) |
+| [evidence](evidence.md) | Who tells a follower from strangers, and how? | The subscriber adds up each vehicle's time in the list, beside the rider's turns | Yes |
+| [one-search](one-search.md) | Do shortlists pay for themselves? | Not in total: one search after the close takes a quarter less, for more latency | Yes |
+| [running-scores](running-scores.md) | How can an ordinary rider cost less? | Sketches slide with the window, so few paths are read, and those keep exact running scores | Yes |
+| [towns](towns.md) | Why did a country cost more than its cities? | Its landmarks were all alike inside a city; each town now has its own | Yes |
+| [trail-rows](trail-rows.md) | How does a trail query get near a plain one's cost? | Each junction near the trail gets one row of terms, which all paths share | Yes |
 
 ## Regions and the tick
 
@@ -44,14 +49,18 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [regions-and-runs](regions-and-runs.md) | How do regions get their paths, and finish a query together? | Everything is pulled from the sealed log, and the rider's region merges | In part. Lost results are no longer computed again, and a joiner no longer rehearses: see [two-copies](two-copies.md) and [forty-regions](forty-regions.md). |
 | [handoff](handoff.md) | How does a path change owner with no position lost or doubled? | A region says what it holds, and the reply is a function of that and the log | In part. The store that it describes was replaced: see [store](store.md). Keys and handovers: see [planned-moves](planned-moves.md). |
 | [partitioning](partitioning.md) | Should regions be cut by cost, by count or by hash? | By cost, for twice the headroom on 5 servers and five times on 40 | In part. Maps are timed and priced otherwise: see [planned-moves](planned-moves.md). |
-| [tick-driver](tick-driver.md) | How is a tick driven, and what may overload cost? | One state machine, which does the cheapest queries first | In part. Backfills, drafts and slices are gone: see [the-present](the-present.md) and [drafts](drafts.md). |
+| [tick-driver](tick-driver.md) | How is a tick driven, and what may overload cost? | One state machine, which does the cheapest queries first | In part. Backfills, drafts and slices are gone: see [the-present](the-present.md) and [drafts](drafts.md). See also [fair-shares](fair-shares.md). |
 | [the-present](the-present.md) | Why did a cluster that fell behind stay behind? | It served the past. Regions now go straight to the newest tick. | Yes |
 | [forty-regions](forty-regions.md) | Where does a tick's time go on forty servers? | Regions wait for their own cores, not for each other | In part. Keys and joining have changed: see [planned-moves](planned-moves.md). |
-| [planned-moves](planned-moves.md) | How do paths change owner with no result late? | Keys end four ticks early, and regions fetch and warm in the pauses | Yes |
+| [planned-moves](planned-moves.md) | How do paths change owner with no result late? | Keys end four ticks early, and regions fetch and warm in the pauses | In part: see [following-a-spot](following-a-spot.md) |
 | [sharing-a-spot](sharing-a-spot.md) | Should a spot that is too much for one server be cut, or held by several? | Cut. Sharing saves only cheap probes, and pays upkeep many times. | Yes |
 | [drafts](drafts.md) | Is it worth matching a tick before it closes? | It saved 50 ms, and cost a tenth more CPU and twice the stale results | No. Drafts were deleted, as the last section says. |
 | [old-maps](old-maps.md) | How do old region maps leave the disks? | Every cut moves each 30 s | Yes |
 | [keys-on-every-replica](keys-on-every-replica.md) | How can any replica serve a tick at once? | The leader works out the keys, and the others copy them | Yes |
+| [fair-shares](fair-shares.md) | How does one city's overload stay its own? | Tiers by each city's demand over its roads; regions plan while they wait | Yes |
+| [following-a-spot](following-a-spot.md) | Can the busiest of forty regions stay within 1.4 times the mean? | Not without raising the mean: stripes lost | Yes |
+| [own-results-first](own-results-first.md) | A warm second holder, or a cold takeover? | Cold, after the survivors' own results. A second holder costs a third more and saves little | Yes |
+| [stalls](stalls.md) | Why does a stall cost more than its length, and how is a late tick explained? | Followers keyed, and elections failed. Servers tell their steps with their heartbeats. | Yes |
 
 ## Saving positions
 
@@ -59,7 +68,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | --- | --- | --- | --- |
 | [consensus](consensus.md) | How is Raft run? | Ratis, over our own transport, with elections started by our failure detector | Yes |
 | [disk-trust](disk-trust.md) | How can an emptied or rolled-back disk not undo what was saved? | A replica does not vote until others have said how far the log went | Yes |
-| [store](store.md) | Where do 225 ticks of positions live? | In mapped columns, off the heap | Yes |
+| [store](store.md) | Where do 225 ticks of positions live? | In mapped columns, off the heap | In part: see [keys-on-every-replica](keys-on-every-replica.md) |
 | [position-log](position-log.md) | How do 1,000 batches a second become few Raft entries? | Slots and relays | In part. Slots and relays are gone; the rules for seals and retention hold: see [rounds](rounds.md). |
 | [rounds](rounds.md) | Can one mechanism replace six for batching? | Rounds that adapt to their senders | In part. Rounds are now fixed, and relays are gone: see [saving-through-faults](saving-through-faults.md). |
 | [saving-through-faults](saving-through-faults.md) | Why did one shard's fault refuse most positions? | Readiness, relays and replies each tied all shards together | Yes |
@@ -69,6 +78,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [one-request-a-position](one-request-a-position.md) | Why did a lone sender save ten positions a second? | It waited for rounds, which a quiet gateway skips | Yes |
 | [one-senders-flood](one-senders-flood.md) | How is a flood kept from other senders? | A debt for each sender, checked before the body is read | Yes |
 | [two-forms](two-forms.md) | What if a request gives one value twice? | An empty form is absent, and forms that disagree are refused | Yes |
+| [the-way-in](the-way-in.md) | Can all but matching be halved? | No. A larger young generation and huge pages gain; batched reads and earlier compiling lost. | Yes |
 
 ## Queries and results
 
@@ -81,7 +91,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [two-copies](two-copies.md) | What does a resumed stream get after a server is lost? | The copy on a second server, or `incomplete` at once | In part. A result is now copied before it is delivered: see [copy-first](copy-first.md). |
 | [copy-first](copy-first.md) | Can a delivered result still be lost? | No: it is copied first | In part. The twin is chosen by zone, room and speed: see [twins](twins.md). |
 | [twins](twins.md) | Which server holds the second copy? | One in another zone that has room and is quick | Yes |
-| [the-way-out](the-way-out.md) | What does a result cost from its search to its subscriber? | Less time and half the garbage if it stays bytes throughout, but still well over the roofline | Yes |
+| [the-way-out](the-way-out.md) | What does a result cost from its search to its subscriber? | Less time and half the garbage if it stays bytes throughout, but still well over the roofline | In part: see [results-in-parts](results-in-parts.md) |
 | [a-crowd-of-resumes](a-crowd-of-resumes.md) | Why do 50,000 resumes make others stale? | They cost 2 ms each, so they are paced | No. The rates are gone: see [handshakes-in-turns](handshakes-in-turns.md). |
 | [handshakes-in-turns](handshakes-in-turns.md) | How does a crowd connect without making a sender late? | At full speed, newest first, in turns with open connections | Yes |
 | [browsers](browsers.md) | How does a plain `EventSource` outlast a fault? | It gets a stream that ends, never an error | Yes |
@@ -90,6 +100,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [map-failover](map-failover.md) | How does the map outlast its server? | It asks three other members | Yes |
 | [best-effort](best-effort.md) | What should a rider get while a shard is absent? | The known vehicles, marked `incomplete`; nothing if its own shard is the one | Yes |
 | [healing-cuts](healing-cuts.md) | When may a gateway say that a result does not exist? | After waiting from the majority's replies, or when the others have lost the rest too | Yes |
+| [results-in-parts](results-in-parts.md) | What does a result cost outside the engine, and when does it leave? | One pass, packed once, sent in parts: 2.5 µs from 4.2. Single streams still cost 34. | Yes |
 
 ## Faults, starts and memory
 
@@ -103,14 +114,14 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [stuck-replicas](stuck-replicas.md) | Why did some replicas never join, and what does consensus add to a restart? | A full queue dropped a step. Replaying is most of a restart. | Yes |
 | [detours](detours.md) | Why were single ticks slow on forty servers? | One link stalled, so overdue calls go through a third server | Yes |
 | [frames](frames.md) | What does a server send, and what does that cost? | Frames cost, and bytes hardly do | Yes |
-| [recovery](recovery.md) | What was slow after a fault? | A new leader's keys, and backfills | In part. Backfills are gone: see [the-present](the-present.md). |
+| [recovery](recovery.md) | What was slow after a fault? | A new leader's keys, and backfills | In part. Backfills are gone: see [the-present](the-present.md). See also [keys-on-every-replica](keys-on-every-replica.md). |
 | [cold-start](cold-start.md) | Why were 50 ticks stale after a start at full load? | The client fed its own delay, and regions searched late ticks | In part. Drafts and backfills are gone: see [the-present](the-present.md). |
 | [warm-up](warm-up.md) | Which of six mechanisms make a start quick? | One warm-up, and no low priority for the compiler | In part. The ahead-of-time cache does win, and is now used: see [quick-start](quick-start.md). |
 | [power-cut](power-cut.md) | What limits the return from a power cut? | The compiler | In part. The ahead-of-time cache does win, and is now used: see [quick-start](quick-start.md). |
 | [memory-account](memory-account.md) | How is load refused before it kills a server? | One account divides the heap between vehicles and queries | In part. What queries keep is now bounded: see [query-memory](query-memory.md). |
 | [query-memory](query-memory.md) | Why did a crowd kill servers that showed room? | Queries kept more than they were charged, so all now share one budget | Yes |
 | [quick-start](quick-start.md) | Do a trained cache and compiler directives shorten a start? | Both do, but directives cost more for ever after | Yes |
-| [collector](collector.md) | Why were collections slow? | They were the first to touch their pages | Yes |
+| [collector](collector.md) | Why were collections slow? | They were the first to touch their pages | In part: see [the-way-in](the-way-in.md) |
 | [jvm-flags](jvm-flags.md) | Can small servers compile less? | Yes, with less inlining | In part. The compiler no longer has a low priority: see [warm-up](warm-up.md). |
 | [dead-voter](dead-voter.md) | How does a restart stop needing a dead server's word? | Its seat is taken away where the majority stays as large, and given back before it has caught up | Yes |
 | [hosting-generations](hosting-generations.md) | How does a server run groups that come and go? | Only a named process begins one, without proof; only the newest of a shard counts | Yes |
@@ -171,6 +182,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [fault-matrix](fault-matrix.md) | What did 18 faults cost on forty servers in 0.2.0? | One of them met its goals in full | A record |
 | [scorecard-of-0.3.0](scorecard-of-0.3.0.md) | What did each row of the scorecard give in 0.3.0? | Everyday latency fell by two fifths, and a slow disk costs next to nothing. Most other goals were missed. | A record |
 | [cost-of-0.4.0](cost-of-0.4.0.md) | What did the fixes of 0.4.0 cost the everyday city? | Nothing that three runs can show | A record |
+| [a-country-on-five](a-country-on-five.md) | Do five servers of 4 cores hold a country? | By night, yes. By day they are saturated, and the search after the close is the limit | Yes |
 
 ## Bugs
 

@@ -1,0 +1,34 @@
+# A country on five servers
+
+Every run is five servers of 4 pinned cores on one virtual AMD EPYC, with TLS and mobile delay, through `benchmarks/pinned.py`. Each is **one short run** on its own seed: 24 to 125 ticks, after 30 to 75 of warm-up.
+One or two results of each were checked against the oracle, and none of the first two. So they show where the limit lies, and no small difference. The country by day needs 420 ticks for all its peaks, and had about 105.
+
+| Load | Commit | On time | Saved | p50, p99, ms | Cores: matching, all | Search, ms |
+| --- | --- | --- | --- | --- | --- | ---: |
+| Night | 6084b35f | 98.4% | 100% | 520, 942 | 7.0, 12.5 | |
+| Day | 6084b35f | 78.1% | 99.98% | 836, 922 | 11.5, 17.7 | |
+| Night | 1887d3f9 | 98.8% | 100% | 514, 922 | 7.8, 13.2 | 434 |
+| Day | 1887d3f9 | 70.8% | 99.59% | 799, 971 | 9.8, 17.6 | 485 |
+| City | 1887d3f9 | 100% | 100% | 428, 573 | 4.7, 8.3 | 301 |
+| Two cities with stalls | 1887d3f9 | 94.7% | 99.80% | 770, 983 | 7.9, 13.7 | 508 |
+| Night | 226db2c9 | 100% | 100% | 340, 489 | 4.4, 8.0 | 273 |
+| Night, one server down | 226db2c9 | 100% | 100% | 373, 692 | 4.2, 7.4 | 308 |
+| Day | 226db2c9 | 95.2% | 99.90% | 778, 954 | 10.5, 17.1 | 518 |
+| City | 226db2c9 | 100% | 100% | 293, 438 | 3.7, 6.6 | 207 |
+| City with a hot spot | 226db2c9 | 99.56% | 100% | 434, 856 | 6.7, 9.8 | 411 |
+| Two cities with stalls | 226db2c9 | 96.6% | 99.87% | 774, 971 | 7.9, 13.5 | 512 |
+| City | ef993851 | 100% | 100% | 313, 465 | 4.0, 7.1 | 228 |
+| City, all trail queries | ef993851 | 100% | 100% | 238, 647 | 4.5, 7.2 | 208 |
+| Two cities with stalls | ef993851 | 97.2% | 99.83% | 774, 991 | 7.5, 13.3 | 462 |
+| Clean city | ef993851 | 100% | 100% | 91, 167 | 0.7, 3.2 | 42 |
+| The same in JSON | ef993851 | 100% | 100% | 138, 207 | 0.7, 4.8 | 44 |
+
+The host was busy during the city and the day at 1887d3f9. Two crashes at that commit cost 0.31 and 0.29 ticks' worth. Three restarts in turn at ef993851 cost nothing, under 0.01 and 0.02.
+
+## What they show
+
+- **The night is held**, since [running scores](running-scores.md), at 17 µs a result from 27.
+- **The city's gain on one thread did not reach five servers.** A tape's matching fell from 3.75 core-seconds to 2.0, and five regions' from 4.3 to 4.8 only to 3.7 to 4.0. Probes and twenty threads on one memory system
+  are the likely causes, and were not told apart. Our wrong guess was that a tape predicts a cluster.
+- **The city's latency rose**, from a median of about 220 ms, since [one search](one-search.md) does after the close what shortlists did before it. That search is two thirds of the critical path, and it is what stalls and the day run into.
+- **All but matching did not move:** about 3 cores for the city, and 6.6 for the day.
