@@ -9,6 +9,7 @@ import io.tailwatch.consensus.ratis.RatisGroups;
 import io.tailwatch.control.Restorer;
 import io.tailwatch.control.steering.Warmth;
 import io.tailwatch.gateway.http.Gateway;
+import io.tailwatch.gateway.http.GatewayParts;
 import io.tailwatch.log.ShardedLog;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultSpace;
@@ -152,7 +153,7 @@ public final class Server implements AutoCloseable {
 
         Supplier<ServerStatus> status = () -> ServerStatus.of(identity, liveness, groups, parts, secrets, graph);
         ServerGauges.register(registry, status, parts, liveness, self.id());
-        own(Gateway.start(new Gateway.Parts(
+        own(Gateway.start(new GatewayParts(
                 platform,
                 self,
                 config,

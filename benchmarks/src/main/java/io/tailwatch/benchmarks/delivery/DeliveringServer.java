@@ -6,6 +6,7 @@ import io.tailwatch.benchmarks.delivery.StepTimes.Step;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.http.Admin;
 import io.tailwatch.gateway.http.Gateway;
+import io.tailwatch.gateway.http.GatewayParts;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Result;
@@ -66,7 +67,7 @@ final class DeliveringServer {
         Loop loop = platform.newLoop("streams");
         var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         var collector = new ResultCollector(loop, config.schedule(), peers, liveness, () -> -1, _ -> {});
-        var _ = Gateway.start(new Gateway.Parts(
+        var _ = Gateway.start(new GatewayParts(
                 platform,
                 self,
                 config,

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,20 +30,17 @@ final class Access {
     /** How often {@link #review} is due. */
     static final Duration REVIEW = Duration.ofMillis(250);
 
-    /** For browsers' EventSource, which can send no header. Only a query's token is taken from a URL. */
-    static final String TOKEN_PARAMETER = "access_token";
-
     private static final String CALLER = "caller";
     private static final String BEARER = "Bearer ";
     private static final long DEFAULT_SECONDS = 900;
     private static final long MAX_SECONDS = 4 * 3600;
     private static final Pattern ORIGIN = Pattern.compile("[a-z][a-z0-9+.-]{0,31}://[a-z0-9.:\\[\\]-]{1,260}");
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final AuditLog audit;
     private final Map<RoutingContext, Pass> unfinished = new ConcurrentHashMap<>();
 
-    Access(Gateway.Parts parts, AuditLog audit) {
+    Access(GatewayParts parts, AuditLog audit) {
         this.parts = parts;
         this.audit = audit;
     }
@@ -146,9 +144,11 @@ final class Access {
     private Caller identify(HttpServerRequest request, Tokens tokens) {
         String header = Objects.requireNonNullElse(request.getHeader("Authorization"), "");
         boolean inHeader = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-        String text = inHeader ? header.substring(BEARER.length()).strip() : request.getParam(TOKEN_PARAMETER);
-        if (inHeader && !request.getParam(TOKEN_PARAMETER, text).equals(text)) {
-            throw new Refusal(400, "Authorization and " + TOKEN_PARAMETER + " have different tokens; send one");
+        String text =
+                inHeader ? header.substring(BEARER.length()).strip() : request.getParam(Parameters.TOKEN_PARAMETER);
+        if (inHeader && !request.getParam(Parameters.TOKEN_PARAMETER, text).equals(text)) {
+            throw new Refusal(
+                    400, "Authorization and " + Parameters.TOKEN_PARAMETER + " have different tokens; send one");
         }
         if (text == null) {
             throw new Refusal(401, "this needs a token: send Authorization: Bearer TOKEN");
@@ -163,7 +163,7 @@ final class Access {
                         401,
                         inHeader
                                 ? "the token is not one of this cluster's"
-                                : TOKEN_PARAMETER + " takes only a token for one query"));
+                                : Parameters.TOKEN_PARAMETER + " takes only a token for one query"));
     }
 
     private void admit(RoutingContext request, Grant grant) {
@@ -184,7 +184,7 @@ final class Access {
     }
 
     /** Gives out a token for the query that the request names. */
-    CompletableFuture<?> issue(RoutingContext request, QueryRoutes queries) {
+    CompletableFuture<?> issue(RoutingContext request, Supplier<CompletableFuture<Void>> syncQueries) {
         NamedQuery named = NamedQuery.of(request);
         long seconds = Numbers.whole(
                 "seconds", request.request().getParam("seconds", Long.toString(DEFAULT_SECONDS)), 1, MAX_SECONDS);
@@ -201,7 +201,7 @@ final class Access {
         if (paths) {
             require(request, caller, new Need(Right.VEHICLES, false));
         }
-        return queries.sync().thenApply(_ -> {
+        return syncQueries.get().thenApply(_ -> {
             StandingQuery query = named.newest(parts.book());
             AuditLog.concerns(request, List.of(query.query()));
             Grant grant = Grant.of(query, Math.ceilDiv(parts.liveness().nowMillis(), 1000) + seconds, origin, paths);

@@ -75,7 +75,7 @@ final class AuditLog {
         }
     }
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final Series done;
     private final Series byPhones;
     private final Series refused;
@@ -85,7 +85,7 @@ final class AuditLog {
     private volatile AtomicIntegerArray phoneLines = new AtomicIntegerArray(PHONE_COUNTERS);
     private boolean failing;
 
-    AuditLog(Gateway.Parts parts) {
+    AuditLog(GatewayParts parts) {
         this.parts = parts;
         done = new Series(parts.auditFolder(), ".jsonl", 32 << 20);
         byPhones = new Series(parts.auditFolder(), ".phones.jsonl", 4 << 20);

@@ -55,14 +55,14 @@ abstract class Export {
         }
     }
 
-    final Gateway.Parts parts;
+    final GatewayParts parts;
     final HttpServerResponse response;
     private final RoutingContext request;
     private final Context eventLoop;
     private volatile OptionalLong untakenSinceNanos = OptionalLong.empty();
     private CompletableFuture<?> awaited = CompletableFuture.completedFuture(null);
 
-    Export(Gateway.Parts parts, RoutingContext request) {
+    Export(GatewayParts parts, RoutingContext request) {
         this.parts = parts;
         this.request = request;
         response = request.response();

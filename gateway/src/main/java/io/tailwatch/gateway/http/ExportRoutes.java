@@ -16,13 +16,13 @@ final class ExportRoutes {
     /** Each holds a connection that is neither idle nor a stream, and so counts against no other limit. */
     static final int MOST_WAITING = 32;
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final Export.Places places = new Export.Places("exports");
 
     // Guarded by this.
     private final Set<Export> waiting = new HashSet<>();
 
-    ExportRoutes(Gateway.Parts parts) {
+    ExportRoutes(GatewayParts parts) {
         this.parts = parts;
     }
 

@@ -1,21 +1,10 @@
 package io.tailwatch.gateway.http;
 
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.tailwatch.control.QueryBook;
-import io.tailwatch.gateway.streams.Streams;
-import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.paths.map.RegionMap;
-import io.tailwatch.roads.distance.RoadIndex;
-import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
-import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.KeyFiles;
 import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.ListenAddress;
-import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Member;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -28,64 +17,18 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One server's HTTP API. */
 public final class Gateway implements AutoCloseable {
-    /**
-     * What a gateway needs of its server.
-     *
-     * @param status gives the body of {@code /v1/status}, as anything that Jackson writes as an object
-     * @param regions the map in force. Its cuts are vehicles and their places, so it is never given out as it is.
-     * @param keys turn on TLS
-     * @param tokens if null, every request is allowed
-     * @param graph its fingerprint
-     */
-    public record Parts(
-            Platform platform,
-            Member self,
-            ClusterConfig config,
-            RoadIndex roads,
-            Liveness liveness,
-            PositionLog log,
-            QueryBook book,
-            Streams streams,
-            BooleanSupplier ready,
-            Supplier<Object> status,
-            Supplier<Optional<RegionMap>> regions,
-            Admin admin,
-            PrometheusMeterRegistry registry,
-            @Nullable KeyFiles keys,
-            @Nullable TokenSource tokens,
-            Path auditFolder,
-            String graph) {
-        /** The host of {@code self} is where it listens. */
-        String calledHost() {
-            return liveness.members().stream()
-                    .filter(member -> member.id() == self.id())
-                    .findFirst()
-                    .orElse(self)
-                    .host();
-        }
-
-        boolean isStopping() {
-            Drain drain = Drain.of(liveness, self.id());
-            return drain.cause() == Drain.Cause.STOPPING && drain.givesUp(Drain.Work.CLIENTS);
-        }
-    }
-
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
     /** Thousands of streams reconnect at once when another server dies. */
@@ -101,14 +44,14 @@ public final class Gateway implements AutoCloseable {
 
     private static final Duration LAST_REPLIES = Duration.ofSeconds(2);
 
-    private final Parts parts;
+    private final GatewayParts parts;
     private final Vertx eventLoops;
     private final ConnectionLimit limit;
     private final AuditLog audit;
     private final Routes routes;
     private final List<HttpServer> listeners = new CopyOnWriteArrayList<>();
 
-    private Gateway(Parts parts, Vertx eventLoops, ConnectionLimit limit, AuditLog audit, Routes routes) {
+    private Gateway(GatewayParts parts, Vertx eventLoops, ConnectionLimit limit, AuditLog audit, Routes routes) {
         this.parts = parts;
         this.eventLoops = eventLoops;
         this.limit = limit;
@@ -117,11 +60,11 @@ public final class Gateway implements AutoCloseable {
     }
 
     /** Listens on the member's host and HTTP port, with event loops of its own, so that no client can delay a heartbeat. */
-    public static Gateway start(Parts parts) {
+    public static Gateway start(GatewayParts parts) {
         return start(parts, ConnectionLimit.ofThisProcess(), RequestMemory.ofThisProcess());
     }
 
-    static Gateway start(Parts parts, int maxConnections, RequestMemory memory) {
+    static Gateway start(GatewayParts parts, int maxConnections, RequestMemory memory) {
         ListenAddress.requireLoopbackUnless(
                 parts.keys() != null && parts.tokens() != null, parts.self().host());
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MOST_EVENT_LOOPS);

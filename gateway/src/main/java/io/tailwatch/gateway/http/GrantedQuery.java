@@ -27,11 +27,11 @@ final class GrantedQuery {
     /** Room for a few phones, and for streams that a lost network has left open. */
     static final int MOST_STREAMS = 32;
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final Map<String, Integer> streamsByQuery = new ConcurrentHashMap<>();
     private final QueryRoutes queries;
 
-    GrantedQuery(Gateway.Parts parts, QueryRoutes queries) {
+    GrantedQuery(GatewayParts parts, QueryRoutes queries) {
         this.parts = parts;
         this.queries = queries;
     }

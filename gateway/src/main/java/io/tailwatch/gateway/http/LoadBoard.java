@@ -30,10 +30,10 @@ final class LoadBoard {
 
     private record Totals(long onTime, long stale) {}
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final ArrayDeque<Totals> history = new ArrayDeque<>(List.of(new Totals(0, 0)));
 
-    LoadBoard(Gateway.Parts parts) {
+    LoadBoard(GatewayParts parts) {
         this.parts = parts;
     }
 

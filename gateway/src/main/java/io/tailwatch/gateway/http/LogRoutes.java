@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The log by shard, for an archive or a standby. No shard waits for another, and an unready server answers too. */
 final class LogRoutes {
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final List<Export.Places> placesByShard;
 
-    LogRoutes(Gateway.Parts parts) {
+    LogRoutes(GatewayParts parts) {
         this.parts = parts;
         placesByShard = IntStream.range(0, parts.config().shards())
                 .mapToObj(shard -> new Export.Places("streams of shard " + shard))

@@ -22,7 +22,7 @@ final class MapRoutes {
 
     private record Atlas(Bounds bounds, RoadTiles tiles, RegionGrid regions) {}
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
 
     // With no core thread it needs no closing: its thread ends when idle.
     private final Executor drawer = new ThreadPoolExecutor(
@@ -39,7 +39,7 @@ final class MapRoutes {
     /** Made for the first viewer, on the drawer's thread. */
     private volatile @Nullable Atlas atlas;
 
-    MapRoutes(Gateway.Parts parts) {
+    MapRoutes(GatewayParts parts) {
         this.parts = parts;
     }
 

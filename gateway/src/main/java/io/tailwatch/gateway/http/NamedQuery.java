@@ -16,11 +16,22 @@ import java.util.function.Predicate;
 record NamedQuery(long id, OptionalLong addedVersion) {
     static final String PARAMETER = "added_version";
 
+    /** Whose results a query's stream has. A subscriber that moves to another cluster knows the query's copy by its rider. */
+    static final String ADDED_VERSION_HEADER = "Tailwatch-Added-Version";
+
+    static final String RIDER_HEADER = "Tailwatch-Rider";
+
+    /** Where a stream that named no tick begins. A binary one has no ids to say so. */
+    static final String FIRST_TICK_HEADER = "Tailwatch-First-Tick";
+
+    static long id(RoutingContext request) {
+        return Numbers.id("the query id", request.pathParam("id"));
+    }
+
     static NamedQuery of(RoutingContext request) {
         String version = request.request().getParam(PARAMETER);
         return new NamedQuery(
-                QueryRoutes.id(request),
-                version == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(PARAMETER, version)));
+                id(request), version == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(PARAMETER, version)));
     }
 
     /** Oldest first. */

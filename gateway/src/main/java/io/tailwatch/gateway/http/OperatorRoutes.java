@@ -19,12 +19,12 @@ final class OperatorRoutes {
     private static final int MAX_HOST_LENGTH = 253;
     private static final int MAX_ZONES_BYTES = 128 << 10;
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final Bodies bodies;
     private final LoadBoard loads;
     private final BooleanSupplier canSnap;
 
-    OperatorRoutes(Gateway.Parts parts, Bodies bodies, LoadBoard loads, BooleanSupplier canSnap) {
+    OperatorRoutes(GatewayParts parts, Bodies bodies, LoadBoard loads, BooleanSupplier canSnap) {
         this.canSnap = canSnap;
         this.parts = parts;
         this.bodies = bodies;

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * Says which sites' pages may call this server. With tokens any may, since a browser sends a token only for a page that
  * has it. Without, only a map that another member served may, for when that one dies.
  */
-record OtherOrigins(Gateway.Parts parts) {
+record OtherOrigins(GatewayParts parts) {
     /** People type localhost for 127.0.0.1. */
     List<String> ofMembers() {
         return parts.liveness().members().stream()
@@ -33,9 +33,9 @@ record OtherOrigins(Gateway.Parts parts) {
                             "Access-Control-Expose-Headers",
                             String.join(
                                     ", ",
-                                    StreamRoutes.ADDED_VERSION_HEADER,
-                                    StreamRoutes.RIDER_HEADER,
-                                    StreamRoutes.FIRST_TICK_HEADER));
+                                    NamedQuery.ADDED_VERSION_HEADER,
+                                    NamedQuery.RIDER_HEADER,
+                                    NamedQuery.FIRST_TICK_HEADER));
         }
         if (sent(request) && request.request().method().equals(HttpMethod.OPTIONS)) {
             request.response()

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /** Turns away what is another cluster's to answer, so that to a client a switch is a failover. */
 record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
-    Ownership(Gateway.Parts parts) {
+    Ownership(GatewayParts parts) {
         this(parts.config(), parts.liveness(), parts.book());
     }
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * leaves each parameter and header that is read with one value, or none if it was empty.
  */
 record Parameters(List<String> known) implements Handler<RoutingContext> {
+    /** For browsers' EventSource, which can send no header. Only a query's token is taken from a URL. */
+    static final String TOKEN_PARAMETER = "access_token";
+
     /** What browsers' libraries add to get past caches and proxies. */
     private static final Pattern HARMLESS = Pattern.compile(
             "_.*|[0-9.]+|[rtv]|ts|cb|timestamp|rand(om)?|nonce|no[-_]?cache|cache[-_]?bust(er)?|evs_preamble",
@@ -30,7 +33,7 @@ record Parameters(List<String> known) implements Handler<RoutingContext> {
         if (request.request().query() != null) {
             request.queryParams().names().forEach(this::require);
             known.forEach(name -> settle(request.request().params(), name));
-            settle(request.request().params(), Access.TOKEN_PARAMETER);
+            settle(request.request().params(), TOKEN_PARAMETER);
         }
         HEADERS.forEach(name -> settle(request.request().headers(), name));
         request.next();
@@ -58,7 +61,7 @@ record Parameters(List<String> known) implements Handler<RoutingContext> {
 
     private void require(String name) {
         if (known.stream().noneMatch(name::equalsIgnoreCase)
-                && !name.equals(Access.TOKEN_PARAMETER)
+                && !name.equals(TOKEN_PARAMETER)
                 && !HARMLESS.matcher(name).matches()) {
             String taken = known.isEmpty() ? "none" : String.join(", ", known);
             throw new Refusal(400, "unknown parameter " + Numbers.quote(name) + "; this request takes " + taken);

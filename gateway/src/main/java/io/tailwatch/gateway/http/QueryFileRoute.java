@@ -26,13 +26,13 @@ final class QueryFileRoute {
 
     private static final long STALLED_MILLIS = 30_000;
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final Handler<RoutingContext> audited;
     private final Set<HttpConnection> polling =
             Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private final Semaphore places = new Semaphore(MOST_AT_ONCE);
 
-    QueryFileRoute(Gateway.Parts parts, AuditLog audit) {
+    QueryFileRoute(GatewayParts parts, AuditLog audit) {
         this.parts = parts;
         audited = audit.ofStream(this::answer);
     }

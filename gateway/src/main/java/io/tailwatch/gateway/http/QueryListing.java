@@ -67,12 +67,12 @@ final class QueryListing {
             String clusterId,
             String history) {}
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final QueryBook book;
     private final QueryRoutes queries;
     private final Executor encoder;
 
-    QueryListing(Gateway.Parts parts, QueryRoutes queries) {
+    QueryListing(GatewayParts parts, QueryRoutes queries) {
         this.parts = parts;
         this.queries = queries;
         book = parts.book();

@@ -24,12 +24,12 @@ final class QueryRoutes {
     private static final int JUST_RUN_OUT_TICKS = 120;
     private static final long FURTHEST_START_MILLIS = Duration.ofDays(366).toMillis();
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final QueryBook book;
     private final Bodies bodies;
     private final Ownership ownership;
 
-    QueryRoutes(Gateway.Parts parts, Bodies bodies) {
+    QueryRoutes(GatewayParts parts, Bodies bodies) {
         this.parts = parts;
         this.book = parts.book();
         this.bodies = bodies;
@@ -37,7 +37,7 @@ final class QueryRoutes {
     }
 
     CompletableFuture<?> put(RoutingContext request) {
-        long id = id(request);
+        long id = NamedQuery.id(request);
         return add(
                 request, json -> List.of(QueryParser.readOne(id, json)), added -> QueryJson.Added.of(added.getFirst()));
     }
@@ -92,10 +92,6 @@ final class QueryRoutes {
         Refusal.requireMajority(parts.liveness());
         ownership.require();
         return Refusal.unavailableIfFails(book.sync(), "read the queries").thenRun(ownership::require);
-    }
-
-    static long id(RoutingContext request) {
-        return Numbers.id("the query id", request.pathParam("id"));
     }
 
     private CompletableFuture<byte[]> add(

@@ -17,7 +17,7 @@ import java.util.Objects;
 
 /** The table of routes, with the right that each one needs. */
 final class Routes {
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final Access access;
     private final AuditLog audit;
     private final GrantedQuery granted;
@@ -32,7 +32,7 @@ final class Routes {
     private final MapRoutes map;
     private final Pages pages = new Pages();
 
-    Routes(Gateway.Parts parts, RequestMemory memory, LoadBoard loads, AuditLog audit) {
+    Routes(GatewayParts parts, RequestMemory memory, LoadBoard loads, AuditLog audit) {
         this.parts = parts;
         this.audit = audit;
         access = new Access(parts, audit);
@@ -108,7 +108,7 @@ final class Routes {
                 .handler(results::inTurn)
                 .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
         api.post("/v1/queries/:id/token", "seconds", "origin", "paths", NamedQuery.PARAMETER)
-                .handler(access.with(Right.QUERY, json(audit.of(request -> access.issue(request, queries)))));
+                .handler(access.with(Right.QUERY, json(audit.of(request -> access.issue(request, queries::sync)))));
         api.get("/v1/feeds/:feed/results", StreamRoutes.parameters())
                 .handler(results::inTurn)
                 .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));

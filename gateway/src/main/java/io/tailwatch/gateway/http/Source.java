@@ -4,7 +4,7 @@ import io.vertx.core.http.HttpServerResponse;
 
 /** Whose positions and queries a reply has. One address can lead to another cluster, or to one that was restored. */
 record Source(String clusterId, String history) {
-    static Source of(Gateway.Parts parts) {
+    static Source of(GatewayParts parts) {
         return new Source(parts.config().clusterId(), parts.book().history());
     }
 

@@ -22,13 +22,6 @@ import java.util.stream.Stream;
 
 /** Turns a request for results into a subscription. One instance serves one event loop. */
 final class StreamRoutes {
-    /** Whose results a query's stream has. A subscriber that moves to another cluster knows the query's copy by its rider. */
-    static final String ADDED_VERSION_HEADER = "Tailwatch-Added-Version";
-
-    static final String RIDER_HEADER = "Tailwatch-Rider";
-
-    /** Where a stream that named no tick begins. A binary one has no ids to say so. */
-    static final String FIRST_TICK_HEADER = "Tailwatch-First-Tick";
 
     /** Half the shortest default read timeout of common clients, which is OkHttp's. */
     private static final long DEFAULT_KEEP_ALIVE_MILLIS = 5_000;
@@ -36,13 +29,13 @@ final class StreamRoutes {
     private static final long MAX_KEEP_ALIVE_MILLIS = 300_000;
     private static final Duration FURTHEST_AHEAD = Duration.ofDays(3653);
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final QueryRoutes queries;
     private final GrantedQuery granted;
     private final int maxStreams;
     private final StreamTurns turns;
 
-    StreamRoutes(Gateway.Parts parts, QueryRoutes queries, GrantedQuery granted, int maxStreams, Context eventLoop) {
+    StreamRoutes(GatewayParts parts, QueryRoutes queries, GrantedQuery granted, int maxStreams, Context eventLoop) {
         this.parts = parts;
         this.queries = queries;
         this.granted = granted;
@@ -155,8 +148,10 @@ final class StreamRoutes {
             return;
         }
         if (subscription.subject() instanceof Subject.Single single) {
-            response.putHeader(ADDED_VERSION_HEADER, Long.toString(single.addedVersion()))
-                    .putHeader(RIDER_HEADER, Long.toString(single.query().rider()));
+            response.putHeader(NamedQuery.ADDED_VERSION_HEADER, Long.toString(single.addedVersion()))
+                    .putHeader(
+                            NamedQuery.RIDER_HEADER,
+                            Long.toString(single.query().rider()));
         }
         String opening = EventSources.sent(request) ? EventSources.RECONNECT_SOON : "";
         OptionalLong next = parts.streams().nextTick();
@@ -173,7 +168,7 @@ final class StreamRoutes {
             long first = Math.max(next.getAsLong(), subject.firstTick());
             subscription = new Subscription(
                     subject, subscription.format(), OptionalLong.of(first), subscription.keepAliveMillis());
-            response.putHeader(FIRST_TICK_HEADER, Long.toString(first));
+            response.putHeader(NamedQuery.FIRST_TICK_HEADER, Long.toString(first));
             opening += subscription.format().isBinary()
                     ? ""
                     : LastEventId.before(first, subject).block();

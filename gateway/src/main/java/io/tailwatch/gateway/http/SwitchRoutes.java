@@ -18,10 +18,10 @@ final class SwitchRoutes {
     /** They go into every view of the control state, and the servers name the rest. */
     private static final int URLS_KEPT = 16;
 
-    private final Gateway.Parts parts;
+    private final GatewayParts parts;
     private final Bodies bodies;
 
-    SwitchRoutes(Gateway.Parts parts, Bodies bodies) {
+    SwitchRoutes(GatewayParts parts, Bodies bodies) {
         this.parts = parts;
         this.bodies = bodies;
     }

@@ -68,7 +68,7 @@ class OperatorApiTest {
 
     @Test
     void namesAPortThatIsInUse() {
-        Gateway.Parts samePort = api.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
+        GatewayParts samePort = api.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
         assertThatThrownBy(() -> Gateway.start(samePort))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContainingAll(":" + api.parts.self().httpPort(), "Address already in use");
@@ -76,7 +76,7 @@ class OperatorApiTest {
 
     @Test
     void theOpenApiDocumentListsExactlyTheRoutes() {
-        Gateway.Parts parts = api.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
+        GatewayParts parts = api.parts(api.parts.self(), api.cluster, TestGateway.TWO_ROADS, null, null);
         Set<String> served = new HashSet<>();
         for (Route route : new Routes(parts, new RequestMemory(0), new LoadBoard(parts), new AuditLog(parts))
                 .router(api.vertx.getOrCreateContext(), 1)

@@ -168,7 +168,7 @@ class SecurityTest {
             Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
             Keys keys = CertificateAuthority.create(folder, "test")
                     .issue(api.parts.self(), folder.resolve("0.pem"), folder.resolve("0.key"));
-            for (Gateway.Parts parts : List.of(
+            for (GatewayParts parts : List.of(
                     api.parts(exposed, api.cluster, TestGateway.TWO_ROADS, null, tokens),
                     api.parts(exposed, api.cluster, TestGateway.TWO_ROADS, keys, null))) {
                 assertThatThrownBy(() -> Gateway.start(parts)).hasMessageContaining("needs keys and tokens");

@@ -74,7 +74,7 @@ final class TestGateway implements AutoCloseable {
     }
 
     final FakeCluster cluster;
-    final Gateway.Parts parts;
+    final GatewayParts parts;
     final Vertx vertx = Vertx.vertx();
     final HttpClient client;
     volatile Tokens tokens;
@@ -97,11 +97,11 @@ final class TestGateway implements AutoCloseable {
         client = clientBuilder.build();
     }
 
-    Gateway.Parts parts(Member self, FakeCluster cluster, RoadIndex roads, Keys keys, Tokens tokens) {
+    GatewayParts parts(Member self, FakeCluster cluster, RoadIndex roads, Keys keys, Tokens tokens) {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Loop loop = platform.newLoop("streams");
         cluster.loop = loop;
-        return new Gateway.Parts(
+        return new GatewayParts(
                 platform,
                 self,
                 new ClusterConfig(ClusterConfig.FORMAT, "test", List.of(self), 2, 60, cluster.schedule, "cost"),
