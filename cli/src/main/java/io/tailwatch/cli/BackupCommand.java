@@ -4,7 +4,7 @@ import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Progress;

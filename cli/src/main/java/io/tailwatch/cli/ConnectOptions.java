@@ -3,7 +3,7 @@ package io.tailwatch.cli;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.gateway.http.Tokens;
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;

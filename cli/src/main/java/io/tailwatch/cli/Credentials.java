@@ -1,14 +1,14 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
-import io.tailwatch.gateway.http.Tokens;
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.tools.ClusterFolder;
-import io.tailwatch.transport.CertificateAuthority;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.KeyFiles;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.CertificateAuthority;
+import io.tailwatch.transport.tls.KeyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.tools.TickWaits;
-import io.tailwatch.transport.KeyFiles;
+import io.tailwatch.transport.tls.KeyFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

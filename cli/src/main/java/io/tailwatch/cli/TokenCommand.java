@@ -1,6 +1,6 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.gateway.http.Tokens;
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.tools.ClusterFolder;

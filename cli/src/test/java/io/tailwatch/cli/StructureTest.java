@@ -47,8 +47,8 @@ class StructureTest {
                     "io.tailwatch.control.steering..",
                     "io.tailwatch.region.results..",
                     "io.tailwatch.gateway.streams..")
-            .or(nameMatching("io\\.tailwatch\\.(server\\.Core|transport\\.(FailureDetector|Verdicts|PeerWatch|PeerClock"
-                    + "|MajorityClock|Announcements))(\\$.*)?"));
+            .or(nameMatching("io\\.tailwatch\\.(server\\.Core|transport\\.detector\\.(FailureDetector|Verdicts"
+                    + "|PeerWatch|PeerClock|MajorityClock|Announcements))(\\$.*)?"));
 
     private static final DescribedPredicate<JavaAccess<?>> UNSIMULATED =
             DescribedPredicate.describe("the simulation cannot replace it", StructureTest::isUnsimulated);

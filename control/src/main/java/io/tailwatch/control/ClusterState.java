@@ -1,8 +1,8 @@
 package io.tailwatch.control;
 
-import io.tailwatch.log.Generations;
-import io.tailwatch.log.Lease;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Generations;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.transport.ClusterConfig;

@@ -1,6 +1,6 @@
 package io.tailwatch.control;
 
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tailwatch.control;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.LargeIds;

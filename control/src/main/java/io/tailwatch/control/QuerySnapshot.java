@@ -1,6 +1,6 @@
 package io.tailwatch.control;
 
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,8 +2,8 @@ package io.tailwatch.control;
 
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
-import io.tailwatch.log.ShardLine;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.ShardLine;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;

@@ -2,7 +2,7 @@ package io.tailwatch.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.log.Retention;
+import io.tailwatch.log.replica.Retention;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
-import io.tailwatch.log.Lease;
-import io.tailwatch.log.Tenure;
-import io.tailwatch.log.Tenure.Role;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;

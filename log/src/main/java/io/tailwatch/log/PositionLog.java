@@ -56,7 +56,7 @@ public interface PositionLog {
 
     /** Nothing was saved, since the server lost its majority before it could tell whether the tick is early. */
     final class TimeInDoubtException extends RuntimeException {
-        TimeInDoubtException() {
+        public TimeInDoubtException() {
             super("this server cannot reach a majority to learn the time");
         }
     }

@@ -23,7 +23,7 @@ public record VehicleRoom(LongSupplier perShard, LongPredicate isRider, Runnable
     public static final VehicleRoom UNLIMITED = new VehicleRoom(() -> Long.MAX_VALUE / 2, _ -> false, () -> {});
 
     /** How many of those a shard's leader has room for. */
-    long rations() {
+    public long rations() {
         return (long) ((1 + RESERVE) * (double) perShard.getAsLong());
     }
 }

@@ -1,7 +1,7 @@
 package io.tailwatch.server;
 
 import io.tailwatch.control.ClusterState;
-import io.tailwatch.log.TickClock;
+import io.tailwatch.log.lease.TickClock;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;

@@ -1,12 +1,12 @@
 package io.tailwatch.server;
 
-import io.tailwatch.gateway.http.Tokens;
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.ListenAddress;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.Keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

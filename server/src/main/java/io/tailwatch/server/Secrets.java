@@ -1,14 +1,14 @@
 package io.tailwatch.server;
 
-import io.tailwatch.gateway.http.TokenFile;
-import io.tailwatch.gateway.http.Tokens;
+import io.tailwatch.gateway.http.tokens.TokenFile;
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.server.standby.HttpCluster;
 import io.tailwatch.server.standby.OtherCluster;
-import io.tailwatch.transport.KeyFiles;
-import io.tailwatch.transport.Keys;
-import io.tailwatch.transport.Network;
+import io.tailwatch.transport.links.Network;
+import io.tailwatch.transport.tls.KeyFiles;
+import io.tailwatch.transport.tls.Keys;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

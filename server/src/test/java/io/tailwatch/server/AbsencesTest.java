@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.SoleVoter;
 import io.tailwatch.testkit.SimulatedTime;
-import io.tailwatch.transport.SteppedNetwork;
+import io.tailwatch.transport.detector.SteppedNetwork;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

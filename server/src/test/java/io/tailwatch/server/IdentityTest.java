@@ -3,13 +3,13 @@ package io.tailwatch.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.tailwatch.gateway.http.Tokens;
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.transport.CertificateAuthority;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

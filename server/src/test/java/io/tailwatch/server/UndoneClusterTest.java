@@ -1,6 +1,6 @@
 package io.tailwatch.server;
 
-import static io.tailwatch.transport.LocalNetworks.await;
+import static io.tailwatch.transport.links.LocalNetworks.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,9 +10,9 @@ import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.LocalNetworks;
 import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Relays;
+import io.tailwatch.transport.links.LocalNetworks;
+import io.tailwatch.transport.links.Relays;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -3,8 +3,8 @@ package io.tailwatch.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.testkit.SimulatedTime;
-import io.tailwatch.transport.SteppedNetwork;
 import io.tailwatch.transport.Zones;
+import io.tailwatch.transport.detector.SteppedNetwork;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,9 @@ import io.tailwatch.simulation.world.Jvm;
 import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.simulation.world.Wires;
 import io.tailwatch.simulation.world.World;
+import io.tailwatch.transport.detector.DetectorTimes;
+import io.tailwatch.transport.detector.FailureDetector;
+import io.tailwatch.transport.detector.NoteLinks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
-/** Stands in for {@link Network}: one process's connections, which fail as TCP's do, and its real failure detector. */
+/** Stands in for {@code Network}: one process's connections, which fail as TCP's do, and its real failure detector. */
 public final class SimulatedPeers implements Peers, NoteLinks {
     /** It leads to one process, and stays open after that has gone until this end is told. */
     private record Line(SimulatedPeers peer, long openedNanos) {}

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class CallFailedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    CallFailedException(String message, @Nullable Throwable cause) {
+    public CallFailedException(String message, @Nullable Throwable cause) {
         super(message, cause, false, false);
     }
 }

@@ -20,14 +20,14 @@ public final class Failures {
     }
 
     /** Whether the other machine turned a connection away. Netty throws the same class when this one cannot dial at all. */
-    static boolean isClosedPort(Throwable failure) {
+    public static boolean isClosedPort(Throwable failure) {
         // The text is in the machine's language, and the number is Linux's.
         return failure instanceof ConnectException
                 && String.valueOf(failure.getMessage()).matches("(?s).*(Connection refused|error\\(-111\\)).*");
     }
 
     /** Whether TLS turned the other side away. Handshakes also fail when one side is silent or has hung up. */
-    static boolean isTlsRefusal(Throwable failure) {
+    public static boolean isTlsRefusal(Throwable failure) {
         boolean tls = false;
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof SslHandshakeTimeoutException

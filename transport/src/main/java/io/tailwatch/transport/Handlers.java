@@ -5,15 +5,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** This server's handler for each topic. Thread-safe. */
-final class Handlers {
+public final class Handlers {
     private final int self;
     private final Map<Topic, Peers.Handler> byTopic = new ConcurrentHashMap<>();
 
-    Handlers(int self) {
+    public Handlers(int self) {
         this.self = self;
     }
 
-    void put(Topic topic, Peers.Handler handler) {
+    public void put(Topic topic, Peers.Handler handler) {
         byTopic.put(topic, handler);
     }
 
@@ -21,7 +21,7 @@ final class Handlers {
      * Fails with {@link NotSentException} only if there is no handler. A handler's own failure is always wrapped, since
      * an unsent call of its own says nothing about this one.
      */
-    CompletableFuture<byte[]> handle(int caller, Topic topic, byte[] request) {
+    public CompletableFuture<byte[]> handle(int caller, Topic topic, byte[] request) {
         Peers.Handler handler = byTopic.get(topic);
         if (handler == null) {
             return CompletableFuture.failedFuture(

@@ -42,7 +42,7 @@ public record Member(
         return new Member(id, host, httpPort, peerPort, zone, isJoining);
     }
 
-    Member at(Member address) {
+    public Member at(Member address) {
         return new Member(id, address.host, address.httpPort, address.peerPort, zone, joining);
     }
 

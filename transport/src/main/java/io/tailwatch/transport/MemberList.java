@@ -19,25 +19,25 @@ public record MemberList(long version, List<Member> members) {
      * Whether a server with this list takes a newer one from that sender. A retired server may run on from an old snapshot,
      * so the sender must be a member, unless every other member has been replaced by a later one.
      */
-    boolean heeds(int sender, MemberList newer, int self) {
+    public boolean heeds(int sender, MemberList newer, int self) {
         int latest = members.getLast().id();
         return has(sender) || newer.members.stream().allMatch(member -> member.id() == self || member.id() > latest);
     }
 
-    boolean countsOnly(int id) {
+    public boolean countsOnly(int id) {
         return members.stream().allMatch(member -> member.joining() == (member.id() != id));
     }
 
-    int majority() {
+    public int majority() {
         return (int) members.stream().filter(member -> !member.joining()).count() / 2 + 1;
     }
 
-    Set<Integer> joining() {
+    public Set<Integer> joining() {
         return members.stream().filter(Member::joining).map(Member::id).collect(Collectors.toSet());
     }
 
     /** Releases up to 0.3.0 took any id, though no server could run beside a large one. */
-    MemberList withoutLargeIds() {
+    public MemberList withoutLargeIds() {
         return new MemberList(
                 version,
                 members.stream().filter(member -> member.id() <= Member.MAX_ID).toList());

@@ -5,7 +5,7 @@ import io.tailwatch.consensus.ratis.RatisGroups;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Network;
+import io.tailwatch.transport.links.Network;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.tailwatch.benchmarks.log;
 
 import io.tailwatch.benchmarks.rig.Cpu;
 import io.tailwatch.benchmarks.rig.ShardSet;
-import io.tailwatch.log.ScratchFiles;
+import io.tailwatch.log.replica.ScratchFiles;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.handoff.PathRoster;

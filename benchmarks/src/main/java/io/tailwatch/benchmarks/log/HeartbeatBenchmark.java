@@ -1,8 +1,8 @@
 package io.tailwatch.benchmarks.log;
 
 import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Network;
 import io.tailwatch.transport.Topic;
+import io.tailwatch.transport.links.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

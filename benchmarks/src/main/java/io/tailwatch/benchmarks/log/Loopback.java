@@ -1,11 +1,11 @@
 package io.tailwatch.benchmarks.log;
 
 import io.tailwatch.model.Schedule;
-import io.tailwatch.transport.CertificateAuthority;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Network;
+import io.tailwatch.transport.links.Network;
+import io.tailwatch.transport.tls.CertificateAuthority;
+import io.tailwatch.transport.tls.Keys;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import io.tailwatch.benchmarks.rig.ShardSet;
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.engine.partition.Balancer;
 import io.tailwatch.engine.partition.CostProfile;
-import io.tailwatch.log.ScratchFiles;
+import io.tailwatch.log.replica.ScratchFiles;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.paths.Window;

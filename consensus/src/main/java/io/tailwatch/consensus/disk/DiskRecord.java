@@ -6,7 +6,7 @@ import io.tailwatch.consensus.proof.UnprovenRestart;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
-import io.tailwatch.transport.Founding;
+import io.tailwatch.transport.links.Founding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

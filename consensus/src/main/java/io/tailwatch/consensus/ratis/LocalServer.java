@@ -2,10 +2,10 @@ package io.tailwatch.consensus.ratis;
 
 import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.Founding;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Tripwire;
+import io.tailwatch.transport.links.Founding;
 import java.util.List;
 
 /** What every part of this server's consensus shares. */

@@ -10,7 +10,7 @@ import io.tailwatch.consensus.proof.Proof.State;
 import io.tailwatch.consensus.proof.Proof.Step;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.LocalNetworks;
+import io.tailwatch.transport.links.LocalNetworks;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;

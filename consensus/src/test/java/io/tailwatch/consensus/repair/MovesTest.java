@@ -9,7 +9,7 @@ import io.tailwatch.consensus.repair.Moves.State;
 import io.tailwatch.consensus.repair.Moves.Step;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.LocalNetworks;
+import io.tailwatch.transport.links.LocalNetworks;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;

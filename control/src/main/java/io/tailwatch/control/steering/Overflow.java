@@ -1,7 +1,7 @@
 package io.tailwatch.control.steering;
 
 import io.tailwatch.control.ClusterState;
-import io.tailwatch.log.TickClock;
+import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.paths.handoff.Census;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.transport.Drain;

@@ -8,7 +8,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.simulator.Traffic;
-import io.tailwatch.transport.Keys;
+import io.tailwatch.transport.tls.Keys;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;

@@ -1,10 +1,19 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.gateway.http.access.Access;
+import io.tailwatch.gateway.http.access.AuditLog;
+import io.tailwatch.gateway.http.connections.ConnectionLimit;
+import io.tailwatch.gateway.http.connections.Connections;
+import io.tailwatch.gateway.http.connections.HttpsCertificates;
+import io.tailwatch.gateway.http.connections.IdleConnections;
+import io.tailwatch.gateway.http.operator.LoadBoard;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.RequestMemory;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.runtime.Priority;
-import io.tailwatch.transport.KeyFiles;
-import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.ListenAddress;
+import io.tailwatch.transport.tls.KeyFiles;
+import io.tailwatch.transport.tls.Keys;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;

@@ -1,5 +1,8 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Numbers;
+import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.map.Bounds;
 import io.tailwatch.gateway.map.RegionGrid;
 import io.tailwatch.gateway.map.RoadTiles;

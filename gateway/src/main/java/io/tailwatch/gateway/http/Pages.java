@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.gateway.http.access.OtherOrigins;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.Router;
 import java.io.IOException;

@@ -1,9 +1,34 @@
 package io.tailwatch.gateway.http;
 
-import static io.tailwatch.gateway.http.Replies.json;
+import static io.tailwatch.gateway.http.request.Replies.json;
 
 import io.micrometer.core.instrument.Gauge;
-import io.tailwatch.gateway.http.Tokens.Right;
+import io.tailwatch.gateway.http.access.Access;
+import io.tailwatch.gateway.http.access.AuditLog;
+import io.tailwatch.gateway.http.access.LocalOnly;
+import io.tailwatch.gateway.http.access.OtherOrigins;
+import io.tailwatch.gateway.http.export.ExportRoutes;
+import io.tailwatch.gateway.http.export.LogRoutes;
+import io.tailwatch.gateway.http.operator.LoadBoard;
+import io.tailwatch.gateway.http.operator.OperatorRoutes;
+import io.tailwatch.gateway.http.operator.SwitchRoutes;
+import io.tailwatch.gateway.http.positions.PositionRoutes;
+import io.tailwatch.gateway.http.queries.ChangeOrder;
+import io.tailwatch.gateway.http.queries.QueryFileRoute;
+import io.tailwatch.gateway.http.queries.QueryListing;
+import io.tailwatch.gateway.http.queries.QueryRoutes;
+import io.tailwatch.gateway.http.request.Bodies;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.NamedQuery;
+import io.tailwatch.gateway.http.request.Ownership;
+import io.tailwatch.gateway.http.request.Parameters;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.gateway.http.request.Replies;
+import io.tailwatch.gateway.http.request.RequestMemory;
+import io.tailwatch.gateway.http.results.EventSources;
+import io.tailwatch.gateway.http.results.GrantedQuery;
+import io.tailwatch.gateway.http.results.StreamRoutes;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.transport.Drain;
 import io.vertx.core.Context;

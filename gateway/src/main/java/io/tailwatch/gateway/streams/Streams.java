@@ -3,7 +3,7 @@ package io.tailwatch.gateway.streams;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.streams.StreamMeters.Ending;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import io.tailwatch.region.results.ResultSource;

@@ -16,7 +16,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 
 /** A subscriber that reads only when the test asks. It exists once the response's headers have come. */
-final class EventStream implements AutoCloseable {
+public final class EventStream implements AutoCloseable {
     private final URI uri;
     private final HttpURLConnection connection;
     private final InputStream in;
@@ -36,12 +36,12 @@ final class EventStream implements AutoCloseable {
         }
     }
 
-    String header(String name) {
+    public String header(String name) {
         return connection.getHeaderField(name);
     }
 
     /** The next event, or null at the stream's end. */
-    FeedEvent next() throws IOException {
+    public FeedEvent next() throws IOException {
         if (connection.getContentType().equals(FeedCodec.MEDIA_TYPE)) {
             byte[] payload = frame();
             return payload.length == 0 ? next() : FeedCodec.decode(payload);
@@ -68,16 +68,16 @@ final class EventStream implements AutoCloseable {
     }
 
     /** The next event's tick and the status of each of its results, such as {@code "12 [EXACT, LATE]"}. */
-    String nextSummary() throws IOException {
+    public String nextSummary() throws IOException {
         FeedEvent event = next();
         return event.tick() + " " + event.results().stream().map(Result::status).toList();
     }
 
-    byte[] frame() throws IOException {
+    public byte[] frame() throws IOException {
         return in.readNBytes(FeedCodec.payloadLength(in.readNBytes(FeedCodec.LENGTH_BYTES)));
     }
 
-    String line() throws IOException {
+    public String line() throws IOException {
         ByteArrayOutputStream line = new ByteArrayOutputStream();
         for (int next = in.read(); next != '\n'; next = in.read()) {
             if (next < 0) {

@@ -2,7 +2,8 @@ package io.tailwatch.gateway.http;
 
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QuerySnapshot;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.gateway.http.request.NamedQuery;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.HashSet;
@@ -21,25 +22,25 @@ import java.util.stream.Stream;
 /** A query book in memory. The added versions of an id's queries count from 1. */
 public final class FakeBook implements QueryBook {
     /** Changes fail in this way, if it is set. */
-    volatile ChangeException.Kind failure;
+    public volatile ChangeException.Kind failure;
 
-    volatile CompletableFuture<Long> version = CompletableFuture.completedFuture(40L);
-    volatile OptionalLong versionBeforePause = OptionalLong.empty();
+    public volatile CompletableFuture<Long> version = CompletableFuture.completedFuture(40L);
+    public volatile OptionalLong versionBeforePause = OptionalLong.empty();
 
     /** The event loop stands still at each change until this is done. */
-    volatile CompletableFuture<Boolean> woken = CompletableFuture.completedFuture(true);
+    public volatile CompletableFuture<Boolean> woken = CompletableFuture.completedFuture(true);
 
     /** The version that each change named. */
-    final List<Long> namedVersions = new CopyOnWriteArrayList<>();
+    public final List<Long> namedVersions = new CopyOnWriteArrayList<>();
 
-    volatile long forgottenThrough = -1;
-    volatile Tenure tenure = Tenure.FOUNDER;
+    public volatile long forgottenThrough = -1;
+    public volatile Tenure tenure = Tenure.FOUNDER;
 
     /** Stands for the time that it takes to pass over a feed's ended queries. */
     public volatile Runnable onFeedLookup = () -> {};
 
     /** Added through another server, and unknown here until a sync. */
-    final List<Query> unsynced = new CopyOnWriteArrayList<>();
+    public final List<Query> unsynced = new CopyOnWriteArrayList<>();
 
     private final Map<Long, List<StandingQuery>> lives = new ConcurrentSkipListMap<>();
     private final Set<Long> deleted = new HashSet<>();
@@ -90,7 +91,7 @@ public final class FakeBook implements QueryBook {
         return added.stream().map(query -> find(query.id()).orElseThrow()).toList();
     }
 
-    synchronized StandingQuery endNow(long id) {
+    public synchronized StandingQuery endNow(long id) {
         StandingQuery old =
                 find(id).orElseThrow(() -> new ChangeException(ChangeException.Kind.NOT_FOUND, "no query " + id));
         StandingQuery ended = new StandingQuery(

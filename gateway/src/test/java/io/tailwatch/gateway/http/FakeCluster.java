@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import io.tailwatch.gateway.http.request.Admin;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.BadInputException;
@@ -33,38 +34,38 @@ import java.util.stream.Stream;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
-    volatile long noRoomFor = -1;
+    public volatile long noRoomFor = -1;
 
-    record Collect(long tick, int queries) {}
+    public record Collect(long tick, int queries) {}
 
     final Schedule schedule;
     public final FakeBook book;
-    final List<Collect> collects = new CopyOnWriteArrayList<>();
-    final List<Long> senders = new CopyOnWriteArrayList<>();
-    final List<Member> members = new CopyOnWriteArrayList<>();
-    final Map<Long, NavigableMap<Long, Long>> saved = new HashMap<>();
+    public final List<Collect> collects = new CopyOnWriteArrayList<>();
+    public final List<Long> senders = new CopyOnWriteArrayList<>();
+    public final List<Member> members = new CopyOnWriteArrayList<>();
+    public final Map<Long, NavigableMap<Long, Long>> saved = new HashMap<>();
     Executor loop = Runnable::run;
     public volatile boolean majority = true;
-    volatile int secondShardDropsSoonerBy;
-    volatile long secondShardIsAwayThrough = -1;
-    volatile boolean ready = true;
-    volatile boolean starting;
-    volatile long now;
+    public volatile int secondShardDropsSoonerBy;
+    public volatile long secondShardIsAwayThrough = -1;
+    public volatile boolean ready = true;
+    public volatile boolean starting;
+    public volatile long now;
     volatile boolean tls;
 
     /** A page takes the clock to run on from the status, but this one stands still. */
     volatile long statusAheadMillis = -5000;
 
     /** Saves wait for this. */
-    volatile CompletableFuture<Boolean> disk = CompletableFuture.completedFuture(true);
+    public volatile CompletableFuture<Boolean> disk = CompletableFuture.completedFuture(true);
 
-    volatile Answers answers = FakeCluster::usualResult;
+    public volatile Answers answers = FakeCluster::usualResult;
 
     private final Map<String, byte[]> announced = new ConcurrentHashMap<>();
     private final Map<Long, CompletableFuture<Boolean>> computed = new HashMap<>();
     private long computedThrough = -1;
 
-    interface Answers {
+    public interface Answers {
         Result answer(Query query, long tick);
     }
 
@@ -82,17 +83,17 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     /** Moves the wall clock to just after this tick's close, with its results computed. */
-    void publish(long tick) {
+    public void publish(long tick) {
         now = schedule.closeMillis(tick) + 20;
         book.fix(tick + 1);
         compute(tick);
     }
 
-    synchronized void pass(long millis) {
+    public synchronized void pass(long millis) {
         now += millis;
     }
 
-    void compute(long throughTick) {
+    public void compute(long throughTick) {
         List<CompletableFuture<Boolean>> due = new ArrayList<>();
         synchronized (this) {
             computedThrough = throughTick;
@@ -101,7 +102,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         due.forEach(future -> future.complete(true));
     }
 
-    List<Collect> collectsOf(long tick) {
+    public List<Collect> collectsOf(long tick) {
         return collects.stream().filter(collect -> collect.tick() == tick).toList();
     }
 

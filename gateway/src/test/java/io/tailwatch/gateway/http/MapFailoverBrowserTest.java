@@ -4,11 +4,12 @@ import static io.tailwatch.gateway.http.TestGateway.await;
 import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
-import io.tailwatch.transport.CertificateAuthority;
-import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.CertificateAuthority;
+import io.tailwatch.transport.tls.Keys;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;

@@ -4,7 +4,8 @@ import static io.tailwatch.gateway.http.TestGateway.await;
 import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.gateway.http.Tokens.Right;
+import io.tailwatch.gateway.http.tokens.Tokens;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;

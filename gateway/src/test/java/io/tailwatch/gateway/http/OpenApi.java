@@ -19,8 +19,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Holds the server's replies to its OpenAPI document. */
-final class OpenApi {
-    static final JsonNode DOCUMENT = load();
+public final class OpenApi {
+    public static final JsonNode DOCUMENT = load();
     private static final Map<JsonNode, Validator> VALIDATORS = new ConcurrentHashMap<>();
 
     private OpenApi() {}

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.TestGateway.Reply;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import java.io.IOException;

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.RequestMemory;
+import io.tailwatch.gateway.http.tokens.TokenSource;
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
@@ -17,9 +21,9 @@ import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.KeyFiles;
-import io.tailwatch.transport.Keys;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.KeyFiles;
+import io.tailwatch.transport.tls.Keys;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,49 +49,49 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A real gateway on loopback over a {@link FakeCluster}, and a client that checks every reply against the OpenAPI. */
-final class TestGateway implements AutoCloseable {
+public final class TestGateway implements AutoCloseable {
     /** Edge 17 runs 100 m north from (10, 20), and edge 3 runs 200 m east from its end. */
-    static final RoadIndex TWO_ROADS = RoadIndexes.build(new RoadGraph(
+    public static final RoadIndex TWO_ROADS = RoadIndexes.build(new RoadGraph(
             new RoadGraph.Nodes(new long[] {1, 2, 3}, new double[] {10, 10.001, 10.001}, new double[] {20, 20, 20.002}),
             new RoadGraph.Edges(new int[] {17, 3}, new int[] {0, 1}, new int[] {1, 2}, new int[] {1000, 2000})));
 
-    static final int MAX_CONNECTIONS = 200;
-    static final long MAX_REQUEST_BYTES = 128 << 20;
+    public static final int MAX_CONNECTIONS = 200;
+    public static final long MAX_REQUEST_BYTES = 128 << 20;
 
     volatile HttpHeaders lastHeaders;
 
-    record Reply(int status, String body) {
-        JsonNode json() {
+    public record Reply(int status, String body) {
+        public JsonNode json() {
             return Json.read(body.getBytes(StandardCharsets.UTF_8), JsonNode.class);
         }
 
-        void assertRefused(int expectedStatus, String cause) {
+        public void assertRefused(int expectedStatus, String cause) {
             assertThat(status).as(body).isEqualTo(expectedStatus);
             assertThat(json().get("error").asText()).contains(cause);
         }
 
         /** Single quotes stand for double ones. */
-        void assertJson(String expected) {
+        public void assertJson(String expected) {
             assertThat(body).isEqualTo(expected.replace('\'', '"'));
             assertThat(status).isEqualTo(200);
         }
     }
 
-    final FakeCluster cluster;
-    final GatewayParts parts;
+    public final FakeCluster cluster;
+    public final GatewayParts parts;
     final Vertx vertx = Vertx.vertx();
-    final HttpClient client;
-    volatile Tokens tokens;
-    volatile String tokensOutage;
+    public final HttpClient client;
+    public volatile Tokens tokens;
+    public volatile String tokensOutage;
     private final Path scratch = newFolder();
     private final Gateway gateway;
     private final Platform platform = new ThreadPlatform(2);
 
-    TestGateway(Schedule schedule) {
+    public TestGateway(Schedule schedule) {
         this(schedule, TWO_ROADS, null, null, HttpClient.newBuilder());
     }
 
-    TestGateway(Schedule schedule, RoadIndex roads, Keys keys, Tokens tokens, HttpClient.Builder clientBuilder) {
+    public TestGateway(Schedule schedule, RoadIndex roads, Keys keys, Tokens tokens, HttpClient.Builder clientBuilder) {
         this.tokens = tokens;
         cluster = new FakeCluster(schedule);
         parts = parts(new Member(0, "127.0.0.1", freePort(), 1), cluster, roads, keys, tokens);
@@ -97,7 +101,7 @@ final class TestGateway implements AutoCloseable {
         client = clientBuilder.build();
     }
 
-    GatewayParts parts(Member self, FakeCluster cluster, RoadIndex roads, Keys keys, Tokens tokens) {
+    public GatewayParts parts(Member self, FakeCluster cluster, RoadIndex roads, Keys keys, Tokens tokens) {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Loop loop = platform.newLoop("streams");
         cluster.loop = loop;
@@ -133,22 +137,22 @@ final class TestGateway implements AutoCloseable {
                 "fingerprint");
     }
 
-    URI uri(String target) {
+    public URI uri(String target) {
         return URI.create((parts.keys() == null ? "http" : "https") + "://127.0.0.1:"
                 + parts.self().httpPort() + target);
     }
 
-    Reply get(String target, String... headers) {
+    public Reply get(String target, String... headers) {
         return send("GET", target, "", headers);
     }
 
     /** Single quotes in the body stand for double ones. */
-    Reply send(String method, String target, String body, String... headers) {
+    public Reply send(String method, String target, String body, String... headers) {
         return sendAsync(method, target, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8), headers)
                 .join();
     }
 
-    CompletableFuture<Reply> sendAsync(String method, String target, byte[] body, String... headers) {
+    public CompletableFuture<Reply> sendAsync(String method, String target, byte[] body, String... headers) {
         HttpRequest.Builder request = HttpRequest.newBuilder(uri(target))
                 .timeout(Duration.ofSeconds(60))
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
@@ -164,12 +168,12 @@ final class TestGateway implements AutoCloseable {
                 });
     }
 
-    EventStream stream(String target, String... headers) {
+    public EventStream stream(String target, String... headers) {
         return new EventStream(uri(target), headers);
     }
 
     /** A connection on which this has been sent, and which takes next to nothing until it is read. */
-    Socket sendRaw(String requestLine, byte[] body, int copies, String... headers) throws IOException {
+    public Socket sendRaw(String requestLine, byte[] body, int copies, String... headers) throws IOException {
         Socket socket = new Socket();
         socket.setReceiveBufferSize(8192);
         socket.setSoTimeout(30_000);
@@ -191,12 +195,12 @@ final class TestGateway implements AutoCloseable {
         return socket;
     }
 
-    double gauge(String name) {
+    public double gauge(String name) {
         return parts.registry().get(name).gauge().value();
     }
 
     /** The secret of the first token that has all of these rights. */
-    static String secretFor(Tokens tokens, Tokens.Right... rights) {
+    public static String secretFor(Tokens tokens, Tokens.Right... rights) {
         return tokens.tokens().stream()
                 .filter(token -> token.rights().containsAll(List.of(rights)))
                 .findFirst()
@@ -204,7 +208,7 @@ final class TestGateway implements AutoCloseable {
                 .secret();
     }
 
-    static void await(String what, BooleanSupplier condition) {
+    public static void await(String what, BooleanSupplier condition) {
         long giveUp = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
         while (!condition.getAsBoolean()) {
             assertThat(System.nanoTime() - giveUp).as("waiting until " + what).isNegative();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.gateway.http.FakeCluster;
 import io.tailwatch.gateway.streams.SteppedGateway.Client;
-import io.tailwatch.log.ScratchFiles;
+import io.tailwatch.log.replica.ScratchFiles;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.map.RegionView;

@@ -1,6 +1,6 @@
 package io.tailwatch.region.results;
 
-import io.tailwatch.log.ScratchFiles;
+import io.tailwatch.log.replica.ScratchFiles;
 import io.tailwatch.paths.store.Scratch;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;

@@ -1,9 +1,9 @@
 package io.tailwatch.region.tick;
 
 import io.tailwatch.control.ControlView;
-import io.tailwatch.log.Lease;
 import io.tailwatch.log.PositionLog;
-import io.tailwatch.log.TickClock;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.Measure;
 import io.tailwatch.paths.Window;
 import io.tailwatch.region.results.ResultStore;

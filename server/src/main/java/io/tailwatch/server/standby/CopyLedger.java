@@ -1,7 +1,7 @@
 package io.tailwatch.server.standby;
 
 import io.tailwatch.control.Command;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.server.standby.ShardCopier.Progress;
 import java.util.HashMap;
 import java.util.Map;

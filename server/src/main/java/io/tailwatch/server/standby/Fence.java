@@ -1,7 +1,7 @@
 package io.tailwatch.server.standby;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.runtime.Loop;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import io.tailwatch.control.Command;
 import io.tailwatch.control.QueryCopy;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.runtime.Loop;

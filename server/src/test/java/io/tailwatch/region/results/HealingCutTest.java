@@ -10,7 +10,7 @@ import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Peers;
-import io.tailwatch.transport.SteppedNetwork;
+import io.tailwatch.transport.detector.SteppedNetwork;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;

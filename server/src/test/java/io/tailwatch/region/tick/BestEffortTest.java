@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.Command;
-import io.tailwatch.log.Lease;
+import io.tailwatch.log.lease.Lease;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;

@@ -2,6 +2,11 @@ package io.tailwatch.gateway.http;
 
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.gateway.http.positions.PositionRoutes;
+import io.tailwatch.gateway.http.queries.QueryJson;
+import io.tailwatch.gateway.http.request.NamedQuery;
+import io.tailwatch.gateway.http.request.Ownership;
+import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.streams.Format;
 import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;

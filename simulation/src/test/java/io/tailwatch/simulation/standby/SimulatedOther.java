@@ -3,7 +3,7 @@ package io.tailwatch.simulation.standby;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.log.PositionLog;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.ShardTick.Mark;

@@ -1,6 +1,6 @@
 package io.tailwatch.tools.archive;
 
-import io.tailwatch.log.Lease;
+import io.tailwatch.log.lease.Lease;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;

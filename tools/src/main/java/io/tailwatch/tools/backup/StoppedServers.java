@@ -8,7 +8,7 @@ import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;
 import io.tailwatch.control.QuerySnapshot;
 import io.tailwatch.control.StoppedControl;
-import io.tailwatch.log.Tenure;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import java.io.ByteArrayInputStream;

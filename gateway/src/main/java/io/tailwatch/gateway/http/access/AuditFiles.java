@@ -1,0 +1,168 @@
+package io.tailwatch.gateway.http.access;
+
+import io.tailwatch.runtime.disk.DurableFiles;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One kind of the audit log's files. Each writer, which is usually a token, has files of its own, named for it and for
+ * when they began. They are deleted by age, and beyond the writer's own room. So a writer loses no line to another.
+ * One thread's.
+ */
+final class AuditFiles {
+    /** No line is kept for longer. They name riders. */
+    static final Duration KEPT = Duration.ofDays(30);
+
+    /** The log shares its disk with the positions, so a writer has room for this many full files, and those being written. */
+    static final int FULL_FILES = 32;
+
+    /** A file takes lines for this long, and old ones are looked for as often. */
+    private static final Duration PERIOD = Duration.ofHours(1);
+
+    private static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
+
+    private static final int MAX_WRITER_CHARS = 60;
+
+    private static final class OpenFile {
+        final Path path;
+        final OutputStream out;
+        long bytes;
+
+        OpenFile(Path path) throws IOException {
+            this.path = path;
+            out = new BufferedOutputStream(
+                    Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND), 64 << 10);
+        }
+    }
+
+    private record ClosedFile(Path path, String writer, String began, long bytes) {}
+
+    private final Path folder;
+    private final String suffix;
+    private final long fileBytes;
+
+    /** Earlier releases' files name no writer. */
+    private final Pattern name;
+
+    private final Map<String, OpenFile> open = new HashMap<>();
+    private Instant periodBegan = Instant.EPOCH;
+
+    AuditFiles(Path folder, String suffix, long fileBytes) {
+        this.folder = folder;
+        this.suffix = suffix;
+        this.fileBytes = fileBytes;
+        name = Pattern.compile("(.*)(\\d{8}T\\d{6}\\.\\d{3}Z)" + Pattern.quote(suffix));
+    }
+
+    void append(String writer, Instant now, byte[] line) throws IOException {
+        endPeriodIfOver(now);
+        OpenFile file = open.get(writer);
+        if (file == null) {
+            DurableFiles.createFolder(folder);
+            file = new OpenFile(folder.resolve(asFileName(writer) + "." + TIME.format(now) + suffix));
+            open.put(writer, file);
+        }
+        file.bytes += line.length + 1;
+        file.out.write(line);
+        file.out.write('\n');
+        if (file.bytes >= fileBytes) {
+            open.remove(writer);
+            try {
+                file.out.close();
+            } finally {
+                deleteOld(now);
+            }
+        }
+    }
+
+    /** A token's name may be any text. One that has to be changed gets a hash, to keep it apart from others. */
+    private static String asFileName(String writer) {
+        String plain = writer.substring(0, Math.min(writer.length(), MAX_WRITER_CHARS))
+                .replaceAll("^[.-]|[^A-Za-z0-9_.+-]", "_");
+        return plain.equals(writer) && !plain.isEmpty() ? plain : plain + "~" + Integer.toHexString(writer.hashCode());
+    }
+
+    void flush(Instant now) throws IOException {
+        endPeriodIfOver(now);
+        for (OpenFile file : open.values()) {
+            file.out.flush();
+        }
+    }
+
+    /** Closes every file, even if one fails. */
+    void close() throws IOException {
+        IOException failure = null;
+        for (OpenFile file : open.values()) {
+            try {
+                file.out.close();
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        open.clear();
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    private void endPeriodIfOver(Instant now) throws IOException {
+        if (Duration.between(periodBegan, now).abs().compareTo(PERIOD) < 0) {
+            return;
+        }
+        periodBegan = now;
+        try {
+            close();
+        } finally {
+            deleteOld(now);
+        }
+    }
+
+    private void deleteOld(Instant now) throws IOException {
+        String oldestKept = TIME.format(now.minus(KEPT).plus(PERIOD));
+        Map<String, Long> taken = new HashMap<>();
+        for (ClosedFile file : closedFiles().reversed()) {
+            if (file.began.compareTo(oldestKept) < 0
+                    || taken.merge(file.writer, file.bytes, Long::sum) > FULL_FILES * fileBytes) {
+                Files.delete(file.path);
+            }
+        }
+    }
+
+    /** Oldest first. */
+    private List<ClosedFile> closedFiles() throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        Set<Path> inUse = open.values().stream().map(file -> file.path).collect(Collectors.toSet());
+        List<ClosedFile> closed = new ArrayList<>();
+        try (Stream<Path> paths = Files.list(folder)) {
+            for (Path path : paths.toList()) {
+                Matcher parts = name.matcher(String.valueOf(path.getFileName()));
+                if (parts.matches() && !inUse.contains(path)) {
+                    closed.add(new ClosedFile(path, parts.group(1), parts.group(2), Files.size(path)));
+                }
+            }
+        }
+        closed.sort(Comparator.comparing(ClosedFile::began));
+        return closed;
+    }
+}

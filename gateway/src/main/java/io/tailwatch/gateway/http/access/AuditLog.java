@@ -1,0 +1,229 @@
+package io.tailwatch.gateway.http.access;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.micrometer.core.instrument.Counter;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.gateway.http.request.Replies;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.transport.Failures;
+import io.vertx.core.Handler;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records who changed or read what through this gateway. A slow or full disk costs lines, and never a request. */
+public final class AuditLog {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
+    private static final int FORMAT = 1;
+    private static final String CONCERNS = "audit";
+    private static final Duration FLUSH = Duration.ofSeconds(1);
+
+    /** For each token. A line counts once, and again for each query that it lists. */
+    private static final long MAX_WAITING = 100_000;
+
+    /** Phones are too many for a share each. One's lines beyond so many in an hour share theirs with others like it. */
+    static final int QUIET_PHONE_LINES = 100;
+
+    /** Phones are counted by a hash of their query, in a fixed megabyte. */
+    private static final int PHONE_COUNTERS = 1 << 18;
+
+    record Concern(long query, long rider, String feed) {}
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Line(
+            int format,
+            String time,
+            @Nullable String token,
+            @Nullable String tokenForQuery,
+            String address,
+            String request,
+            Map<String, String> parameters,
+            @Nullable Integer status,
+            List<Concern> queries,
+            @Nullable Conflicts conflicts) {
+        Line with(Conflicts more) {
+            return new Line(
+                    format,
+                    time,
+                    token,
+                    tokenForQuery,
+                    address,
+                    request,
+                    parameters,
+                    status,
+                    queries,
+                    conflicts == null ? more : conflicts.plus(more));
+        }
+    }
+
+    /** Each has room of its own, on disk and in the queue, so that a flood of one kind pushes out no other. */
+    private record Series(AuditFiles files, Map<String, AtomicLong> waitingByWriter) {
+        Series(Path folder, String suffix, long fileBytes) {
+            this(new AuditFiles(folder, suffix, fileBytes), new ConcurrentHashMap<>());
+        }
+    }
+
+    private final GatewayParts parts;
+    private final Series done;
+    private final Series byPhones;
+    private final Series refused;
+    private final Loop loop;
+    private final Counter lost;
+    private final Map<String, Line> conflictsByWriter = new ConcurrentHashMap<>();
+    private volatile AtomicIntegerArray phoneLines = new AtomicIntegerArray(PHONE_COUNTERS);
+    private boolean failing;
+
+    public AuditLog(GatewayParts parts) {
+        this.parts = parts;
+        done = new Series(parts.auditFolder(), ".jsonl", 32 << 20);
+        byPhones = new Series(parts.auditFolder(), ".phones.jsonl", 4 << 20);
+        refused = new Series(parts.auditFolder(), ".refused.jsonl", 1 << 20);
+        lost = Counter.builder("tailwatch.audit.failures")
+                .description("Times that the audit log could not be written, each of which may have lost lines")
+                .register(parts.registry());
+        // It waits for the disk, so it shares its loop with nothing.
+        loop = parts.platform().newDiskLoop("audit");
+        loop.every(Duration.ofHours(1), () -> phoneLines = new AtomicIntegerArray(PHONE_COUNTERS));
+        loop.every(
+                FLUSH, () -> flush(files -> files.flush(parts.platform().wall().instant())));
+    }
+
+    /** Names the riders that a request is about, for its line. */
+    public static void concerns(RoutingContext request, List<Query> queries) {
+        request.put(CONCERNS, queries);
+    }
+
+    /** Records the outcome, even if the client has left by then. */
+    public Replies.Endpoint of(Replies.Endpoint endpoint) {
+        return request -> endpoint.answer(request)
+                .whenComplete((_, failure) -> note(
+                        request,
+                        failure == null
+                                ? 200
+                                : Refusal.of(Failures.cause(failure)).status()));
+    }
+
+    /** For a stream, which may never end: records its refusal or its start. */
+    public Handler<RoutingContext> ofStream(Handler<RoutingContext> handler) {
+        return request -> {
+            var _ = AuditedRequest.methodAndPath(request);
+            request.addHeadersEndHandler(_ -> {
+                // An EventSource gets 200 for a refusal too.
+                int status = request.failure() == null
+                        ? request.response().getStatusCode()
+                        : Refusal.of(Failures.cause(request.failure())).status();
+                note(request, status == 200 ? null : status);
+            });
+            handler.handle(request);
+        };
+    }
+
+    void note(RoutingContext request, @Nullable Integer status) {
+        boolean didNothing = status != null && status >= 400 && status != 500 && status != 504;
+        Line line = lineOf(request, status, didNothing ? List.of() : request.get(CONCERNS, List.of()));
+        enqueue(didNothing ? refused : line.tokenForQuery() == null ? done : byPhones, line);
+    }
+
+    /** Honest senders have conflicts too, so a token's make one line a second. */
+    public void note(RoutingContext request, Conflicts conflicts) {
+        Line line = lineOf(request, 200, List.of()).with(conflicts);
+        conflictsByWriter.merge(writerOf(line), line, (first, _) -> first.with(conflicts));
+    }
+
+    private void flush(Step step) {
+        for (String writer : List.copyOf(conflictsByWriter.keySet())) {
+            Line line = Objects.requireNonNull(conflictsByWriter.remove(writer));
+            attempt(done, files -> files.append(writer, parts.platform().wall().instant(), Json.write(line)));
+        }
+        onAll(step);
+    }
+
+    private Line lineOf(RoutingContext request, @Nullable Integer status, List<Query> queries) {
+        Access.Caller caller = Access.callerOf(request);
+        QueryTokens.Grant grant = Access.grantOf(request);
+        return new Line(
+                FORMAT,
+                parts.platform().wall().instant().toString(),
+                caller == null ? null : caller.token().name(),
+                grant == null ? null : grant.query(),
+                String.valueOf(request.request().remoteAddress()),
+                AuditedRequest.methodAndPath(request),
+                AuditedRequest.parameters(request),
+                status,
+                queries.stream()
+                        .map(query -> new Concern(query.id(), query.rider(), query.feed()))
+                        .toList(),
+                null);
+    }
+
+    /** Whose share of the log the line comes out of. */
+    private String writerOf(Line line) {
+        String token = Objects.requireNonNullElse(line.token(), "anonymous");
+        String query = line.tokenForQuery();
+        if (query == null) {
+            return token;
+        }
+        int lines = phoneLines.getAndUpdate(
+                Math.floorMod(query.hashCode(), PHONE_COUNTERS), count -> Math.min(count + 1, QUIET_PHONE_LINES));
+        return token + (lines < QUIET_PHONE_LINES ? "+phone" : "+busy-phone");
+    }
+
+    private void enqueue(Series series, Line line) {
+        String writer = writerOf(line);
+        Instant now = parts.platform().wall().instant();
+        AtomicLong waiting = series.waitingByWriter().computeIfAbsent(writer, _ -> new AtomicLong());
+        int weight = 1 + line.queries().size();
+        if (waiting.addAndGet(weight) > MAX_WAITING) {
+            waiting.addAndGet(-weight);
+            lost.increment();
+            return;
+        }
+        loop.execute(() -> {
+            waiting.addAndGet(-weight);
+            attempt(series, files -> files.append(writer, now, Json.write(line)));
+        });
+    }
+
+    /** Completes once the lines so far are in their file. */
+    public CompletableFuture<Void> close() {
+        return CompletableFuture.runAsync(() -> flush(AuditFiles::close), loop);
+    }
+
+    private interface Step {
+        void run(AuditFiles files) throws IOException;
+    }
+
+    private void onAll(Step step) {
+        List.of(done, byPhones, refused).forEach(series -> attempt(series, step));
+    }
+
+    private void attempt(Series series, Step step) {
+        try {
+            step.run(series.files());
+        } catch (IOException e) {
+            lost.increment();
+            if (!failing) {
+                LOG.warn(
+                        "Cannot write the audit log in {}: {}. Further failures are only counted.",
+                        parts.auditFolder(),
+                        e.toString());
+            }
+            failing = true;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.tailwatch.gateway.http.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.streams.Streams;
+import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.Liveness;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Every server's recent load, so that any one server's status shows the whole cluster. Each gateway posts its own
+ * with the heartbeats, which costs no further connection or request.
+ */
+public final class LoadBoard {
+    public static final long POST_MILLIS = 1000;
+
+    private static final String SUBJECT = "load";
+    private static final int CPU_TICKS = 10;
+    private static final int RESULT_POSTS = 60;
+
+    /**
+     * One server's load.
+     *
+     * @param matchCpuMs its mean a tick, over its last ten ticks
+     * @param cores the whole process's CPU time over the length of those ticks
+     * @param onTime results that it wrote to subscribers in the last minute, exact or with no path
+     */
+    record Load(int server, double matchCpuMs, double cores, long onTime, long stale) {}
+
+    private record Totals(long onTime, long stale) {}
+
+    private final GatewayParts parts;
+    private final ArrayDeque<Totals> history = new ArrayDeque<>(List.of(new Totals(0, 0)));
+
+    public LoadBoard(GatewayParts parts) {
+        this.parts = parts;
+    }
+
+    public synchronized void post() {
+        Streams streams = parts.streams();
+        Totals now = new Totals(
+                streams.delivered(Status.EXACT) + streams.delivered(Status.NO_PATH),
+                streams.delivered(Status.LATE) + streams.delivered(Status.INCOMPLETE));
+        history.add(now);
+        Totals before = history.size() > RESULT_POSTS ? history.removeFirst() : history.getFirst();
+        JsonNode status = Json.MAPPER.valueToTree(parts.status().get());
+        JsonNode ticks = status.path("ticks");
+        Load load = new Load(
+                parts.self().id(),
+                recentMean(ticks, "match_cpu_ms"),
+                recentMean(ticks, "process_cpu_ms") / parts.config().schedule().tickMillis(),
+                now.onTime - before.onTime,
+                now.stale - before.stale);
+        parts.liveness().mention(SUBJECT, Json.write(load));
+    }
+
+    /** The loads of the servers that are up. */
+    List<Load> read() {
+        Liveness liveness = parts.liveness();
+        return liveness.members().stream()
+                .filter(member -> liveness.isUp(member.id())
+                        || member.id() == parts.self().id())
+                .flatMap(member -> liveness.announced(member.id(), SUBJECT).stream())
+                .map(json -> Json.read(json, Load.class))
+                .toList();
+    }
+
+    private static double recentMean(JsonNode ticks, String field) {
+        double mean = ticks.valueStream()
+                .skip(Math.max(0, ticks.size() - CPU_TICKS))
+                .mapToDouble(tick -> tick.path(field).asDouble())
+                .average()
+                .orElse(0);
+        return Math.round(mean * 10) / 10.0;
+    }
+}

@@ -1,0 +1,93 @@
+package io.tailwatch.gateway.http.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.gateway.http.queries.QueryJson;
+import io.tailwatch.gateway.http.request.Bodies;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Numbers;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.wire.Switch;
+import io.vertx.ext.web.RoutingContext;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an operator's order to a standby, and a standby's claim to the cluster that it follows. */
+public final class SwitchRoutes {
+    private static final int MAX_BYTES = 512 << 10;
+    private static final int MAX_ID_CHARS = 128;
+
+    /** They go into every view of the control state, and the servers name the rest. */
+    private static final int URLS_KEPT = 16;
+
+    private final GatewayParts parts;
+    private final Bodies bodies;
+
+    public SwitchRoutes(GatewayParts parts, Bodies bodies) {
+        this.parts = parts;
+        this.bodies = bodies;
+    }
+
+    public CompletableFuture<?> order(RoutingContext request) {
+        return bodies.read(request, MAX_BYTES, (json, _) -> {
+            Refusal.requireMajority(parts.liveness());
+            JsonNode body = QueryJson.tree(json);
+            return parts.admin()
+                    .advance(new Switch.Order(id(body, "cluster"), flag(body, "force"), flag(body, "only_follow")));
+        });
+    }
+
+    public CompletableFuture<?> claim(RoutingContext request) {
+        return bodies.read(request, MAX_BYTES, (json, _) -> {
+            Refusal.requireMajority(parts.liveness());
+            JsonNode body = QueryJson.tree(json);
+            List<String> urls = body.path("urls")
+                    .valueStream()
+                    .limit(URLS_KEPT)
+                    .map(SwitchRoutes::url)
+                    .toList();
+            if (urls.isEmpty()) {
+                throw new Refusal(400, "urls must list the successor's servers");
+            }
+            return parts.admin()
+                    .answer(new Switch.Claim(
+                            id(body, "cluster"),
+                            id(body, "successor"),
+                            urls,
+                            tick(body, "confirms"),
+                            tick(body, "forced")))
+                    .thenApply(Switch.Limit::new);
+        });
+    }
+
+    private static String id(JsonNode body, String field) {
+        JsonNode id = body.path(field);
+        if (!id.isTextual() || id.textValue().isEmpty() || id.textValue().length() > MAX_ID_CHARS) {
+            throw new Refusal(400, field + " must be a cluster's id");
+        }
+        return id.textValue();
+    }
+
+    private static @Nullable Long tick(JsonNode body, String field) {
+        return body.hasNonNull(field) ? Numbers.tick(field, Numbers.text(body.path(field))) : null;
+    }
+
+    private static boolean flag(JsonNode body, String field) {
+        return body.hasNonNull(field) && Numbers.flag(field, body.path(field).asText());
+    }
+
+    private static String url(JsonNode text) {
+        try {
+            URI url = new URI(text.asText());
+            if (url.getHost() != null && Set.of("http", "https").contains(String.valueOf(url.getScheme()))) {
+                return url.toString();
+            }
+        } catch (URISyntaxException _) {
+            // Refused below.
+        }
+        throw new Refusal(400, "urls must be like https://alpha:7400");
+    }
+}

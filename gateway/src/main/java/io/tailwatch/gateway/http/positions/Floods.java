@@ -1,0 +1,186 @@
+package io.tailwatch.gateway.http.positions;
+
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
+import io.tailwatch.gateway.http.access.Access;
+import io.tailwatch.gateway.http.connections.Connections;
+import io.tailwatch.gateway.http.request.Bodies;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.vertx.core.Context;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a sender away before its body is read, once most of what it sends is refused through its own fault. Each sender
+ * has a debt in bytes, which its refused positions raise, and its saved ones and time pay off. So a flood is still read
+ * at a trickle, and is served again as soon as it mends. Thread-safe. See journal/one-senders-flood.md.
+ */
+final class Floods {
+    static final long MOST_DEBT_BYTES = 4 << 20;
+    static final long BYTES_FORGIVEN_A_SECOND = 256 << 10;
+
+    /** A fleet that has outgrown the cluster threefold still has its known vehicles saved. */
+    private static final int CREDIT = 2;
+
+    /** Once a stranger has sent this much, the rest waits unread for its first outcome. */
+    static final int TRIAL_BYTES = 1 << 20;
+
+    private static final int LONGEST_TRIAL_MILLIS = 1000;
+    private static final int MOST_SENDERS = 4096;
+    private static final int UNSTATED_BYTES = 64 << 10;
+    private static final AttributeKey<Standing> STANDING = AttributeKey.valueOf("standing");
+
+    /** How a connection's latest positions fared. */
+    private enum Standing {
+        NEW,
+        SAVING,
+        WASTING
+    }
+
+    /** Senders may share a token or have none, so anything else that tells them apart before the body counts too. */
+    private record Sender(Program program, int sizeClass, Standing standing) {}
+
+    private record Program(@Nullable String token, int machineAndAgent) {}
+
+    private static final class Debt {
+        double bytes;
+        long atNanos;
+        long bytesInFlight;
+        final CompletableFuture<Boolean> firstOutcome = new CompletableFuture<>();
+
+        boolean owesMuch() {
+            return bytes > MOST_DEBT_BYTES / 8.0;
+        }
+    }
+
+    private final LongSupplier nanos;
+
+    /** The longest unheard first. */
+    private final SequencedMap<Sender, Debt> debts = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final Strangers strangers;
+
+    Floods(LongSupplier nanos) {
+        this.nanos = nanos;
+        strangers = new Strangers(nanos.getAsLong());
+    }
+
+    static Refusal refusal() {
+        return new Refusal(
+                429,
+                "this body was not read, since most of this sender's latest positions were refused: too many new"
+                        + " vehicles, repeats, conflicts or invalid ones");
+    }
+
+    /** Gives null if the request is to be refused. It completes on the request's event loop, nearly always at once. */
+    CompletableFuture<@Nullable Pass> admit(RoutingContext context) {
+        HttpServerRequest request = context.request();
+        Access.Caller caller = Access.callerOf(context);
+        String length = request.getHeader("Content-Length");
+        long bytes = length == null ? UNSTATED_BYTES : Math.min(Long.parseLong(length), Integer.MAX_VALUE);
+        Attribute<Standing> standing =
+                Connections.channelOf(request.connection()).attr(STANDING);
+        var program = new Program(
+                caller == null ? null : caller.token().name(),
+                Objects.hash(
+                        request.remoteAddress().hostAddress(),
+                        request.getHeader("X-Forwarded-For"),
+                        request.getHeader("User-Agent")));
+        var sender = new Sender(
+                program,
+                length == null ? -1 : Long.numberOfLeadingZeros(bytes) / 2,
+                Objects.requireNonNullElse(standing.get(), Standing.NEW));
+        CompletableFuture<Boolean> firstOutcome;
+        synchronized (this) {
+            boolean stranger = strangers.includes(program, bytes, nanos.getAsLong());
+            Debt debt = debtOf(sender);
+            if (!stranger || debt.firstOutcome.isDone() || debt.bytesInFlight < TRIAL_BYTES) {
+                return CompletableFuture.completedFuture(pass(debt, standing, bytes, stranger));
+            }
+            firstOutcome = debt.firstOutcome;
+        }
+        request.pause();
+        Context eventLoop = context.vertx().getOrCreateContext();
+        return firstOutcome
+                .completeOnTimeout(false, LONGEST_TRIAL_MILLIS, TimeUnit.MILLISECONDS)
+                .<@Nullable Pass>thenApplyAsync(
+                        _ -> {
+                            if (context.response().closed()) {
+                                throw Bodies.cutOff();
+                            }
+                            return pass(debtOf(sender), standing, bytes, true);
+                        },
+                        task -> eventLoop.runOnContext(_ -> task.run()));
+    }
+
+    private synchronized @Nullable Pass pass(Debt debt, Attribute<Standing> standing, long bytes, boolean stranger) {
+        // What such a sender has under way is taken to be wasted too.
+        if (debt.owesMuch() && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
+            return null;
+        }
+        debt.bytesInFlight += bytes;
+        return new Pass(debt, standing, bytes, stranger);
+    }
+
+    private synchronized Debt debtOf(Sender sender) {
+        long now = nanos.getAsLong();
+        Debt debt = debts.computeIfAbsent(sender, _ -> new Debt());
+        debt.bytes = Math.max(0, debt.bytes - (double) Math.max(0, now - debt.atNanos) / 1e9 * BYTES_FORGIVEN_A_SECOND);
+        debt.atNanos = now;
+        if (debts.size() > MOST_SENDERS) {
+            debts.pollFirstEntry();
+        }
+        return debt;
+    }
+
+    /** One request that was let in. */
+    final class Pass {
+        private final Debt debt;
+        private final Attribute<Standing> standing;
+        private final long statedBytes;
+        private final boolean suspect;
+        private volatile int bytes;
+
+        private Pass(Debt debt, Attribute<Standing> standing, long statedBytes, boolean stranger) {
+            this.debt = debt;
+            this.standing = standing;
+            this.statedBytes = statedBytes;
+            suspect = stranger || standing.get() == Standing.WASTING || debt.owesMuch();
+        }
+
+        boolean isSuspect() {
+            return suspect;
+        }
+
+        void unpackedTo(int size) {
+            bytes = size;
+        }
+
+        /** Takes the shares of its positions that were saved, and that were refused through their sender's fault. */
+        void settle(double saved, double wasted) {
+            double owed = bytes * (wasted - CREDIT * saved);
+            if (owed != 0) {
+                standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
+            }
+            synchronized (Floods.this) {
+                // Past the limit it owes for one request, so that it is soon seen to have mended.
+                debt.bytes = Math.clamp(debt.bytes + owed, 0, MOST_DEBT_BYTES + Math.min(bytes, MOST_DEBT_BYTES / 4.0));
+            }
+            debt.firstOutcome.complete(true);
+        }
+
+        void end() {
+            synchronized (Floods.this) {
+                debt.bytesInFlight -= statedBytes;
+            }
+            debt.firstOutcome.complete(true);
+        }
+    }
+}

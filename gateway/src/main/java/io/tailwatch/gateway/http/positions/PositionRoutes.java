@@ -1,0 +1,366 @@
+package io.tailwatch.gateway.http.positions;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.gateway.http.access.Access;
+import io.tailwatch.gateway.http.access.AuditLog;
+import io.tailwatch.gateway.http.access.Conflicts;
+import io.tailwatch.gateway.http.request.Bodies;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Numbers;
+import io.tailwatch.gateway.http.request.Ownership;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.gateway.http.request.RequestMemory;
+import io.tailwatch.gateway.http.tokens.Tokens;
+import io.tailwatch.log.Overload;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.PositionBatchCodec;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.Snapper;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Failures;
+import io.vertx.ext.web.RoutingContext;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Saves positions and shows a vehicle's saved path. */
+public final class PositionRoutes {
+    private static final int MAX_TICKS_AHEAD = 2;
+    private static final int MAX_JSON_BYTES = 32 << 20;
+    private static final int MAX_BINARY_BYTES =
+            PositionBatchCodec.HEADER_BYTES + PositionBatch.MAX_SIZE * PositionBatchCodec.RECORD_BYTES;
+
+    // Below these sizes a body takes well under a millisecond, and is handled on its event loop.
+    private static final int SMALL_JSON_BYTES = 4 << 10;
+    private static final int SMALL_BINARY_BYTES = 64 << 10;
+    private static final int SMALL_REPLY_POSITIONS = 4096;
+
+    /** An invalid position's detail, and its place in the reply. It may have been two bytes of the body. */
+    private static final int INVALID_BYTES = 300;
+
+    private static final int REJECTION_CHARS = 40;
+    private static final Set<Tokens.Right> READ_PLACES = Set.of(Tokens.Right.VEHICLES, Tokens.Right.EXPORT);
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record SavedPosition(
+            long tick,
+            int edge,
+            double offsetM,
+            @Nullable Double lat,
+            @Nullable Double lon) {}
+
+    private final GatewayParts parts;
+    private final Bodies bodies;
+    private final Ownership ownership;
+    private final AuditLog audit;
+    private final Floods floods;
+    private final Counter withheld;
+    private final CompletableFuture<Snapper> snapper;
+    private final Counter[] byOutcome = new Counter[Outcome.values().length];
+    private final Timer acknowledgement;
+    private final ArrivalDelays delays = new ArrivalDelays();
+    private final Map<String, Long> senderByName = new ConcurrentHashMap<>();
+
+    public PositionRoutes(GatewayParts parts, Bodies bodies, AuditLog audit) {
+        this.audit = audit;
+        withheld = Counter.builder("tailwatch.withheld.outcomes")
+                .description("Positions left without their outcome, since their vehicle has had too many conflicts")
+                .register(parts.registry());
+        this.parts = parts;
+        this.bodies = bodies;
+        floods = new Floods(parts.platform()::nanos);
+        ownership = new Ownership(parts);
+        // It takes half a second for a city, which a start need not wait for.
+        snapper = CompletableFuture.supplyAsync(
+                () -> new Snapper(parts.roads().graph()), parts.platform().workers(Priority.BACKGROUND));
+        for (Outcome outcome : Outcome.values()) {
+            byOutcome[outcome.code()] = Counter.builder("tailwatch.positions")
+                    .description("Positions that this gateway answered for")
+                    .tag("outcome", outcome.reason())
+                    .register(parts.registry());
+        }
+        parts.registry().getPrometheusRegistry().register(delays);
+        acknowledgement = Timer.builder("tailwatch.ack")
+                .description("From a batch's arrival until its outcomes are known")
+                .serviceLevelObjectives(LongStream.of(2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500)
+                        .mapToObj(Duration::ofMillis)
+                        .toArray(Duration[]::new))
+                .register(parts.registry());
+    }
+
+    /** Until then a position with coordinates would wait, perhaps past its tick's close. */
+    public boolean canSnap() {
+        return snapper.isDone();
+    }
+
+    public CompletableFuture<byte[]> post(RoutingContext request) {
+        long startNanos = System.nanoTime();
+        String type = Objects.requireNonNullElse(request.request().getHeader("Content-Type"), "");
+        boolean binary = type.toLowerCase(Locale.ROOT).startsWith(PositionBatchCodec.MEDIA_TYPE);
+        // A refusal takes 1 byte and not 35, which helps an overloaded server. Off, as it changes the reply's form;
+        // any sender of large batches should ask for it. See journal/the-cost-of-a-position.md.
+        boolean brief = Numbers.flag("brief", request.request().getParam("brief"));
+        return floods.admit(request)
+                .thenCompose(pass -> pass == null
+                        ? bodies.refuseUnread(request, Floods.refusal())
+                        : post(request, pass, binary, brief, startNanos));
+    }
+
+    private CompletableFuture<byte[]> post(
+            RoutingContext request, Floods.Pass pass, boolean binary, boolean brief, long startNanos) {
+        CompletableFuture<byte[]> reply =
+                bodies.read(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, (bytes, share) -> {
+                    Refusal.requireMajority(parts.liveness());
+                    // After a power cut senders repeat all that they hold, and reading it would take the cores from the
+                    // replay.
+                    if (parts.log().isStarting() && !parts.ready().getAsBoolean()) {
+                        throw new PositionLog.OverloadedException(
+                                "the servers are still starting, and no shard has a leader yet");
+                    }
+                    pass.unpackedTo(bytes.length);
+                    boolean big = bytes.length > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
+                    return CompletableFuture.completedFuture(bytes)
+                            .thenComposeAsync(
+                                    body -> read(body, binary)
+                                            .thenCompose(positions ->
+                                                    answer(request, positions, brief, share, startNanos, pass)),
+                                    bodies.executor(big, Priority.SAVING));
+                });
+        return reply.whenComplete((_, _) -> pass.end()).exceptionally(failure -> {
+            throw namingType(failure, binary);
+        });
+    }
+
+    public CompletableFuture<?> path(RoutingContext request) {
+        long vehicle = Numbers.id("the vehicle id", request.pathParam("id"));
+        boolean coordinates = Numbers.flag("coordinates", request.request().getParam("coordinates"));
+        Refusal.requireMajority(parts.liveness());
+        ownership.require();
+        return Refusal.unavailableIfFails(parts.log().recent(vehicle), "read the vehicle's path")
+                .thenApply(saved -> Map.of(
+                        "positions",
+                        saved.stream().map(one -> describe(one, coordinates)).toList()));
+    }
+
+    private CompletableFuture<CheckedPositions> read(byte[] body, boolean binary) {
+        RoadGraph graph = parts.roads().graph();
+        return binary
+                ? CompletableFuture.completedFuture(CheckedPositions.of(PositionBatchCodec.decode(body), graph))
+                : PositionsJson.read(body, graph, parts.config().schedule(), snapper);
+    }
+
+    /** The type decides how a body is read, so it is the likely cause if that fails. */
+    private static Refusal namingType(Throwable failure, boolean binary) {
+        Refusal refusal = Refusal.of(failure);
+        if (refusal.status() != 400 && refusal.status() != 413) {
+            return refusal;
+        }
+        return new Refusal(
+                refusal.status(),
+                refusal.getMessage()
+                        + (binary
+                                ? " (read as positions.bin, by its Content-Type; JSON needs application/json)"
+                                : " (read as JSON, by its Content-Type; positions.bin needs application/octet-stream)"));
+    }
+
+    private CompletableFuture<byte[]> answer(
+            RoutingContext request,
+            CheckedPositions positions,
+            boolean brief,
+            RequestMemory.Share share,
+            long startNanos,
+            Floods.Pass pass) {
+        if (positions.details().size() > 0
+                && !share.add((long) INVALID_BYTES * positions.details().size())) {
+            throw RequestMemory.full();
+        }
+        return ownership
+                .save(
+                        positions.tick(),
+                        positions.points(),
+                        () -> save(senderOf(request) | (pass.isSuspect() ? PositionLog.APART : 0), positions))
+                .whenComplete((_, failure) -> {
+                    if (failure != null && Failures.cause(failure) instanceof PositionLog.OverloadedException refused) {
+                        pass.settle(0, isSendersFault(refused.limit(), positions.tick()) ? 1 : 0);
+                    }
+                })
+                .thenApplyAsync(
+                        outcomes -> {
+                            acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
+                            return receipt(request, positions, outcomes, brief, pass);
+                        },
+                        bodies.executor(positions.size() > SMALL_REPLY_POSITIONS, Priority.SAVING));
+    }
+
+    /** By the token's name, so that a new secret renews no ration. */
+    private long senderOf(RoutingContext request) {
+        Access.Caller caller = Access.callerOf(request);
+        if (caller == null || !Collections.disjoint(caller.token().rights(), READ_PLACES)) {
+            return PositionLog.TRUSTED;
+        }
+        return senderByName.computeIfAbsent(
+                String.valueOf(caller.token().name()),
+                name -> (ByteBuffer.wrap(Tokens.sha256(name.getBytes(UTF_8))).getLong() | 1) & ~PositionLog.APART);
+    }
+
+    private CompletableFuture<byte[]> save(long sender, CheckedPositions positions) {
+        long tick = positions.tick();
+        Schedule schedule = parts.config().schedule();
+        if (positions.details().size() == positions.size()) {
+            byte[] outcomes = new byte[positions.size()];
+            Arrays.fill(outcomes, Outcome.INVALID.code());
+            return CompletableFuture.completedFuture(outcomes);
+        }
+        // Only the log calls a position early, once it has made sure of the time.
+        if (!schedule.manual() && tick <= currentTick() + MAX_TICKS_AHEAD) {
+            delays.record(parts.liveness().nowMillis() - (tick + 1) * schedule.tickMillis(), positions.size());
+        }
+        if (schedule.manual()) {
+            // A recording cannot be from the future, so such a tick weighs less.
+            int votes =
+                    positions.size() * (tick > schedule.tickAt(parts.liveness().nowMillis()) ? 1 : 2);
+            return readManualClock(parts.book(), tick, votes)
+                    .thenCompose(_ -> parts.log().save(sender, tick, positions.vehicles(), positions.points()));
+        }
+        return parts.log().save(sender, tick, positions.vehicles(), positions.points());
+    }
+
+    /** Through the control log, since a restart or a cut may have hidden a close from this server and from the shard. */
+    public static CompletableFuture<Void> readManualClock(QueryBook book, long tick, int votes) {
+        return book.fixedThrough() < 0
+                ? Refusal.unavailableIfFails(book.nameTick(tick, votes), "learn which ticks have closed")
+                : Refusal.unavailableIfFails(book.sync(), "learn which ticks have closed");
+    }
+
+    private long currentTick() {
+        Schedule schedule = parts.config().schedule();
+        return schedule.manual()
+                ? parts.book().currentTick().orElse(0)
+                : schedule.tickAt(parts.liveness().nowMillis());
+    }
+
+    /** Written by hand: under overload most positions are listed, and Jackson's reflection took more than saving them. */
+    private byte[] receipt(
+            RoutingContext request, CheckedPositions positions, byte[] outcomes, boolean brief, Floods.Pass pass) {
+        int[] counts = new int[byOutcome.length];
+        int wasted = 0;
+        for (int from = 0, to; from < outcomes.length; from = to) {
+            // Codes come in long runs, usually one, and this finds a run's end with the processor's vectors.
+            int length = Arrays.mismatch(outcomes, from, outcomes.length - 1, outcomes, from + 1, outcomes.length);
+            to = length < 0 ? outcomes.length : from + length + 1;
+            counts[Overload.outcomeOf(outcomes[from]).code()] += to - from;
+            wasted += isSendersFault(Overload.ofCode(outcomes[from]), positions.tick()) ? to - from : 0;
+        }
+        double all = Math.max(1, outcomes.length);
+        pass.settle(counts[Outcome.ACCEPTED.code()] / all, (wasted + counts[Outcome.INVALID.code()]) / all);
+        for (int code = 0; code < counts.length; code++) {
+            byOutcome[code].increment(counts[code]);
+        }
+        if (counts[Outcome.CONFLICT.code()] + counts[Outcome.UNAVAILABLE.code()] > 0) {
+            note(request, Conflicts.of(positions.vehicles(), outcomes));
+        }
+        int accepted = counts[Outcome.ACCEPTED.code()];
+        var json = new StringBuilder(64 + (brief ? 1 : REJECTION_CHARS) * (outcomes.length - accepted));
+        json.append("{\"tick\":")
+                .append(positions.tick())
+                .append(",\"accepted\":")
+                .append(accepted);
+        if (accepted == outcomes.length) {
+            json.append(",\"rejected\":[]}");
+        } else if (brief) {
+            json.append(",\"outcomes\":\"");
+            Overload overload = null;
+            for (byte code : outcomes) {
+                json.append((char) ('0' + Overload.outcomeOf(code).code()));
+                overload = overload == null ? Overload.ofCode(code) : overload;
+            }
+            if (overload != null) {
+                json.append("\",\"detail\":\"").append(overload.cause());
+            }
+            json.append("\"}");
+        } else {
+            listRejected(positions, outcomes, json.append(",\"rejected\":"));
+        }
+        return json.toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Not what a fault does to any sender, such as a backlog of repeats for closed ticks. */
+    private boolean isSendersFault(@Nullable Overload limit, long tick) {
+        return limit == Overload.NO_MEMORY
+                || limit == Overload.TOO_SUDDEN
+                || limit == Overload.TOO_MANY_CONFLICTS
+                || (limit == Overload.TOO_MANY_REPEATS && tick >= currentTick() - 1);
+    }
+
+    private void note(RoutingContext request, Conflicts conflicts) {
+        if (!conflicts.isEmpty()) {
+            withheld.increment((double) conflicts.withheld());
+            audit.note(request, conflicts);
+        }
+    }
+
+    private void listRejected(CheckedPositions positions, byte[] outcomes, StringBuilder json) {
+        String now = "the current tick is " + currentTick();
+        char separator = '[';
+        String why = "";
+        for (int i = 0; i < outcomes.length; i++) {
+            if (outcomes[i] != Outcome.ACCEPTED.code()) {
+                if (i == 0 || outcomes[i] != outcomes[i - 1] || outcomes[i] == Outcome.INVALID.code()) {
+                    why = reasonAndDetail(outcomes[i], positions.details().get(i), now);
+                }
+                json.append(separator).append("{\"index\":").append(i).append(why);
+                separator = ',';
+            }
+        }
+        json.append("]}");
+    }
+
+    /** The rest of a rejection's object, after its index. */
+    private static String reasonAndDetail(byte code, @Nullable String fault, String now) {
+        Outcome outcome = Overload.outcomeOf(code);
+        Overload overload = Overload.ofCode(code);
+        String detail = switch (outcome) {
+            case EARLY, EXPIRED -> now;
+            case UNAVAILABLE -> overload == null ? null : overload.cause();
+            default -> fault;
+        };
+        var json = new StringBuilder(",\"reason\":\"").append(outcome.reason());
+        if (detail != null) {
+            JsonStringEncoder.getInstance().quoteAsString(detail, json.append("\",\"detail\":\""));
+        }
+        return json.append("\"}").toString();
+    }
+
+    private SavedPosition describe(PositionLog.Saved saved, boolean coordinates) {
+        RoadGraph graph = parts.roads().graph();
+        int edge = Point.edge(saved.point());
+        int offsetDm = Point.offset(saved.point());
+        // Ten digits at most, so the double prints as the exact decimal.
+        return new SavedPosition(
+                saved.tick(),
+                graph.edgeId(edge),
+                offsetDm / 10.0,
+                coordinates ? graph.pointLat(saved.point()) : null,
+                coordinates ? graph.pointLon(saved.point()) : null);
+    }
+}

@@ -1,0 +1,271 @@
+package io.tailwatch.gateway.http.positions;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
+import io.tailwatch.gateway.http.request.Numbers;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Ticks;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.roads.Fix;
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.PositionFields;
+import io.tailwatch.roads.PositionFields.Field;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.Snapper;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the JSON body of {@code POST /v1/positions} in one pass. A fault in the envelope refuses the request; a fault
+ * inside a position makes that one invalid.
+ */
+final class PositionsJson {
+    /** What a name in a position stands for. Neither, if it is ignored. */
+    private record Meaning(
+            String name, SerializedString quoted, @Nullable Field field, boolean isTime) {
+        static Meaning of(String name) {
+            return new Meaning(name, new SerializedString(name), Field.named(name), OwnTime.isName(name));
+        }
+    }
+
+    private record StatedTime(int index, String name, double time) {}
+
+    private static final int MOST_MEANINGS = 256;
+    private static final int MOST_EXPECTED = 32;
+    private static final int MOST_TIMES_A_POSITION = 4;
+
+    /** Python writes NaN for a missing number, most often in a field that is ignored. */
+    private static final ObjectReader READER = Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+
+    private final JsonParser in;
+    private final RoadGraph graph;
+    private final Schedule schedule;
+    private final Map<String, Meaning> meanings = new HashMap<>();
+    /** The names of the last position, in order. The next has the same as a rule, and comparing is quicker than looking up. */
+    private final @Nullable Meaning[] expected = new Meaning[MOST_EXPECTED];
+
+    private final PositionBatch.Builder positions = new PositionBatch.Builder(0);
+    private final Map<Integer, String> faults = new HashMap<>();
+
+    /** The index and then the tick of each position that has its own. The batch's may come after them. */
+    private final LongArrayList ownTicks = new LongArrayList();
+
+    private final List<StatedTime> ownTimes = new ArrayList<>();
+
+    /** The positions that have coordinates. They are snapped together at the end, which is twice as quick. */
+    private final List<Fix> fixes = new ArrayList<>();
+
+    private final IntArrayList indexOfFix = new IntArrayList();
+
+    // The position being read.
+    private final PositionFields fields;
+    private final Set<Field> named = EnumSet.noneOf(Field.class);
+
+    private PositionsJson(JsonParser in, RoadGraph graph, Schedule schedule) {
+        this.in = in;
+        this.graph = graph;
+        this.schedule = schedule;
+        fields = new PositionFields(graph);
+    }
+
+    /** Only a body with coordinates waits for the snapper. */
+    static CompletableFuture<CheckedPositions> read(
+            byte[] json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper) {
+        try (JsonParser in = READER.createParser(json)) {
+            var body = new PositionsJson(in, graph, schedule);
+            PositionBatch batch = body.envelope();
+            long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
+            return body.fixes.isEmpty()
+                    ? CompletableFuture.completedFuture(CheckedPositions.of(batch, points, body.faults, graph))
+                    : snapper.thenApply(
+                            ready -> CheckedPositions.of(batch, body.snap(ready, points), body.faults, graph));
+        } catch (IOException e) {
+            throw Refusal.badJson(e);
+        }
+    }
+
+    private PositionBatch envelope() throws IOException {
+        if (in.nextToken() != JsonToken.START_OBJECT) {
+            throw new Refusal(400, "the body must be a JSON object with tick and positions");
+        }
+        String tick = null;
+        boolean listed = false;
+        for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+            in.nextToken();
+            if ((name.equals("tick") && tick != null) || (name.equals("positions") && listed)) {
+                throw new Refusal(400, name + " is given twice");
+            } else if (name.equals("tick")) {
+                tick = Ticks.timeToDigits(in.getText());
+            } else if (name.equals("positions")) {
+                list();
+                listed = true;
+            }
+            in.skipChildren();
+        }
+        if (in.nextToken() != null) {
+            throw new Refusal(400, "the body goes on after its JSON object; send one batch a request");
+        }
+        if (!listed) {
+            throw new Refusal(400, "positions is missing");
+        }
+        return bodyAt(Numbers.tick("tick", tick));
+    }
+
+    private PositionBatch bodyAt(long tick) {
+        for (int i = 0; i < ownTicks.size(); i += 2) {
+            long own = ownTicks.getLong(i + 1);
+            if (own != tick) {
+                faults.putIfAbsent(
+                        (int) ownTicks.getLong(i),
+                        "its own tick, " + own + ", differs from that of its batch, " + tick);
+            }
+        }
+        for (StatedTime own : ownTimes) {
+            if (OwnTime.contradicts(own.time(), tick, schedule)) {
+                faults.putIfAbsent(
+                        own.index(),
+                        "its own " + own.name() + " is not in its batch's tick, " + tick
+                                + "; send it with its own tick");
+            }
+        }
+        PositionBatch read = positions.build();
+        return new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm());
+    }
+
+    private void list() throws IOException {
+        if (!in.hasToken(JsonToken.START_ARRAY)) {
+            throw new Refusal(400, "positions must be an array");
+        }
+        while (in.nextToken() != JsonToken.END_ARRAY) {
+            if (positions.size() == PositionBatch.MAX_SIZE) {
+                throw new Refusal(413, "a request takes at most " + PositionBatch.MAX_SIZE + " positions");
+            }
+            if (in.hasToken(JsonToken.START_OBJECT)) {
+                position();
+            } else {
+                in.skipChildren();
+                addInvalid("a position must be a JSON object");
+            }
+        }
+    }
+
+    private void position() throws IOException {
+        fields.clear();
+        named.clear();
+        String fault = null;
+        int times = 0;
+        int place = 0;
+        for (Meaning meaning = nextName(0); meaning != null; meaning = nextName(++place % MOST_EXPECTED)) {
+            in.nextToken();
+            String name = meaning.name();
+            String problem = null;
+            if (meaning.field() != null) {
+                problem = set(meaning.field(), name);
+            } else if (name.equals("tick")) {
+                problem = ownTick();
+            } else if (meaning.isTime() && times++ < MOST_TIMES_A_POSITION) {
+                double time = in.currentToken().isNumeric() ? in.getDoubleValue() : OwnTime.parse(in.getText());
+                ownTimes.add(new StatedTime(positions.size(), meaning.name(), time));
+            }
+            fault = fault == null ? problem : fault;
+            in.skipChildren();
+        }
+        fault = fault == null ? fields.fault() : fault;
+        if (fault != null) {
+            addInvalid(fault);
+        } else if (!fields.isOnEdge()) {
+            fixes.add(fields.fix());
+            indexOfFix.add(positions.size());
+            positions.add(fields.vehicle(), 0, 0);
+        } else if (((fields.edgeId() | fields.offsetDm()) & ~(long) Integer.MAX_VALUE) != 0) {
+            addInvalid(CheckedPositions.whyOff(graph, fields.edgeId(), fields.offsetDm()));
+        } else {
+            positions.add(fields.vehicle(), (int) fields.edgeId(), (int) fields.offsetDm());
+        }
+    }
+
+    /** Null at the position's end. */
+    private @Nullable Meaning nextName(int place) throws IOException {
+        Meaning usual = expected[place];
+        if (usual == null) {
+            in.nextToken();
+        } else if (in.nextFieldName(usual.quoted())) {
+            return usual;
+        }
+        expected[place] = in.hasToken(JsonToken.FIELD_NAME) ? meaningOf(in.currentName()) : null;
+        return expected[place];
+    }
+
+    private Meaning meaningOf(String name) {
+        if (meanings.size() > MOST_MEANINGS) {
+            meanings.clear();
+        }
+        return meanings.computeIfAbsent(name, Meaning::of);
+    }
+
+    private long[] snap(Snapper snapper, long[] points) {
+        long[] snapped = snapper.snapAll(fixes);
+        for (int i = 0; i < snapped.length; i++) {
+            points[indexOfFix.getInt(i)] = snapped[i];
+            if (snapped[i] == Point.NONE) {
+                faults.put(indexOfFix.getInt(i), whyNotSnapped(fixes.get(i)));
+            }
+        }
+        return points;
+    }
+
+    private String whyNotSnapped(Fix fix) {
+        return graph.whyNoSnapping().isPresent()
+                ? "lat and lon cannot be snapped to this graph's curved edges; give edge and offset_m"
+                : "no road within 50 m of lat " + fix.lat() + ", lon " + fix.lon();
+    }
+
+    private void addInvalid(String detail) {
+        faults.put(positions.size(), detail);
+        positions.add(0, 0, 0);
+    }
+
+    /** Returns a fault that {@link PositionFields} cannot see, if there is one. */
+    private @Nullable String set(Field field, String name) throws IOException {
+        if (in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+            fields.set(field, in.getLongValue());
+        } else if (in.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !in.isNaN()) {
+            fields.set(field, in.getTextCharacters(), in.getTextOffset(), in.getTextLength());
+        } else if (!in.hasToken(JsonToken.VALUE_NULL)) {
+            fields.set(field, in.getText().strip());
+        }
+        // These two have several names.
+        return named.add(field) || field == Field.BEARING || field == Field.SPEED ? null : name + " is given twice";
+    }
+
+    private @Nullable String ownTick() throws IOException {
+        int index = positions.size();
+        if (!ownTicks.isEmpty() && ownTicks.getLong(ownTicks.size() - 2) == index) {
+            return "tick is given twice";
+        }
+        try {
+            if (!in.hasToken(JsonToken.VALUE_NULL)) {
+                long own = Numbers.tick("tick", Ticks.timeToDigits(in.getText()));
+                ownTicks.add(index);
+                ownTicks.add(own);
+            }
+            return null;
+        } catch (Refusal refusal) {
+            return refusal.getMessage();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.tailwatch.gateway.http.queries;
+
+import io.tailwatch.control.QueryFile;
+import io.tailwatch.control.QuerySnapshot;
+import io.tailwatch.gateway.http.access.AuditLog;
+import io.tailwatch.gateway.http.connections.Connections;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Numbers;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.gateway.http.request.Source;
+import io.tailwatch.runtime.Priority;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Gives the queries to a backup or a standby, a piece at a time, from a view that has every acknowledged change. */
+public final class QueryFileRoute {
+    /** Each keeps one version of the table in memory, of which little is shared if queries change quickly. */
+    static final int MOST_AT_ONCE = 4;
+
+    private static final long STALLED_MILLIS = 30_000;
+
+    private final GatewayParts parts;
+    private final Handler<RoutingContext> audited;
+    private final Set<HttpConnection> polling =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+    private final Semaphore places = new Semaphore(MOST_AT_ONCE);
+
+    public QueryFileRoute(GatewayParts parts, AuditLog audit) {
+        this.parts = parts;
+        audited = audit.ofStream(this::answer);
+    }
+
+    /** A standby asks several times a second, which makes one line of the audit log for each connection. */
+    public void get(RoutingContext request) {
+        if (request.request().getParam("since") == null
+                || polling.add(request.request().connection())) {
+            audited.handle(request);
+        } else {
+            answer(request);
+        }
+    }
+
+    private void answer(RoutingContext request) {
+        String sinceText = request.request().getParam("since");
+        OptionalLong since = sinceText == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(Numbers.whole("since", sinceText, 0, Long.MAX_VALUE));
+        Context eventLoop = request.vertx().getOrCreateContext();
+        Refusal.requireMajority(parts.liveness());
+        Future.fromCompletionStage(Refusal.unavailableIfFails(parts.book().sync(), "read the queries"), eventLoop)
+                .map(_ -> parts.book().snapshot())
+                .onComplete(snapshot -> send(request, snapshot, since), request::fail);
+    }
+
+    private void send(RoutingContext request, QuerySnapshot snapshot, OptionalLong since) {
+        if (!places.tryAcquire()) {
+            request.fail(new Refusal(
+                    429, "this server is already sending its queries " + MOST_AT_ONCE + " times; use another"));
+        } else {
+            HttpServerResponse response = request.response();
+            Source.of(parts).nameIn(response);
+            response.setChunked(true).putHeader("Content-Type", QueryFile.MEDIA_TYPE);
+            var source = QueryFile.Source.of(parts.config(), parts.graph());
+            writeNext(request, snapshot.file(source, parts.liveness().nowMillis(), since));
+        }
+    }
+
+    private void writeNext(RoutingContext request, Iterator<byte[]> pieces) {
+        var made = CompletableFuture.supplyAsync(pieces::next, parts.platform().workers(Priority.BACKGROUND));
+        Future.fromCompletionStage(made, request.vertx().getOrCreateContext())
+                .compose(piece -> write(request, piece))
+                .onComplete(written -> {
+                    if (written.succeeded() && pieces.hasNext()) {
+                        writeNext(request, pieces);
+                        return;
+                    }
+                    places.release();
+                    if (written.succeeded()) {
+                        request.response().end();
+                    } else {
+                        Connections.breakOff(request.request().connection());
+                    }
+                });
+    }
+
+    private static Future<Void> write(RoutingContext request, byte[] piece) {
+        return request.response().write(Buffer.buffer(piece)).timeout(STALLED_MILLIS, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,152 @@
+package io.tailwatch.gateway.http.queries;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Numbers;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.gateway.http.request.Source;
+import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LargeIds;
+import io.tailwatch.runtime.Priority;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the cluster's queries by pages. */
+public final class QueryListing {
+    private static final int DEFAULT_LIMIT = 1000;
+
+    /** A query as it was stated, and its identity. It can be posted again. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record Stated(
+            long query,
+            @Nullable String queryText,
+            long rider,
+            @Nullable String riderText,
+            int k,
+            @Nullable String measure,
+            String feed,
+            List<Long> exclude,
+            @Nullable List<String> excludeText,
+            @Nullable Long fromTick,
+            @Nullable Long untilTick,
+            long addedVersion) {
+        static Stated of(StandingQuery standing) {
+            QueryJson.Shown shown = QueryJson.Shown.of(standing);
+            return new Stated(
+                    shown.query(),
+                    shown.queryText(),
+                    shown.rider(),
+                    shown.riderText(),
+                    shown.k(),
+                    shown.measure(),
+                    shown.feed(),
+                    shown.exclude(),
+                    shown.excludeText(),
+                    shown.fromTick(),
+                    shown.untilTick(),
+                    shown.addedVersion());
+        }
+    }
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record StandingPage(
+            List<Stated> queries,
+            @Nullable Long nextAfter,
+            @Nullable String nextAfterText) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record HistoryPage(
+            List<QueryJson.Shown> queries,
+            @Nullable Long nextAfter,
+            @Nullable String nextAfterText,
+            long fixedThrough,
+            long forgottenThrough,
+            String clusterId,
+            String history) {}
+
+    private final GatewayParts parts;
+    private final QueryBook book;
+    private final QueryRoutes queries;
+    private final Executor encoder;
+
+    public QueryListing(GatewayParts parts, QueryRoutes queries) {
+        this.parts = parts;
+        this.queries = queries;
+        book = parts.book();
+        encoder = parts.platform().workers(Priority.BACKGROUND);
+    }
+
+    public CompletableFuture<?> standing(RoutingContext request) {
+        long after = after(request);
+        int limit = limit(request);
+        return named(request, queries.sync())
+                .thenApplyAsync(
+                        _ -> {
+                            QueryBook.Page page = book.standing(after, limit);
+                            return Json.write(new StandingPage(
+                                    page.queries().stream().map(Stated::of).toList(),
+                                    nextAfter(page),
+                                    LargeIds.text(nextAfter(page))));
+                        },
+                        encoder);
+    }
+
+    /**
+     * For an archive, which must also learn of a query that began and ended between two of its requests. A cluster's last tick
+     * is fixed as it hands over, so it answers after that too.
+     */
+    public CompletableFuture<?> history(RoutingContext request) {
+        long from = Numbers.tick("from", request.request().getParam("from", "0"));
+        long after = after(request);
+        int limit = limit(request);
+        Refusal.requireMajority(parts.liveness());
+        CompletableFuture<Void> synced = book.tenure().role() == Tenure.Role.HANDED_OVER
+                ? CompletableFuture.completedFuture(null)
+                : queries.sync();
+        return named(request, synced)
+                .thenApplyAsync(
+                        source -> {
+                            QueryBook.Page page = book.begunOrEndedSince(from, after, limit);
+                            return Json.write(new HistoryPage(
+                                    page.queries().stream()
+                                            .map(QueryJson.Shown::of)
+                                            .toList(),
+                                    nextAfter(page),
+                                    LargeIds.text(nextAfter(page)),
+                                    page.fixedThrough(),
+                                    page.forgottenThrough(),
+                                    source.clusterId(),
+                                    source.history()));
+                        },
+                        encoder);
+    }
+
+    private CompletableFuture<Source> named(RoutingContext request, CompletableFuture<Void> synced) {
+        return synced.thenApply(_ -> {
+            Source source = Source.of(parts);
+            source.nameIn(request.response());
+            return source;
+        });
+    }
+
+    private static long after(RoutingContext request) {
+        String text = request.request().getParam("after");
+        return text == null ? -1 : Numbers.id("after", text);
+    }
+
+    private static int limit(RoutingContext request) {
+        String text = request.request().getParam("limit", Integer.toString(DEFAULT_LIMIT));
+        return (int) Numbers.whole("limit", text, 1, Query.MAX_PER_REQUEST);
+    }
+
+    private static @Nullable Long nextAfter(QueryBook.Page page) {
+        return page.nextAfter().isPresent() ? page.nextAfter().getAsLong() : null;
+    }
+}

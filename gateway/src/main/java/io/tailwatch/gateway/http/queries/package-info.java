@@ -1,0 +1,5 @@
+/** The routes that add, list and end queries. */
+@NullMarked
+package io.tailwatch.gateway.http.queries;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,24 @@
+package io.tailwatch.gateway.http.request;
+
+import io.tailwatch.model.wire.Switch;
+import io.tailwatch.transport.Member;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Changes to the cluster's membership and tenure. A future that fails with {@code BadInputException} or {@code
+ * QueryBook.ChangeException} is answered with the matching HTTP status.
+ */
+public interface Admin {
+    CompletableFuture<Void> addMember(Member member);
+
+    CompletableFuture<Void> retireMember(int id);
+
+    CompletableFuture<Void> setZones(Map<Integer, String> zones);
+
+    /** Takes the next step towards owning the ticks. */
+    CompletableFuture<Switch.Report> advance(Switch.Order order);
+
+    /** Gives the tick at which this cluster is to hand over to that standby. */
+    CompletableFuture<Long> answer(Switch.Claim claim);
+}

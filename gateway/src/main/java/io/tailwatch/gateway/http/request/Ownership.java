@@ -1,0 +1,113 @@
+package io.tailwatch.gateway.http.request;
+
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.roads.Point;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Failures;
+import io.tailwatch.transport.Liveness;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Turns away what is another cluster's to answer, so that to a client a switch is a failover. */
+public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
+    public Ownership(GatewayParts parts) {
+        this(parts.config(), parts.liveness(), parts.book());
+    }
+
+    /** The cluster that this one replaced may be answering too, and a client must know which is the later. */
+    public void announceForce(HttpServerResponse response) {
+        Tenure tenure = book.tenure();
+        if (tenure.wasForced()) {
+            response.putHeader(LogDescription.TENURE_HEADER, tenure.shown().name());
+        }
+    }
+
+    /** For all that concerns the queries or the vehicles as they are now. */
+    public void require() {
+        Tenure tenure = book.tenure();
+        if (tenure.role() != Tenure.Role.OWNING) {
+            throw refusal(tenure);
+        }
+    }
+
+    /** The control log may be ahead of this server's view. */
+    public <T> CompletableFuture<T> change(Supplier<CompletableFuture<T>> change) {
+        require();
+        return change.get()
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Failures.cause(failure) instanceof ChangeException refused
+                                        && refused.kind() == ChangeException.Kind.NOT_OWNER
+                                ? Refusal.notOwner(config.clusterId(), "this cluster has just handed over", true)
+                                : failure));
+    }
+
+    public void requireStream(long fromTick) {
+        Tenure tenure = book.tenure();
+        if (!tenure.streams(fromTick)) {
+            throw refusal(tenure);
+        }
+    }
+
+    /** The successor is ready a tick before this ends, so a load balancer always has one of the two. */
+    public void requireReady() {
+        Tenure tenure = book.tenure();
+        if (tenure.role() == Tenure.Role.FOLLOWING && tenure.copy() == null) {
+            throw new Refusal(503, "this cluster is being restored");
+        }
+        requireStream(config.schedule().tickAt(liveness.nowMillis()));
+    }
+
+    /** A predecessor's tick is closed, so saving in it only finds what has been copied. */
+    public CompletableFuture<byte[]> save(long tick, long[] points, Supplier<CompletableFuture<byte[]>> save) {
+        Tenure tenure = book.tenure();
+        if (tenure.owns(tick)) {
+            return save.get();
+        }
+        if (tenure.role() == Tenure.Role.FOLLOWING || tick > tenure.lastToClose()) {
+            throw refusal(tenure);
+        }
+        CompletableFuture<byte[]> outcomes =
+                tick < tenure.knownFrom() ? CompletableFuture.completedFuture(expired(points)) : save.get();
+        Tenure.Copy copy = tenure.copy();
+        return copy == null || copy.alike() ? outcomes : outcomes.thenApply(Ownership::withoutVerdicts);
+    }
+
+    private static byte[] expired(long[] points) {
+        byte[] outcomes = new byte[points.length];
+        for (int i = 0; i < points.length; i++) {
+            outcomes[i] = (points[i] == Point.NONE ? Outcome.INVALID : Outcome.EXPIRED).code();
+        }
+        return outcomes;
+    }
+
+    /** On its own roads the predecessor may have accepted what is refused on these. */
+    private static byte[] withoutVerdicts(byte[] outcomes) {
+        for (int i = 0; i < outcomes.length; i++) {
+            if (outcomes[i] == Outcome.INVALID.code()
+                    || outcomes[i] == Outcome.CONFLICT.code()
+                    || outcomes[i] == Outcome.LATE.code()) {
+                outcomes[i] = Outcome.EXPIRED.code();
+            }
+        }
+        return outcomes;
+    }
+
+    private Refusal refusal(Tenure tenure) {
+        return Refusal.notOwner(
+                config.clusterId(),
+                switch (tenure.role()) {
+                    case FOLLOWING -> "this cluster has not taken over from the one before it";
+                    case OWNING ->
+                        tenure.limit() == null
+                                ? "the ticks before %d are another cluster's".formatted(tenure.firstTick())
+                                : "another cluster is to take over at tick " + (tenure.lastTick() + 1);
+                    case HANDED_OVER -> "this cluster has handed over to another at tick " + (tenure.lastTick() + 1);
+                },
+                tenure.role() != Tenure.Role.OWNING);
+    }
+}

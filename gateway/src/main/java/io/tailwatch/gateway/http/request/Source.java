@@ -1,0 +1,14 @@
+package io.tailwatch.gateway.http.request;
+
+import io.vertx.core.http.HttpServerResponse;
+
+/** Whose positions and queries a reply has. One address can lead to another cluster, or to one that was restored. */
+public record Source(String clusterId, String history) {
+    public static Source of(GatewayParts parts) {
+        return new Source(parts.config().clusterId(), parts.book().history());
+    }
+
+    public void nameIn(HttpServerResponse response) {
+        response.putHeader("Tailwatch-Cluster", clusterId).putHeader("Tailwatch-History", history);
+    }
+}

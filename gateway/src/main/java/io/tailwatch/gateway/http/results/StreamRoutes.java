@@ -1,0 +1,232 @@
+package io.tailwatch.gateway.http.results;
+
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.gateway.http.access.Access;
+import io.tailwatch.gateway.http.access.AuditedRequest;
+import io.tailwatch.gateway.http.access.QueryTokens;
+import io.tailwatch.gateway.http.queries.QueryJson;
+import io.tailwatch.gateway.http.queries.QueryRoutes;
+import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.LastEventId;
+import io.tailwatch.gateway.http.request.NamedQuery;
+import io.tailwatch.gateway.http.request.Numbers;
+import io.tailwatch.gateway.http.request.Ownership;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.gateway.http.request.Replies;
+import io.tailwatch.gateway.streams.Format;
+import io.tailwatch.gateway.streams.Sink;
+import io.tailwatch.gateway.streams.Streams;
+import io.tailwatch.gateway.streams.Subject;
+import io.tailwatch.gateway.streams.Subscription;
+import io.tailwatch.model.Schedule;
+import io.vertx.core.Context;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Turns a request for results into a subscription. One instance serves one event loop. */
+public final class StreamRoutes {
+
+    /** Half the shortest default read timeout of common clients, which is OkHttp's. */
+    private static final long DEFAULT_KEEP_ALIVE_MILLIS = 5_000;
+
+    private static final long MAX_KEEP_ALIVE_MILLIS = 300_000;
+    private static final Duration FURTHEST_AHEAD = Duration.ofDays(3653);
+
+    private final GatewayParts parts;
+    private final QueryRoutes queries;
+    private final GrantedQuery granted;
+    private final int maxStreams;
+    private final StreamTurns turns;
+
+    public StreamRoutes(
+            GatewayParts parts, QueryRoutes queries, GrantedQuery granted, int maxStreams, Context eventLoop) {
+        this.parts = parts;
+        this.queries = queries;
+        this.granted = granted;
+        this.maxStreams = maxStreams;
+        turns = new StreamTurns(eventLoop);
+    }
+
+    public static String[] parameters(String... others) {
+        return Stream.of(List.of("from", "keepalive_ms", "counted"), LastEventId.PARAMETERS, List.of(others))
+                .flatMap(List::stream)
+                .toArray(String[]::new);
+    }
+
+    /** Opening a stream is dear and can wait, so a crowd of them goes behind positions and events that are due. */
+    public void inTurn(RoutingContext request) {
+        turns.execute(Sink.Urgency.LATE, () -> {
+            if (!request.response().closed()) {
+                request.next();
+            }
+        });
+    }
+
+    public void ofQuery(RoutingContext request) {
+        NamedQuery named = NamedQuery.of(request);
+        QueryTokens.Grant grant = Access.grantOf(request);
+        if (grant != null) {
+            ofGrant(request, named, grant);
+            return;
+        }
+        OptionalLong from = fromTick(request.request());
+        // Otherwise the query may have been added, or its id used again, a moment ago through another server.
+        boolean certain = from.isPresent()
+                && from.getAsLong() <= parts.book().fixedThrough()
+                && named.candidates(parts.book()).stream().anyMatch(life -> life.covers(from.getAsLong()));
+        open(
+                request,
+                Format.QUERY_EVENTS,
+                !certain,
+                () -> single(
+                        named,
+                        from,
+                        LastEventId.of(request.request())
+                                .filter(LastEventId::wasRead)
+                                .isPresent()));
+    }
+
+    private void ofGrant(RoutingContext request, NamedQuery named, QueryTokens.Grant grant) {
+        if (!grant.query().equals(Long.toString(named.id()))) {
+            throw new Refusal(403, "this token is for query " + grant.query());
+        }
+        granted.countStream(grant, request);
+        Replies.whenDone(request, granted.subject(grant), subject -> {
+            if (subject.addedVersion() != named.addedVersion().orElse(subject.addedVersion())) {
+                throw new Refusal(403, "this token is for another query with that id");
+            }
+            open(request, Format.QUERY_EVENTS, parts.config().schedule().manual(), () -> subject);
+        });
+    }
+
+    private Subject single(NamedQuery named, OptionalLong from, boolean resumes) {
+        QueryBook book = parts.book();
+        if (from.isEmpty()) {
+            return Subject.Single.of(named.newest(book));
+        }
+        return Subject.Single.of(
+                resumes ? named.after(book, from.getAsLong() - 1) : named.from(book, from.getAsLong()));
+    }
+
+    public void ofFeed(RoutingContext request) {
+        Subject feed = new Subject.Feed(QueryJson.feedName(request.pathParam("feed")));
+        // Without a wall clock, which tick is next depends on closes that other servers may have acknowledged.
+        open(request, Format.FEED_EVENTS, parts.config().schedule().manual(), () -> feed);
+    }
+
+    private void open(RoutingContext context, Format textFormat, boolean sync, Supplier<Subject> subject) {
+        HttpServerRequest request = context.request();
+        String accept = String.join(",", request.headers().getAll("Accept"));
+        Format format = Stream.of(Format.BINARY, Format.BINARY_V2, Format.BINARY_V1)
+                .filter(binary -> accept.contains(binary.mediaType()))
+                .findFirst()
+                .orElse(textFormat);
+        OptionalLong fromTick = fromTick(request);
+        fromTick.ifPresent(tick -> AuditedRequest.actsOn(context, "from", tick));
+        String keepAlive = request.getParam("keepalive_ms", Long.toString(DEFAULT_KEEP_ALIVE_MILLIS));
+        long keepAliveMillis = Numbers.whole("keepalive_ms", keepAlive, 1, MAX_KEEP_ALIVE_MILLIS);
+        Refusal.requireMajority(parts.liveness());
+        Replies.whenDone(
+                context,
+                sync ? queries.sync().thenApply(_ -> true) : CompletableFuture.completedFuture(true),
+                _ -> start(new Subscription(subject.get(), format, fromTick, keepAliveMillis), context));
+    }
+
+    private void start(Subscription subscription, RoutingContext context) {
+        HttpServerRequest request = context.request();
+        HttpServerResponse response = request.response();
+        if (parts.isStopping()) {
+            throw new Refusal(503, "this server is stopping; try another server");
+        }
+        if (parts.streams().openCount() >= maxStreams) {
+            // Refused subscribers would otherwise hold the connections that are kept for senders.
+            closeAfterReply(context);
+            throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
+        }
+        if (parts.streams().isTooLarge(subscription)) {
+            throw new Refusal(
+                    429,
+                    "one event of this feed would take too much of this server's memory; ask for the binary form, or divide the queries among feeds");
+        }
+        if (response.closed()) {
+            return;
+        }
+        if (subscription.subject() instanceof Subject.Single single) {
+            response.putHeader(NamedQuery.ADDED_VERSION_HEADER, Long.toString(single.addedVersion()))
+                    .putHeader(
+                            NamedQuery.RIDER_HEADER,
+                            Long.toString(single.query().rider()));
+        }
+        String opening = EventSources.sent(request) ? EventSources.RECONNECT_SOON : "";
+        OptionalLong next = parts.streams().nextTick();
+        long firstTick = Math.max(
+                subscription.fromTick().orElse(next.orElse(0)),
+                subscription.subject().firstTick());
+        new Ownership(parts).requireStream(firstTick);
+        if (parts.streams().standsStillAt(firstTick, subscription.subject())) {
+            throw new Refusal(503, "this server has no results to stream; try another server");
+        }
+        // A subscriber that named a tick names it again when it reconnects. Any other has to be told which it got.
+        if (subscription.fromTick().isEmpty() && next.isPresent()) {
+            Subject subject = subscription.subject();
+            long first = Math.max(next.getAsLong(), subject.firstTick());
+            subscription = new Subscription(
+                    subject, subscription.format(), OptionalLong.of(first), subscription.keepAliveMillis());
+            response.putHeader(NamedQuery.FIRST_TICK_HEADER, Long.toString(first));
+            opening += subscription.format().isBinary()
+                    ? ""
+                    : LastEventId.before(first, subject).block();
+        }
+        Optional<Streams.Handle> stream = parts.streams().open(subscription, new ResponseSink(turns, request));
+        if (stream.isEmpty()) {
+            response.setStatusCode(204).end();
+            return;
+        }
+        response.closeHandler(_ -> stream.get().left())
+                .setChunked(request.version() != HttpVersion.HTTP_1_0)
+                .putHeader("Content-Type", subscription.format().mediaType())
+                .putHeader("Cache-Control", Replies.UNBUFFERED)
+                .putHeader("X-Accel-Buffering", "no");
+        if (!response.isChunked()) {
+            // HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends with the connection.
+            closeAfterReply(context);
+        }
+        response.write(opening);
+    }
+
+    private static void closeAfterReply(RoutingContext context) {
+        context.response().putHeader("Connection", "close");
+        context.addEndHandler(_ -> context.request().connection().close());
+    }
+
+    private OptionalLong fromTick(HttpServerRequest request) {
+        OptionalLong from = namedTick(request);
+        Schedule schedule = parts.config().schedule();
+        long now = parts.liveness().nowMillis();
+        if (!schedule.manual() && from.orElse(0) > schedule.tickAt(now + FURTHEST_AHEAD.toMillis())) {
+            throw new Refusal(
+                    400,
+                    "tick %d is over ten years after the current one, %d; is it in milliseconds?"
+                            .formatted(from.getAsLong(), schedule.tickAt(now)));
+        }
+        return from;
+    }
+
+    private static OptionalLong namedTick(HttpServerRequest request) {
+        Optional<LastEventId> last = LastEventId.of(request);
+        if (last.isPresent()) {
+            return OptionalLong.of(last.get().tick() + 1);
+        }
+        String from = request.getParam("from");
+        return from == null ? OptionalLong.empty() : OptionalLong.of(Numbers.tick("from", from));
+    }
+}

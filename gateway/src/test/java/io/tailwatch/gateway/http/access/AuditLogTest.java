@@ -1,0 +1,319 @@
+package io.tailwatch.gateway.http.access;
+
+import static io.tailwatch.gateway.http.TestGateway.secretFor;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.gateway.http.TestGateway;
+import io.tailwatch.gateway.http.tokens.Tokens;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.Schedule;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuditLogTest {
+    private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
+    private static final Comparator<Path> BY_KIND_AND_AGE = Comparator.comparing(
+                    (Path file) -> file.toString().replaceFirst(".*Z", ""))
+            .thenComparing(Comparator.naturalOrder());
+
+    @TempDir
+    Path folder;
+
+    private static List<String> lines(Path audit) {
+        try (Stream<Path> files = Files.isDirectory(audit) ? Files.list(audit) : Stream.empty()) {
+            StringBuilder all = new StringBuilder();
+            for (Path file : files.sorted(BY_KIND_AND_AGE).toList()) {
+                all.append(Files.readString(file));
+            }
+            return all.toString().lines().toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
+    void saysWhoDidWhatAndHoldsNoSecret() {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        String[] asBackend = {"Authorization", "Bearer " + secretFor(tokens, Right.QUERY)};
+        try (TestGateway api =
+                new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+            api.send("PUT", "/v1/queries/7", "{'rider':5,'feed':'a\\nb'}", asBackend);
+            String phone = api.send("POST", "/v1/queries/7/token", "", asBackend)
+                    .json()
+                    .get("token")
+                    .asText();
+            api.stream("/v1/queries/7/results?from=0&access_token=" + phone).close();
+            api.get("/v1/vehicles/9/path", asBackend);
+            api.get("/v1/vehicles/9/path", "Authorization", "Bearer " + secretFor(tokens, Right.VEHICLES));
+            api.get("/v1/vehicles/9/path");
+            api.send("DELETE", "/v1/queries/7", "", asBackend);
+
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() >= 6);
+            assertThat(lines(api.parts.auditFolder()))
+                    .map(line -> line.replaceAll(
+                                    "\"format\":1,\"time\":\"20[^\"]+\",|\"address\":\"127.0.0.1:\\d+\",", "")
+                            .replace('"', '\''))
+                    .containsExactly(
+                            "{'token':'query','request':'PUT /v1/queries/7','status':200,'queries':[{'query':7,'rider':5,'feed':'a\\nb'}]}",
+                            "{'token':'query','request':'POST /v1/queries/7/token','status':200,'queries':[{'query':7,'rider':5,'feed':'a\\nb'}]}",
+                            "{'token':'query','request':'DELETE /v1/queries/7','status':200}",
+                            "{'token':'vehicles','request':'GET /v1/vehicles/9/path','status':200}",
+                            "{'token':'query','token_for_query':'7','request':'GET /v1/queries/7/results','parameters':{'from':'0'}}",
+                            "{'token':'query','request':'GET /v1/vehicles/9/path','status':403}");
+            assertThat(api.parts.auditFolder().toFile().list())
+                    .extracting(name -> name.replaceFirst(".*Z", ""))
+                    .containsOnly(".jsonl", ".phones.jsonl", ".refused.jsonl");
+        }
+    }
+
+    @Test
+    void aLineHasTheValuesThatWereActedOnHoweverTheyWereSpelt() {
+        String zeros = "0".repeat(600);
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.get("/v1/vehicles/" + zeros + "98/path");
+            api.get("/v1/vehicles/%2B98/path");
+            api.get("/v1/vehicles/9.80e1/path");
+            api.get("/v1/queries/history?FROM=" + zeros + "12");
+            api.get("/v1/feeds/00%37/queries");
+
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == 5);
+            assertThat(lines(api.parts.auditFolder()))
+                    .map(line -> line.replaceAll(".*\"request\":|,\"status\".*|\"", ""))
+                    .containsExactly(
+                            "GET /v1/vehicles/98/path",
+                            "GET /v1/vehicles/98/path",
+                            "GET /v1/vehicles/98/path",
+                            "GET /v1/queries/history,parameters:{from:12}",
+                            "GET /v1/feeds/007/queries");
+        }
+    }
+
+    @Test
+    void positionsLeaveALineOnlyIfTheyDifferFromTheSavedOnes() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            String position = "{'tick':1,'positions':[{'vehicle':%d,'edge':17,'offset_m':%d}]}";
+            api.send("POST", "/v1/positions", position.formatted(4, 1));
+            api.send("POST", "/v1/positions", position.formatted(5, 1));
+            api.send("POST", "/v1/positions", position.formatted(5, 2));
+
+            TestGateway.await(
+                    "it is flushed", () -> !lines(api.parts.auditFolder()).isEmpty());
+            assertThat(lines(api.parts.auditFolder()))
+                    .singleElement()
+                    .asString()
+                    .contains("POST /v1/positions")
+                    .endsWith("\"conflicts\":{\"answered\":1,\"withheld\":0,\"vehicles\":[5]}}");
+        }
+    }
+
+    @Test
+    void eachTokenThatReadsNoPlacesHasItsOwnRationOfConflicts() {
+        Tokens.Token van = Tokens.Token.generate("van", List.of(Right.POSITIONS));
+        Tokens.Token sameHashCode = Tokens.Token.generate("vc0", List.of(Right.POSITIONS));
+        Tokens.Token renewed = Tokens.Token.generate("van", List.of(Right.POSITIONS));
+        Tokens.Token desk = Tokens.Token.generate("desk", List.of(Right.POSITIONS, Right.VEHICLES));
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json")).with(List.of(van, sameHashCode, renewed, desk));
+        try (TestGateway api =
+                new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+            for (Tokens.Token token : tokens.tokens()) {
+                String position = "{'tick':1,'positions':[{'vehicle':4,'edge':17,'offset_m':1}]}";
+                api.send("POST", "/v1/positions", position, "Authorization", "Bearer " + token.secret());
+            }
+
+            List<Long> senders = api.cluster.senders;
+            assertThat(List.of(senders.get(0), senders.get(1), senders.get(3))).doesNotHaveDuplicates();
+            assertThat(senders).endsWith(senders.getFirst(), PositionLog.TRUSTED);
+        }
+    }
+
+    @Test
+    void anEventSourceThatIsToldToTryLaterHasStartedNoStream() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.cluster.majority = false;
+            String[] browser = {"Accept: text/event-stream", "Cache-Control: no-cache", "Sec-Fetch-Mode: cors"};
+            try (Socket socket = api.sendRaw("GET /v1/queries/7/results", new byte[0], 1, browser)) {
+                assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                        .isEqualTo("HTTP/1.1 200");
+            }
+
+            TestGateway.await(
+                    "it is flushed", () -> !lines(api.parts.auditFolder()).isEmpty());
+            assertThat(lines(api.parts.auditFolder()))
+                    .singleElement()
+                    .asString()
+                    .contains("\"status\":503");
+        }
+    }
+
+    @Test
+    void aBadEscapeIsRefusedBeforeAnythingIsDoneAndIsNotQuoted() throws IOException {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        byte[] member = "{\"id\":9,\"host\":\"localhost\",\"http_port\":1,\"peer_port\":2}".getBytes(UTF_8);
+        try (TestGateway api =
+                new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+            for (String request : List.of(
+                    "POST /v1/members?%",
+                    "GET /v1/status?access_token=hush&%",
+                    "GET /v1/queries/7/results?access_token=hush%zz",
+                    "GET /v1/queries/%/results?access_token=hush")) {
+                String token = (request.contains("hush") ? "Other" : "Authorization") + ": Bearer "
+                        + secretFor(tokens, Right.ADMIN);
+                try (Socket socket = api.sendRaw(
+                        request, request.startsWith("POST") ? member : new byte[0], 1, token, "Connection: close")) {
+                    assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                            .startsWith("HTTP/1.1 400")
+                            .contains("malformed")
+                            .doesNotContain("hush");
+                }
+            }
+            assertThat(api.cluster.members).hasSize(1);
+        }
+    }
+
+    @Test
+    void aRefusedBatchsLineListsNoQueries() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.send("PUT", "/v1/queries/7", "{'rider':5}");
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':6}]").assertRefused(409, "query 7");
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == 2);
+            assertThat(lines(api.parts.auditFolder())).anyMatch(line -> line.endsWith("\"status\":409}"));
+        }
+    }
+
+    @Test
+    void aRepeatedBatchsLineListsOnlyWhatItStarted() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':5}]");
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':5},{'query':8,'rider':6}]");
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':5},{'query':8,'rider':6}]");
+            api.send("DELETE", "/v1/queries/7", "");
+            api.send("POST", "/v1/queries", "[{'query':7,'rider':5},{'query':8,'rider':6}]");
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == 5);
+            assertThat(lines(api.parts.auditFolder()))
+                    .map(line -> line.replaceAll(".*\"status\":200|[^0-9]", ""))
+                    .containsExactly("75", "86", "", "", "75");
+        }
+    }
+
+    @Test
+    void aFolderThatCannotBeWrittenIsCountedAndStopsNoRequest() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            Files.createFile(api.parts.auditFolder());
+            api.send("PUT", "/v1/queries/7", "{'rider':5}").assertJson("{'query':7,'first_tick':0,'added_version':1}");
+            TestGateway.await(
+                    "it is counted",
+                    () -> api.parts
+                                    .registry()
+                                    .get("tailwatch.audit.failures")
+                                    .counter()
+                                    .count()
+                            == 1);
+        }
+    }
+
+    @Test
+    void linesGoAfterThirtyDaysEvenOnAnIdleServer() throws IOException {
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        files.append("query", START, "old".getBytes(UTF_8));
+        files.append("query", START.plus(Duration.ofDays(2)), "new".getBytes(UTF_8));
+        files.flush(START.plus(Duration.ofDays(29)));
+        assertThat(lines(folder)).containsExactly("old", "new");
+        files.flush(START.plus(Duration.ofDays(30)));
+        assertThat(lines(folder)).containsExactly("new");
+    }
+
+    @Test
+    void theOldestLinesMakeRoomForTheNewest() throws IOException {
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        for (int line = 1000; line < 3000; line++) {
+            files.append("query", START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
+        }
+        files.close();
+        assertThat(lines(folder)).hasSize(AuditFiles.FULL_FILES * 20).endsWith("2999");
+    }
+
+    @Test
+    void refusalsAndPhonesHaveFilesOfTheirOwnThatPushOutNoOthers() throws IOException {
+        AuditFiles done = new AuditFiles(folder, ".jsonl", 100);
+        AuditFiles refused = new AuditFiles(folder, ".refused.jsonl", 100);
+        done.append("query", START, "kept".getBytes(UTF_8));
+        done.close();
+        for (int line = 1000; line < 3000; line++) {
+            refused.append(
+                    "query", START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
+        }
+        done.flush(START.plus(Duration.ofDays(1)));
+        assertThat(lines(folder)).contains("kept").doesNotContain("1000");
+    }
+
+    @Test
+    void aTokenThatFloodsTheLogPushesOutOnlyItsOwnLines() throws IOException {
+        Files.writeString(folder.resolve("20261231T000000.000Z.jsonl"), "of the last release\n");
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        files.append("../desk", START, "kept".getBytes(UTF_8));
+        for (int line = 1000; line < 3000; line++) {
+            files.append(
+                    "flood",
+                    START.plusSeconds(2L * line),
+                    Integer.toString(line).getBytes(UTF_8));
+        }
+        files.close();
+
+        assertThat(lines(folder))
+                .contains("kept", "of the last release", "2999")
+                .doesNotContain("1000");
+    }
+
+    @Test
+    void aFloodPushesOutNothingOfATokenThatHasNearlyFilledItsRoom() throws IOException {
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        for (int line = 1000; line < 3000; line++) {
+            files.append(
+                    line < 1600 ? "desk" : "flood",
+                    START.plusMillis(line),
+                    Integer.toString(line).getBytes(UTF_8));
+        }
+        files.close();
+
+        assertThat(lines(folder)).contains("1000", "1599", "2999").doesNotContain("1600");
+    }
+
+    @Test
+    void aBusyPhoneTakesNoRoomFromQuietOnes() {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        String[] asBackend = {"Authorization", "Bearer " + secretFor(tokens, Right.QUERY)};
+        try (TestGateway api =
+                new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+            api.send("PUT", "/v1/queries/7", "{'rider':5}", asBackend);
+            JsonNode phone =
+                    api.send("POST", "/v1/queries/7/token", "", asBackend).json();
+            for (int i = 0; i <= AuditLog.QUIET_PHONE_LINES; i++) {
+                api.get("/v1/status?access_token=" + phone.get("token").asText());
+            }
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == AuditLog.QUIET_PHONE_LINES + 3);
+
+            assertThat(api.parts.auditFolder().toFile().list())
+                    .extracting(name -> name.replaceFirst("\\.20.*Z", ""))
+                    .containsOnly("query.jsonl", "query+phone.refused.jsonl", "query+busy-phone.refused.jsonl");
+        }
+    }
+}

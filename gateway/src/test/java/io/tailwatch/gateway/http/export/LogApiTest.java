@@ -1,0 +1,139 @@
+package io.tailwatch.gateway.http.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.LogReader;
+import io.tailwatch.client.ShardStream;
+import io.tailwatch.gateway.http.TestGateway;
+import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.ShardTick;
+import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.roads.Point;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LogApiTest {
+    @AutoClose
+    private final TestGateway api = new TestGateway(Schedule.MANUAL);
+
+    @AutoClose
+    private final LogReader reader = new LogReader(
+            ClientOptions.of(List.of(URI.create(api.parts.self().url(false)))).withGiveUpAfter(Duration.ofMillis(500)));
+
+    private List<String> read(int shard, long from, long until) throws InterruptedException {
+        List<String> ticks = new ArrayList<>();
+        try (ShardStream stream = reader.open(reader.describe(), shard, from, until)) {
+            for (var tick = stream.next(); tick.isPresent(); tick = stream.next()) {
+                ticks.add(tick.get().tick() + " " + tick.get().mark());
+            }
+        }
+        return ticks;
+    }
+
+    private void handOverAt(long tick) {
+        api.cluster.book.tenure =
+                new Tenure(Tenure.Role.HANDED_OVER, 0, 0, new Tenure.Limit(tick, "next", List.of("http://next"), true));
+    }
+
+    @Test
+    void givesAShardsTicksAsTheyAreSealedAlsoWhenItIsUnready() throws InterruptedException {
+        api.cluster.ready = false;
+        long[] vehicles = LongStream.range(0, PositionBatch.MAX_SIZE + 5).toArray();
+        api.cluster
+                .save(
+                        5,
+                        vehicles,
+                        LongStream.of(vehicles)
+                                .map(id -> Point.of(0, (int) id % 1000))
+                                .toArray())
+                .join();
+        api.cluster.book.fix(5);
+        assertThat(api.get("/v1/log").json().at("/tenure/role").asText()).isEqualTo("owning");
+        LogDescription log = reader.describe();
+        assertThat(List.of(log.shards(), log.fixedThrough(), log.lineage())).isEqualTo(List.of(2, 5L, "test"));
+
+        try (ShardStream stream = reader.open(log, 0, 5, Query.FOREVER)) {
+            ShardTick first = stream.next().orElseThrow();
+            assertThat(first.batches()).map(PositionBatch::size).containsExactly(PositionBatch.MAX_SIZE, 5);
+            PositionBatch all = PositionBatch.join(5, first.batches());
+            assertThat(LongStream.of(all.vehicles()).sorted().toArray()).isEqualTo(vehicles);
+            for (int i = 0; i < all.size(); i += 997) {
+                assertThat(List.of(all.edgeIds()[i], all.offsetsDm()[i]))
+                        .containsExactly(17, (int) all.vehicles()[i] % 1000);
+            }
+            api.cluster.book.fix(6);
+            assertThat(stream.next()).hasValue(new ShardTick(6, ShardTick.Mark.WHOLE, List.of()));
+        }
+    }
+
+    @Test
+    void tellsGoneFromAwayAndGoesOnPastBoth() throws InterruptedException {
+        api.cluster.book.fix(1000);
+        api.cluster.secondShardIsAwayThrough = 998;
+        long oldest = 1000 - Schedule.KEPT_TICKS;
+
+        assertThat(read(0, 0, oldest)).containsExactly(oldest - 1 + " GONE", oldest + " WHOLE");
+        assertThat(read(1, 990, 999)).containsExactly("998 AWAY", "999 WHOLE");
+        assertThat(read(1, 990, 992)).containsExactly("992 AWAY");
+    }
+
+    @Test
+    void whatASuccessorNeverGotIsNotPassedOffAsEmpty() throws InterruptedException {
+        api.cluster.book.fix(20);
+        api.cluster.book.tenure = new Tenure(Tenure.Role.OWNING, 10, 10, null);
+
+        assertThat(read(0, 5, 10)).containsExactly("9 GONE", "10 WHOLE");
+        api.get("/v1/positions?from=9").assertRefused(404, "only from tick 10");
+    }
+
+    @Test
+    void aStreamEndsAtAHandoverAndNeverPassesToAnotherTenure() throws InterruptedException {
+        api.cluster.book.fix(5);
+        LogDescription log = reader.describe();
+        try (ShardStream stream = reader.open(log, 0, 5, Query.FOREVER)) {
+            assertThat(stream.next()).isPresent();
+            handOverAt(6);
+            assertThat(stream.next()).isEmpty();
+        }
+        api.get("/v1/positions?from=6").assertRefused(503, "taken over");
+        assertThat(api.get("/v1/queries/history").json().path("fixed_through").asLong())
+                .isEqualTo(5);
+
+        api.cluster.book.tenure = new Tenure(Tenure.Role.OWNING, 100, 0, null);
+        try (ShardStream stream = reader.open(log, 0, 5, Query.FOREVER)) {
+            assertThatThrownBy(stream::next).hasMessageContaining("a later tenure");
+        }
+    }
+
+    @Test
+    void placesCountByShardAndAStreamBreaksWithoutAMajority() throws IOException {
+        api.get("/v1/log/shards/2?from=0").assertRefused(400, "the shard");
+        api.get("/v1/log/shards/0").assertRefused(400, "from is missing");
+        List<InputStream> open = new ArrayList<>();
+        while (open.size() < 2 * Export.MOST_AT_ONCE) {
+            open.add(api.uri("/v1/log/shards/" + open.size() % 2 + "?from=0")
+                    .toURL()
+                    .openStream());
+        }
+        api.get("/v1/log/shards/1?from=0").assertRefused(429, "streams of shard 1");
+
+        api.cluster.majority = false;
+
+        open.forEach(in -> assertThatThrownBy(in::readAllBytes).isInstanceOf(IOException.class));
+        api.get("/v1/log").assertRefused(503, "majority");
+    }
+}

@@ -1,0 +1,116 @@
+package io.tailwatch.gateway.http.positions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.gateway.http.TestGateway;
+import io.tailwatch.runtime.Futures;
+import io.vertx.core.Vertx;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FloodsTest {
+    private static final int LARGE = Floods.TRIAL_BYTES;
+
+    private record Arrival(CompletableFuture<Floods.@Nullable Pass> admitted, boolean waited) {
+        Floods.Pass pass() {
+            return Objects.requireNonNull(admitted.join());
+        }
+    }
+
+    private final AtomicLong nanos = new AtomicLong();
+    private final Floods floods = new Floods(nanos::get);
+    private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Integer> bodies = new LinkedBlockingQueue<>();
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Vertx vertx = Vertx.vertx();
+    private final int port;
+
+    FloodsTest() {
+        Router router = Router.router(vertx);
+        router.route().handler(this::admit);
+        port = vertx.createHttpServer()
+                .requestHandler(router)
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort();
+    }
+
+    /** Nothing is answered, so each request comes on a new connection. */
+    private void admit(RoutingContext request) {
+        CompletableFuture<Floods.@Nullable Pass> admitted = floods.admit(request);
+        arrivals.add(new Arrival(admitted, !admitted.isDone()));
+        Futures.ifSucceeds(
+                admitted.thenApply(_ -> request.request()),
+                head -> head.bodyHandler(body -> bodies.add(body.length())).resume());
+    }
+
+    @AfterEach
+    void close() {
+        client.shutdownNow();
+        vertx.close().await();
+    }
+
+    private Arrival post(String program, int bytes) throws InterruptedException {
+        var _ = client.sendAsync(
+                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/"))
+                        .header("User-Agent", program)
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[bytes]))
+                        .build(),
+                HttpResponse.BodyHandlers.discarding());
+        return arrivals.take();
+    }
+
+    private void serveTheFleetForAWhile() throws InterruptedException {
+        for (int half = 0; half < 2; half++) {
+            assertThat(post("fleet", LARGE).waited()).isFalse();
+            nanos.addAndGet(Strangers.SETTLING_NANOS / 2);
+        }
+    }
+
+    @Test
+    void onlyALargeSenderThatJoinsARunningGatewayIsSuspectAndNotForLong() throws InterruptedException {
+        assertThat(post("early", LARGE).pass().isSuspect()).isFalse();
+        serveTheFleetForAWhile();
+        assertThat(post("late", LARGE).pass().isSuspect()).isTrue();
+        assertThat(post("fleet", LARGE / 100).pass().isSuspect()).isFalse();
+        assertThat(post("phone", 100).pass().isSuspect()).isFalse();
+
+        serveTheFleetForAWhile();
+        assertThat(post("late", LARGE).pass().isSuspect()).isFalse();
+        nanos.addAndGet(Strangers.SETTLING_NANOS);
+        assertThat(post("after an outage", LARGE).pass().isSuspect()).isFalse();
+    }
+
+    @Test
+    void aStrangersSecondBatchWaitsForItsFirstOutcomeAndIsThenReadWhole() throws InterruptedException {
+        serveTheFleetForAWhile();
+        Arrival first = post("stranger", LARGE);
+        Arrival second = post("stranger", LARGE + 1);
+        assertThat(first.waited()).isFalse();
+        assertThat(second.waited()).isTrue();
+
+        first.pass().settle(1, 0);
+        assertThat(post("stranger", LARGE).waited()).isFalse();
+        TestGateway.await("the body is read", () -> bodies.contains(LARGE + 1));
+    }
+
+    @Test
+    void aFirstBatchThatNeverEndsHoldsUpNoOtherForLong() throws InterruptedException {
+        serveTheFleetForAWhile();
+        var _ = post("stranger", LARGE);
+        assertThat(post("stranger", LARGE).admitted().join()).isNotNull();
+    }
+}

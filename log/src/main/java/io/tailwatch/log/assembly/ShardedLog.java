@@ -1,0 +1,338 @@
+package io.tailwatch.log.assembly;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.Machine;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.VehicleRoom;
+import io.tailwatch.log.batch.Outcomes;
+import io.tailwatch.log.batch.PackedPositions;
+import io.tailwatch.log.batch.Save;
+import io.tailwatch.log.batch.SaveRequest;
+import io.tailwatch.log.forward.Forwarder;
+import io.tailwatch.log.forward.LeaderCalls;
+import io.tailwatch.log.leader.BytesInFlight;
+import io.tailwatch.log.leader.DiskWatch;
+import io.tailwatch.log.leader.ShardLeader;
+import io.tailwatch.log.lease.Generations;
+import io.tailwatch.log.lease.TickClock;
+import io.tailwatch.log.read.Absence;
+import io.tailwatch.log.read.PathQuestion;
+import io.tailwatch.log.read.PathReader;
+import io.tailwatch.log.read.PathService;
+import io.tailwatch.log.read.Standby;
+import io.tailwatch.log.read.VehicleReads;
+import io.tailwatch.log.replica.LocalReplicas;
+import io.tailwatch.log.replica.ReplicaRoom;
+import io.tailwatch.log.replica.Retention;
+import io.tailwatch.log.replica.ScratchFiles;
+import io.tailwatch.log.replica.ShardMachine;
+import io.tailwatch.log.shards.ByGroup;
+import io.tailwatch.log.shards.LogParts;
+import io.tailwatch.log.shards.Rounds;
+import io.tailwatch.log.shards.Shards;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.handoff.Census;
+import io.tailwatch.paths.store.Scratch;
+import io.tailwatch.roads.distance.Plane;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.runtime.Futures;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Failures;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The position log as one server takes part in it: as a gateway to every shard, as the leader of some, and as a replica
+ * of a few more.
+ */
+public final class ShardedLog implements PositionLog {
+    /** What the log needs of the disk, besides its Raft groups. */
+    public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfGroup) {
+        public static Storage in(Path dataDir, Executor writeBack) {
+            return new Storage(
+                    () -> DiskWatch.Disk.of(dataDir),
+                    group -> new ScratchFiles(dataDir.resolve("scratch").resolve("group-" + group), writeBack));
+        }
+    }
+
+    private static final Duration DISK_CHECKS = Duration.ofMillis(200);
+
+    /** How soon a read notices a new leader or an overdue seal. */
+    private static final Duration TEND_READS = Duration.ofMillis(20);
+
+    /** Only a new replica, or a step of the clock, can bring a seal due unforeseen. */
+    private static final Duration IDLE_POLL = Duration.ofMillis(250);
+
+    private final ClusterConfig config;
+    private final Plane plane;
+    private final Storage storage;
+    private final ReplicaRoom heap;
+    private final LocalReplicas replicas = new LocalReplicas();
+    /** Each group's newest, or the first that was found damaged. */
+    private final Map<Integer, Scratch> scratches = new ConcurrentHashMap<>();
+
+    private final Shards shards;
+    private final LogParts parts;
+    /** Not the loop of the lookups, which may wait for the disk. */
+    private final Loop answers;
+
+    private final DiskWatch disks;
+    private final Absence absence;
+    private final ByGroup<LeaderCalls> calls;
+    private final Forwarder forwarder;
+    private final ByGroup<ShardLeader> leaders;
+    private final VehicleReads vehicleReads;
+    private final PathReader reader;
+    private final PathService service;
+
+    private volatile boolean starting = true;
+    private volatile long searchedThrough = -1;
+    private Loop.Timer nextSeals = () -> {};
+
+    public ShardedLog(
+            ClusterConfig config,
+            RoadIndex roads,
+            Platform platform,
+            Peers peers,
+            Liveness liveness,
+            Groups groups,
+            TickClock clock,
+            VehicleRoom room,
+            Storage storage) {
+        this.config = config;
+        this.storage = storage;
+        plane = roads.plane();
+        shards = new Shards(config.shards(), groups, liveness, clock);
+        heap = new ReplicaRoom(
+                platform.heapBytes(),
+                platform::nanos,
+                group -> shards.generations().hasSuccessor(group));
+        Loop loop = platform.newLoop("log");
+        parts = new LogParts(shards, clock, replicas, peers, platform, loop, platform.newDiskLoop("log-refusals"));
+        answers = platform.newLoop("log-answers");
+        disks = new DiskWatch(shards, storage.disk());
+        absence = new Absence(shards, platform::nanos);
+        calls = new ByGroup<>(group -> new LeaderCalls(group, parts));
+        forwarder = new Forwarder(parts, calls);
+        var entries = new BytesInFlight(platform.heapBytes());
+        var lookups = new BytesInFlight(platform.heapBytes());
+        leaders = new ByGroup<>(
+                group -> new ShardLeader(group, parts, room, Retention.secondsKept(config), disks, entries, lookups));
+        vehicleReads = new VehicleReads(parts, leaders, config.window());
+        reader = new PathReader(shards, absence, peers, loop);
+        service = new PathService(replicas, absence, clock, platform, loop);
+    }
+
+    /** A fresh replica of one generation of a shard. It takes the place of any earlier one. */
+    public Machine newMachine(int group) {
+        Scratch scratch = storage.scratchOfGroup().apply(group);
+        scratches.merge(group, scratch, (before, _) -> before.damage().isPresent() ? before : scratch);
+        var machine = new ShardMachine(config, plane, scratch, heap.newShare(group), parts.platform(), service::sealed);
+        replicas.put(group, machine);
+        return machine;
+    }
+
+    public void start() {
+        parts.peers().serve(Topic.SAVE_POSITIONS, (_, message) -> {
+            SaveRequest request = SaveRequest.read(message);
+            return leaders.get(request.group()).offer(request).thenApply(Outcomes::writeAll);
+        });
+        parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
+        parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
+        parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
+        var standby = new Standby(parts, new Window(config.window()), () -> searchedThrough);
+        parts.loop().every(TEND_READS, () -> {
+            absence.review();
+            service.review();
+            reader.tend();
+            standby.tend();
+        });
+        parts.platform().newDiskLoop("disk-watch").every(DISK_CHECKS, disks::check);
+        parts.loop().execute(this::tendSeals);
+    }
+
+    /** Runs at each close, and then often until every replica here is sealed, as it may come to lead meanwhile. */
+    private void tendSeals() {
+        nextSeals.cancel();
+
+        long closed = parts.clock().closed();
+        Generations generations = shards.generations();
+        leaders.dropForgotten(generations);
+        calls.dropForgotten(generations);
+        heap.dropForgotten(generations);
+        scratches.keySet().removeIf(generations::hasForgotten);
+        boolean waiting = false;
+        for (int group : generations.groups(shards.count()).toArray()) {
+            waiting |= leaders.get(group).tendSeal(closed);
+        }
+        long pause = Math.clamp(
+                parts.clock().millisUntilCloseOf(closed + 1), 0, (waiting ? Rounds.POLL : IDLE_POLL).toMillis());
+        nextSeals = parts.loop().after(Duration.ofMillis(pause), this::tendSeals);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points) {
+        var save = new Save(tick, vehicles, points);
+        if (save.count() > PackedPositions.MAX_COUNT) {
+            throw new IllegalArgumentException(save.count() + " positions in one request");
+        }
+        // The caller lists each position that is not accepted, and a flood of such lists must not hold up saving.
+        return forwarder
+                .save(sender, save)
+                .thenCompose(outcomes -> CompletableFuture.supplyAsync(
+                        () -> save.answer(outcomes), outcomes.isAllAccepted() ? Runnable::run : answers));
+    }
+
+    @Override
+    public boolean isStarting() {
+        if (starting
+                && IntStream.range(0, shards.count())
+                        .anyMatch(shard -> leaderOf(shard).isPresent())) {
+            starting = false;
+        }
+        return starting;
+    }
+
+    @Override
+    public boolean isAbsent(int shard, long tick) {
+        int group = shards.groupAt(shard, tick);
+        return group == Shards.FORGOTTEN || absence.isAbsent(group);
+    }
+
+    @Override
+    public OptionalInt leaderOf(int shard) {
+        int leader = shards.leader(shards.generations().newestGroup(shard));
+        return leader == Shards.NOBODY ? OptionalInt.empty() : OptionalInt.of(leader);
+    }
+
+    @Override
+    public CompletableFuture<List<Saved>> recent(long vehicle) {
+        return vehicleReads.recent(vehicle);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readPaths(int shard, long tick, byte[] request) {
+        return reader.read(new PathQuestion(shard, tick, PathQuestion.Kind.PATHS, request));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readTrails(int shard, long tick, byte[] request) {
+        return reader.read(new PathQuestion(shard, tick, PathQuestion.Kind.TRAILS, request));
+    }
+
+    @Override
+    public CompletableFuture<Long> firstNotSilent(int shard, long from, long closed) {
+        return ask(PathQuestion.firstNotSilent(shard, from, closed), reader::read, PathQuestion::tickIn);
+    }
+
+    @Override
+    public CompletableFuture<TickPositions> readTick(int shard, long tick) {
+        return ask(PathQuestion.positions(shard, tick), reader::read, PathQuestion::positionsIn);
+    }
+
+    @Override
+    public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
+        PathQuestion question = priorityOfReading(tick) == Priority.LIVE
+                ? PathQuestion.newestPositions(shard, tick)
+                : PathQuestion.positions(shard, tick);
+        return ask(question, reader::readUnlessAway, PathQuestion::positionsIn);
+    }
+
+    @Override
+    public Priority priorityOfReading(long tick) {
+        return tick >= parts.clock().closed() - 1 ? Priority.LIVE : Priority.BACKGROUND;
+    }
+
+    /** Counts a closed tick's paths, but for those of absent shards. It waits and fails like {@link #readPaths}. */
+    public CompletableFuture<Census> census(long tick) {
+        List<CompletableFuture<byte[]>> reads = IntStream.range(0, shards.count())
+                .mapToObj(shard ->
+                        reader.readUnlessAway(new PathQuestion(shard, tick, PathQuestion.Kind.CENSUS, new byte[0])))
+                .toList();
+        List<CompletableFuture<byte[]>> counts = reads.stream()
+                .map(read -> read.exceptionallyCompose(failure -> Failures.cause(failure) instanceof AwayException
+                        ? CompletableFuture.completedFuture(new Census(List.of()).encode())
+                        : read))
+                .toList();
+        CompletableFuture<Census> census =
+                Futures.all(counts).thenApplyAsync(Census::of, parts.platform().workers(Priority.LIVE));
+        Futures.when(census, (_, _) -> reads.forEach(read -> read.cancel(false)));
+        return census;
+    }
+
+    /** Cancelling the decoded answer ends the read. */
+    private <T> CompletableFuture<T> ask(
+            PathQuestion question,
+            Function<PathQuestion, CompletableFuture<byte[]>> start,
+            Function<byte[], T> decode) {
+        CompletableFuture<byte[]> read = start.apply(question);
+        CompletableFuture<T> decoded =
+                read.thenApplyAsync(decode, parts.platform().workers(question.priority()));
+        Futures.when(decoded, (_, _) -> read.cancel(false));
+        return decoded;
+    }
+
+    @Override
+    public void searched(long tick) {
+        searchedThrough = tick;
+    }
+
+    @Override
+    public long readCpuNanos() {
+        return service.cpuNanos();
+    }
+
+    /** The newest tick that this server's replica has sealed; -1 if none, or if it has no replica of the shard. */
+    public long sealedThrough(int shard) {
+        ShardMachine machine = replicas.get(shards.generations().newestGroup(shard));
+        return machine == null ? -1 : machine.table().sealed();
+    }
+
+    /** The most vehicles that a replica on this server holds. */
+    public int fullestShard() {
+        return replicas.open().stream()
+                .mapToInt(machine -> machine.table().vehicleCount())
+                .max()
+                .orElse(0);
+    }
+
+    /** The same, without those that are no longer live. */
+    public int liveliestShard() {
+        return replicas.open().stream()
+                .mapToInt(machine -> machine.table().liveCount())
+                .max()
+                .orElse(0);
+    }
+
+    /** What an operator should know about shards that are away or renewed, and about the disk. */
+    public List<String> problems() {
+        return Stream.of(
+                        heap.problems(),
+                        new ShardProblems(shards, config.window()).lines(),
+                        scratches.values().stream().flatMap(Scratch::problems))
+                .flatMap(lines -> lines)
+                .toList();
+    }
+
+    /** Whether this server's disk is nearly full. */
+    public boolean isShortOfDisk() {
+        return disks.isShort();
+    }
+}

@@ -1,0 +1,90 @@
+package io.tailwatch.log.batch;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.store.NumberedVehicles;
+import io.tailwatch.paths.store.PositionTable;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One tick's batches as the single one that a leader puts in the log. An id is two thirds of a position's bytes, and
+ * looking it up is most of a replica's work, so the leader alone does that, and writes {@link NumberedVehicles}. In order,
+ * the numbers take a byte each.
+ *
+ * <pre>
+ * 3, where the plain form has 0 or 1
+ * the numbers given, and their digest
+ * a column of the gaps between numbers; form 2 had the numbers, in any order
+ * a count of ids, and their column unless it is 0
+ * the columns of edges and offsets, as in the plain form
+ * </pre>
+ *
+ * @param origins for each of its positions, where that was in the batches laid end to end
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record NumberedPositions(PackedPositions batch, int[] origins) {
+    private static final byte UNSORTED = 2;
+    private static final byte SORTED = 3;
+
+    /** The batch is plain if the table gives no numbers for the tick. The sort is stable, so the first position still wins. */
+    public static NumberedPositions of(List<PackedPositions> batches, PositionTable table) {
+        long tick = batches.getFirst().tick();
+        int count = PackedPositions.countOf(batches);
+        Workspace space = Workspace.ofThisThread(count);
+        int[] origins = new int[count];
+        PackedPositions.unpackAll(batches, space.vehicles, space.points);
+        NumberedVehicles vehicles = table.number(tick, space.vehicles, count, space.numbers);
+        if (vehicles == null) {
+            Arrays.setAll(origins, i -> i);
+            return new NumberedPositions(PackedPositions.pack(tick, space.vehicles, space.points, count), origins);
+        }
+        NumberSort.toGaps(space.numbers, count, vehicles.given(), space.values, origins);
+        var out = new ByteWriter(64 + 6 * count + Long.BYTES * vehicles.idCount());
+        out.unsigned(SORTED).unsigned(vehicles.given()).unsigned(vehicles.digest());
+        BitColumn.write(out, space.numbers, count, space.bytes);
+        out.unsigned(vehicles.idCount());
+        if (vehicles.idCount() > 0) {
+            BitColumn.write(out, vehicles.ids(), vehicles.idCount(), space.bytes);
+        }
+        gather(space.points, origins, space.numbers);
+        PackedPositions.packPoints(out, space.numbers, count);
+        return new NumberedPositions(new PackedPositions(tick, count, out.array(), 0, out.size()), origins);
+    }
+
+    private static void gather(long[] values, int[] origins, long[] into) {
+        for (int i = 0; i < origins.length; i++) {
+            into[i] = values[origins[i]];
+        }
+    }
+
+    /** The outcomes of the positions in their first order, given those of the batch. */
+    public Outcomes unsorted(Outcomes logged) {
+        return logged.codes().length == 1 ? logged : logged.spread(origins, new byte[origins.length]);
+    }
+
+    /** Stores a batch of any form. */
+    public static Outcomes store(PackedPositions batch, PositionTable table) {
+        byte form = batch.source()[batch.from()];
+        if (form < UNSORTED) {
+            return batch.storeIn(table);
+        }
+        int count = batch.count();
+        Workspace space = Workspace.ofThisThread(count);
+        var in = new ByteReader(batch.source(), batch.from() + 1);
+        int given = in.unsignedInt();
+        long digest = in.unsigned();
+        BitColumn.read(in, space.numbers, 0, count);
+        if (form == SORTED) {
+            BitColumn.addUp(0, space.numbers, 0, count);
+        }
+        int idCount = in.unsignedInt();
+        if (idCount > 0) {
+            BitColumn.read(in, space.vehicles, 0, idCount);
+        }
+        batch.unpackPoints(in, space.points, 0);
+        var vehicles = new NumberedVehicles(space.numbers, count, space.vehicles, idCount, given, digest);
+        table.store(batch.tick(), vehicles, space.points, space.bytes);
+        return Outcomes.decided(space.bytes, count);
+    }
+}

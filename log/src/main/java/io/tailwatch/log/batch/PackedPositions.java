@@ -1,0 +1,133 @@
+package io.tailwatch.log.batch;
+
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.roads.Point;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Positions of one tick as they travel and as the log stores them. It is a view of {@code length} bytes of the message
+ * or entry that brought it.
+ *
+ * <p>Vehicles, edges and offsets are a {@link BitColumn} each. Rising vehicle ids are stored as gaps. The city takes 7
+ * bytes a position, or 12 with 63-bit ids, and nothing takes more than 125 bits, so the largest request takes under 1 MiB.
+ */
+public record PackedPositions(long tick, int count, byte[] source, int from, int length) {
+    public static final int MAX_COUNT = 65_536;
+
+    /** Packs the first {@code count} positions, of which there is at least one. */
+    public static PackedPositions pack(long tick, long[] vehicles, long[] points, int count) {
+        Workspace space = Workspace.ofThisThread(count);
+        var out = new ByteWriter(64 + 25 * count / 2);
+        long[] values = space.values;
+        boolean rising = true;
+        values[0] = 0;
+        for (int i = 1; i < count && rising; i++) {
+            values[i] = vehicles[i] - vehicles[i - 1];
+            rising = values[i] >= 0;
+        }
+        out.unsigned(rising ? 1 : 0);
+        if (rising) {
+            out.unsigned(vehicles[0]);
+        }
+        BitColumn.write(out, rising ? values : vehicles, count, space.bytes);
+        packPoints(out, points, count);
+        return new PackedPositions(tick, count, out.array(), 0, out.size());
+    }
+
+    static void packPoints(ByteWriter out, long[] points, int count) {
+        Workspace space = Workspace.ofThisThread(count);
+        long[] values = space.values;
+        for (int i = 0; i < count; i++) {
+            values[i] = Point.edge(points[i]);
+        }
+        BitColumn.write(out, values, count, space.bytes);
+        for (int i = 0; i < count; i++) {
+            values[i] = Point.offset(points[i]);
+        }
+        BitColumn.write(out, values, count, space.bytes);
+    }
+
+    public static int countOf(List<PackedPositions> batches) {
+        return batches.stream().mapToInt(PackedPositions::count).sum();
+    }
+
+    /** Reads to the array's end. */
+    public static List<PackedPositions> readAll(ByteReader in) {
+        var batches = new ArrayList<PackedPositions>();
+        while (in.hasMore()) {
+            long tick = in.signed();
+            int count = in.unsignedInt();
+            int length = in.unsignedInt();
+            batches.add(new PackedPositions(tick, count, in.array(), in.skip(length), length));
+        }
+        return batches;
+    }
+
+    /** The header and then the batches, each copied once. */
+    static byte[] writeAll(ByteWriter header, List<PackedPositions> batches) {
+        var out = ByteWriter.ofSize(header.size()
+                + batches.stream().mapToInt(PackedPositions::bytes).sum());
+        out.raw(header.array(), 0, header.size());
+        batches.forEach(batch -> batch.write(out));
+        return out.toArray();
+    }
+
+    public void write(ByteWriter out) {
+        out.signed(tick).unsigned(count).unsigned(length).raw(source, from, length);
+    }
+
+    /** What {@link #write} adds. */
+    public int bytes() {
+        return ByteWriter.signedBytes(tick)
+                + ByteWriter.unsignedBytes(count)
+                + ByteWriter.unsignedBytes(length)
+                + length;
+    }
+
+    /** The same in an array of its own. */
+    public PackedPositions copy() {
+        return new PackedPositions(tick, count, Arrays.copyOfRange(source, from, from + length), 0, length);
+    }
+
+    /** Stores the positions in the table and gives their outcomes. */
+    public Outcomes storeIn(PositionTable table) {
+        Workspace space = Workspace.ofThisThread(count);
+        unpack(space.vehicles, space.points, 0);
+        table.store(tick, space.vehicles, space.points, count, space.bytes);
+        return Outcomes.decided(space.bytes, count);
+    }
+
+    /** End to end. */
+    public static void unpackAll(List<PackedPositions> batches, long[] vehicles, long[] points) {
+        int to = 0;
+        for (PackedPositions batch : batches) {
+            batch.unpack(vehicles, points, to);
+            to += batch.count;
+        }
+    }
+
+    /** Fills the arrays from index {@code to} on. */
+    void unpack(long[] vehicles, long[] points, int to) {
+        var in = new ByteReader(source, from);
+        boolean rising = in.unsigned() == 1;
+        long first = rising ? in.unsigned() : 0;
+        BitColumn.read(in, vehicles, to, count);
+        if (rising) {
+            BitColumn.addUp(first, vehicles, to, count);
+        }
+        unpackPoints(in, points, to);
+    }
+
+    void unpackPoints(ByteReader in, long[] points, int to) {
+        long[] edges = Workspace.ofThisThread(count).values;
+        BitColumn.read(in, edges, 0, count);
+        BitColumn.read(in, points, to, count);
+        for (int i = 0; i < count; i++) {
+            points[to + i] |= edges[i] << Integer.SIZE;
+        }
+    }
+}

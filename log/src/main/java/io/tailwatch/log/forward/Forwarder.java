@@ -1,0 +1,139 @@
+package io.tailwatch.log.forward;
+
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.batch.Outcomes;
+import io.tailwatch.log.batch.PackedPositions;
+import io.tailwatch.log.batch.Save;
+import io.tailwatch.log.lease.ShardLine;
+import io.tailwatch.log.shards.ByGroup;
+import io.tailwatch.log.shards.Gathering;
+import io.tailwatch.log.shards.LogParts;
+import io.tailwatch.log.shards.Rounds;
+import io.tailwatch.log.shards.Shards;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A gateway's side of saving. It holds requests until their round ends, and sends each shard's leader one message for each sender. */
+public final class Forwarder {
+    private record Held(long sender, Save save, CompletableFuture<Outcomes> outcomes) {}
+
+    /** Small requests go first, so they get whatever a leader has to ration. */
+    private static final Comparator<Held> ORDER = Comparator.comparing(
+            Held::save, Comparator.comparingLong(Save::tick).thenComparingInt(Save::count));
+
+    private final LogParts parts;
+    private final Splitter splitter;
+    private final Lull lull = new Lull();
+    private final ByGroup<LeaderCalls> leaders;
+
+    // Requests share their messages' fate, so those for closed ticks travel apart. So do those that a seal waits for.
+    private final Holding timely;
+    private final Holding closing;
+    private final Holding late;
+
+    public Forwarder(LogParts parts, ByGroup<LeaderCalls> leaders) {
+        this.parts = parts;
+        splitter = new Splitter(parts.shards());
+        this.leaders = leaders;
+        timely = new Holding(true);
+        closing = new Holding(true);
+        late = new Holding(false);
+    }
+
+    /** From any thread. */
+    public CompletableFuture<Outcomes> save(long sender, Save save) {
+        if (parts.clock().isEarly(save.tick())) {
+            return refuseAsEarly(sender, save, parts.liveness().checkTime());
+        }
+        if (!parts.liveness().hasMajority()) {
+            return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
+        }
+        long now = parts.liveness().nowMillis();
+        // A copy is a whole shard's tick, and its close waits for it.
+        long sendBy = sender == PositionLog.COPIER || lull.letsThrough(save.count(), now)
+                ? now
+                : parts.rounds().sendByMillis(save.tick(), now);
+        Holding holding = save.tick() <= parts.clock().closed()
+                ? late
+                : sendBy < parts.rounds().endMillis(now) ? closing : timely;
+        var held = new Held(sender, save, new CompletableFuture<>());
+        holding.held.add(held, sendBy, now);
+        return held.outcomes;
+    }
+
+    /** To a server that has just woken from a suspend or a freeze, every position seems early. So it first makes sure of the time. */
+    private CompletableFuture<Outcomes> refuseAsEarly(long sender, Save save, BooleanSupplier timeIsRight) {
+        boolean sure = timeIsRight.getAsBoolean() && !parts.liveness().mayBeBehind();
+        boolean early = parts.clock().isEarly(save.tick());
+        // A clock that has leapt meanwhile makes it seem timely.
+        if (!early && !parts.liveness().mayBeAhead()) {
+            return save(sender, save);
+        }
+        if (early && sure) {
+            return CompletableFuture.completedFuture(Outcomes.all(Outcome.EARLY.code()));
+        }
+        if (!parts.liveness().hasMajority()) {
+            return CompletableFuture.failedFuture(new PositionLog.TimeInDoubtException());
+        }
+        var later = new CompletableFuture<Save>();
+        parts.loop().after(Rounds.POLL, () -> later.complete(save));
+        return later.thenCompose(held -> refuseAsEarly(sender, held, timeIsRight));
+    }
+
+    /** Requests that leave together. */
+    private final class Holding {
+        private final Gathering<Held> held = new Gathering<>(parts.loop(), this::send);
+        private final boolean isTimely;
+
+        Holding(boolean isTimely) {
+            this.isTimely = isTimely;
+        }
+
+        private void send() {
+            held.take().stream()
+                    .sorted(ORDER)
+                    .collect(Collectors.groupingBy(Held::sender, LinkedHashMap::new, Collectors.toList()))
+                    .forEach(this::send);
+        }
+
+        private void send(long sender, List<Held> round) {
+            List<Save> saves = round.stream().map(Held::save).toList();
+            List<List<PackedPositions>> batches = splitter.split(saves);
+            var delivered = Futures.all(IntStream.range(0, batches.size())
+                    .mapToObj(shard -> deliver(shard, sender, batches.get(shard)))
+                    .toList());
+            parts.loop().then(delivered, ofBatches -> {
+                List<Outcomes> outcomes = splitter.join(saves, batches, ofBatches);
+                IntStream.range(0, round.size())
+                        .forEach(i -> round.get(i).outcomes.complete(outcomes.get(i)));
+            });
+        }
+
+        /** The batches are in order of tick, so those of one generation lie together. */
+        private CompletableFuture<List<Outcomes>> deliver(int shard, long sender, List<PackedPositions> batches) {
+            Map<Integer, List<PackedPositions>> byGroup = new LinkedHashMap<>();
+            ShardLine line = parts.shards().generations().of(shard);
+            batches.forEach(
+                    batch -> byGroup.computeIfAbsent(Shards.groupAt(shard, line, batch.tick()), _ -> new ArrayList<>())
+                            .add(batch));
+            var outcomes = new ArrayList<CompletableFuture<List<Outcomes>>>();
+            byGroup.forEach((group, own) -> outcomes.add(
+                    group == Shards.FORGOTTEN
+                            ? CompletableFuture.completedFuture(
+                                    Collections.nCopies(own.size(), Outcomes.all(Outcome.EXPIRED.code())))
+                            : leaders.get(group).deliver(sender, own, isTimely)));
+            return Futures.all(outcomes)
+                    .thenApply(all -> all.stream().flatMap(List::stream).toList());
+        }
+    }
+}

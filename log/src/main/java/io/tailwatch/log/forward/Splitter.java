@@ -1,0 +1,103 @@
+package io.tailwatch.log.forward;
+
+import io.tailwatch.log.batch.Outcomes;
+import io.tailwatch.log.batch.PackedPositions;
+import io.tailwatch.log.batch.Save;
+import io.tailwatch.log.shards.Shards;
+import io.tailwatch.model.Outcome;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Deals requests' valid positions to their shards, in order, and gives the shards' outcomes back. Not thread-safe. */
+final class Splitter {
+    private final Shards shards;
+    private final long[][] vehicles;
+    private final long[][] points;
+    private final int[] counts;
+
+    Splitter(Shards shards) {
+        this.shards = shards;
+        vehicles = new long[shards.count()][1];
+        points = new long[shards.count()][1];
+        counts = new int[shards.count()];
+    }
+
+    /** Each shard's batches. Neighbouring requests of one tick share them. */
+    List<List<PackedPositions>> split(List<Save> saves) {
+        List<List<PackedPositions>> batches = Stream.<List<PackedPositions>>generate(ArrayList::new)
+                .limit(counts.length)
+                .toList();
+        for (int i = 0; i < saves.size(); i++) {
+            long tick = saves.get(i).tick();
+            deal(saves.get(i), batches);
+            if (i + 1 == saves.size() || saves.get(i + 1).tick() != tick) {
+                for (int shard = 0; shard < counts.length; shard++) {
+                    cut(shard, tick, batches);
+                }
+            }
+        }
+        return batches;
+    }
+
+    /** Each request's outcomes, from those of the batches that they were split into. An invalid position's means nothing. */
+    List<Outcomes> join(List<Save> saves, List<List<PackedPositions>> batches, List<List<Outcomes>> ofBatches) {
+        List<Outcomes> all = ofBatches.stream().flatMap(List::stream).toList();
+        Outcomes first = all.isEmpty() ? Outcomes.all(Outcome.INVALID.code()) : all.getFirst();
+        if (first.codes().length == 1 && all.stream().allMatch(each -> Arrays.equals(each.codes(), first.codes()))) {
+            return Collections.nCopies(saves.size(), first);
+        }
+        ByteBuffer[] codes = new ByteBuffer[counts.length];
+        Arrays.setAll(codes, shard -> endToEnd(batches.get(shard), ofBatches.get(shard)));
+        var outcomes = new ArrayList<Outcomes>();
+        for (Save save : saves) {
+            byte[] own = new byte[save.count()];
+            for (int i = 0; i < own.length; i++) {
+                own[i] = save.isValid(i) ? codes[shards.of(save.vehicles()[i])].get() : 0;
+            }
+            outcomes.add(new Outcomes(own));
+        }
+        return outcomes;
+    }
+
+    private static ByteBuffer endToEnd(List<PackedPositions> batches, List<Outcomes> outcomes) {
+        var codes = ByteBuffer.allocate(PackedPositions.countOf(batches));
+        for (int i = 0; i < batches.size(); i++) {
+            codes.put(outcomes.get(i).forEachOf(batches.get(i).count()));
+        }
+        return codes.flip();
+    }
+
+    private void deal(Save save, List<List<PackedPositions>> batches) {
+        for (int i = 0; i < save.count(); i++) {
+            if (save.isValid(i)) {
+                int shard = shards.of(save.vehicles()[i]);
+                if (counts[shard] == vehicles[shard].length) {
+                    makeRoom(shard, save.tick(), batches);
+                }
+                int at = counts[shard]++;
+                vehicles[shard][at] = save.vehicles()[i];
+                points[shard][at] = save.points()[i];
+            }
+        }
+    }
+
+    private void makeRoom(int shard, long tick, List<List<PackedPositions>> batches) {
+        if (counts[shard] == PackedPositions.MAX_COUNT) {
+            cut(shard, tick, batches);
+        } else {
+            vehicles[shard] = Arrays.copyOf(vehicles[shard], 2 * counts[shard]);
+            points[shard] = Arrays.copyOf(points[shard], 2 * counts[shard]);
+        }
+    }
+
+    private void cut(int shard, long tick, List<List<PackedPositions>> batches) {
+        if (counts[shard] > 0) {
+            batches.get(shard).add(PackedPositions.pack(tick, vehicles[shard], points[shard], counts[shard]));
+            counts[shard] = 0;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package io.tailwatch.log.leader;
+
+import io.tailwatch.log.Overload;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.VehicleRoom;
+import io.tailwatch.log.batch.Outcomes;
+import io.tailwatch.log.batch.PackedPositions;
+import io.tailwatch.log.batch.Save;
+import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.PositionTable.Novelty;
+import io.tailwatch.runtime.Futures;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides, at one shard's leader, which positions are refused: new vehicles that memory has no room for or that come too suddenly, and a flood of
+ * repeats. A known vehicle's next position always passes, and so does a rider's. Telling these apart takes a lookup for each position, so it is
+ * done only within reach of a limit. On its loop only.
+ */
+final class ShardAdmission {
+    /** A second's ration of repeats is this many, and two for each vehicle: all can be sent again after a fault. */
+    private static final long LEAST_REPEATS = 250_000;
+
+    /** So many of a batch's first repeats are always answered. They are those of its smallest requests. */
+    private static final int FEW_REPEATS = 64;
+
+    /** What newcomers have not taken of the reserve's flow is kept for them this long. */
+    private static final int SECONDS_SAVED_UP = 30;
+
+    private final VehicleRoom room;
+    private final long secondsKept;
+    private final boolean hasDeadlines;
+    private final LongSupplier nanos;
+    private final NewcomerPace pace = new NewcomerPace();
+
+    /** Positions in flight that may each bring a vehicle. */
+    private long maybeNew;
+
+    /** What has flowed from the reserve, and has not been taken. */
+    private double flowed;
+
+    /** A sender that is known to flood gets only what flows beyond this. */
+    private double keptFromFloods;
+
+    private long flowedAtNanos;
+
+    private long second;
+    private long unexamined;
+    private long repeats;
+
+    /** A vehicle that reports once holds its room for {@code secondsKept}. */
+    ShardAdmission(VehicleRoom room, long secondsKept, boolean hasDeadlines, LongSupplier nanos) {
+        this.hasDeadlines = hasDeadlines;
+        this.room = room;
+        this.secondsKept = secondsKept;
+        flowedAtNanos = nanos.getAsLong();
+        this.nanos = nanos;
+    }
+
+    /**
+     * Has {@code save} decide what is admitted of a batch. Its future must complete on the loop.
+     *
+     * @param sealed whether the tick is closed. Such positions bring no vehicle, and all count as repeats.
+     */
+    CompletableFuture<Outcomes> admit(
+            long sender,
+            PackedPositions batch,
+            boolean sealed,
+            PositionTable table,
+            Function<PackedPositions, CompletableFuture<Outcomes>> save) {
+        long vehicles = table.vehicleCount();
+        long ration = LEAST_REPEATS + 2 * vehicles;
+        int count = batch.count();
+        long limit = room.perShard().getAsLong();
+        renewRations(limit, vehicles);
+        boolean apart = (sender & PositionLog.APART) != 0;
+        boolean paced = apart && hasDeadlines;
+        // Half of the room stays for what has been examined, so that a guess never keeps a vehicle out.
+        if (unexamined < ration && (sealed || (!paced && 2 * (maybeNew + count) <= limit - vehicles))) {
+            unexamined += count;
+            return withRoomFor(sealed ? 0 : count, save.apply(batch));
+        }
+        Save positions = Save.unpack(batch);
+        Novelty[] novelties = sealed ? new Novelty[0] : table.novelties(batch.tick(), positions.vehicles());
+        long free = Math.max(0, limit - vehicles - maybeNew);
+        long newcomers =
+                Arrays.stream(novelties).filter(Novelty.NEW_VEHICLE::equals).count();
+        long wanted = paced && free > 0 ? pace.take(newcomers, limit, nanos.getAsLong()) : newcomers;
+        long freshAllowed = Math.min(wanted, free + takeFromReserve(wanted - free, apart));
+        Overload whyNot = freshAllowed < wanted ? Overload.NO_MEMORY : Overload.TOO_SUDDEN;
+        long repeatsAllowed = Math.max(FEW_REPEATS, ration - repeats);
+        byte[] codes = new byte[count];
+        int[] kept = new int[count];
+        int keptCount = 0;
+        int fresh = 0;
+        int repeated = 0;
+        for (int i = 0; i < count; i++) {
+            Novelty novelty = sealed ? Novelty.REPEAT : novelties[i];
+            if (novelty == Novelty.NEW_VEHICLE
+                    && fresh >= freshAllowed
+                    && !room.isRider().test(positions.vehicles()[i])) {
+                codes[i] = whyNot.code();
+                if (whyNot == Overload.NO_MEMORY) {
+                    room.onRefusal().run();
+                }
+            } else if (novelty == Novelty.REPEAT && repeated >= repeatsAllowed) {
+                codes[i] = Overload.TOO_MANY_REPEATS.code();
+            } else {
+                fresh += novelty == Novelty.NEW_VEHICLE ? 1 : 0;
+                repeated += novelty == Novelty.REPEAT ? 1 : 0;
+                kept[keptCount++] = i;
+            }
+        }
+        repeats += repeated;
+        if (keptCount == count) {
+            return withRoomFor(fresh, save.apply(batch));
+        }
+        if (keptCount == 0) {
+            return CompletableFuture.completedFuture(Outcomes.decided(codes, count));
+        }
+        int[] indexes = Arrays.copyOf(kept, keptCount);
+        return withRoomFor(fresh, save.apply(positions.pack(indexes)))
+                .thenApply(verdict -> verdict.spread(indexes, codes));
+    }
+
+    private CompletableFuture<Outcomes> withRoomFor(int vehicles, CompletableFuture<Outcomes> verdict) {
+        maybeNew += vehicles;
+        return Futures.after(verdict, (_, _) -> maybeNew -= vehicles);
+    }
+
+    /** A batch that wants more than there is gets half of it, so a flood always leaves some for those who want little. */
+    private long takeFromReserve(long wanted, boolean floods) {
+        double offered = Math.max(0, flowed - (floods ? keptFromFloods : 0));
+        long taken = wanted <= offered ? Math.max(0, wanted) : (long) (offered / 2);
+        flowed -= (double) taken;
+        return taken;
+    }
+
+    /** The reserve flows while the shard is full, so slowly that the first to take from it leave the log before it is empty. */
+    private void renewRations(long limit, long vehicles) {
+        long now = nanos.getAsLong();
+        double reserve = VehicleRoom.RESERVE * (double) limit;
+        double perSecond = Math.max(1, reserve / (double) secondsKept);
+        keptFromFloods = perSecond * SECONDS_SAVED_UP / 2;
+        double most = Math.min(perSecond * SECONDS_SAVED_UP, reserve + (double) (limit - vehicles - maybeNew));
+        flowed += vehicles < limit ? 0 : perSecond * (double) (now - flowedAtNanos) / 1e9;
+        flowed = Math.max(0, Math.min(flowed, most));
+        flowedAtNanos = now;
+        if (TimeUnit.NANOSECONDS.toSeconds(now) != second) {
+            second = TimeUnit.NANOSECONDS.toSeconds(now);
+            unexamined = 0;
+            repeats = 0;
+        }
+    }
+}

@@ -1,0 +1,341 @@
+package io.tailwatch.log.leader;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.log.Overload;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.VehicleRoom;
+import io.tailwatch.log.batch.Entry;
+import io.tailwatch.log.batch.Outcomes;
+import io.tailwatch.log.batch.PackedPositions;
+import io.tailwatch.log.batch.PendingEntry;
+import io.tailwatch.log.batch.SaveRequest;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.TickClock;
+import io.tailwatch.log.replica.ShardMachine;
+import io.tailwatch.log.shards.Gathering;
+import io.tailwatch.log.shards.LogParts;
+import io.tailwatch.log.shards.Rounds;
+import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.runtime.Futures;
+import io.tailwatch.runtime.TickTrace.Step;
+import io.tailwatch.transport.Failures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What this server has under way for one generation of a shard while it leads it. On its loop only, unless a method says otherwise.
+ *
+ * <p>Positions for an open tick go into an entry. Those for a closed tick never do: they are looked up once the seal is
+ * applied, on another thread and from a budget of their own. So however many are sent again after a fault, they take
+ * nothing from the disks, the followers or the open ticks.
+ *
+ * <p>On the wall clock it accepts and seals only what its {@link Lease} lets it.
+ *
+ * <p>A leader that has not been listening puts off its seal for a moment. After an election gateways are holding positions
+ * that came in time, and after a stall such positions lie in its sockets.
+ */
+public final class ShardLeader {
+    /** @param timely whether it reached its gateway before its tick closed */
+    private record Offer(long sender, PackedPositions batch, boolean timely, CompletableFuture<Outcomes> outcomes) {}
+
+    /** Publishing alone is worth an entry once it lets this many ticks go. */
+    private static final long RELEASE_TICKS = 8;
+
+    /** Numbering, writing and applying so many positions takes a few milliseconds. */
+    private static final int BACKLOG_POSITIONS = 20_000;
+
+    private final int group;
+    private final LogParts parts;
+    private final ShardAdmission admission;
+    private final OpenTickLimit openTicks;
+    private final DiskWatch disks;
+    private final ConflictRation conflicts;
+    private final Rounds rounds;
+    private final Gathering<Offer> offers;
+    private final Gathering<CompletableFuture<ShardMachine>> readers;
+    private final BytesInFlight entries;
+    private final BytesInFlight lookups;
+    private PendingEntry pending = new PendingEntry();
+
+    private boolean leading;
+
+    /** The wall clock's tick when this lead began. */
+    private long ledSinceTick = TickClock.NEVER;
+
+    private long noticedClose = -1;
+    private long sealFromNanos;
+
+    // What has been proposed. Forgotten when a proposal fails.
+    private long sealed = -1;
+    private long published = -1;
+    private CompletableFuture<?> newestSeal = CompletableFuture.completedFuture(null);
+
+    public ShardLeader(
+            int group,
+            LogParts parts,
+            VehicleRoom room,
+            long secondsKept,
+            DiskWatch disks,
+            BytesInFlight entries,
+            BytesInFlight lookups) {
+        this.entries = entries;
+        this.lookups = lookups;
+        openTicks = new OpenTickLimit(room, parts.clock());
+        this.disks = disks;
+        this.group = group;
+        this.parts = parts;
+        admission = new ShardAdmission(room, secondsKept, !parts.clock().manual(), parts::nanos);
+        conflicts = new ConflictRation(parts::nanos, this::isInLog, () -> leading ? room.rations() : 0);
+        sealFromNanos = parts.nanos();
+        rounds = parts.rounds();
+        offers = new Gathering<>(parts.loop(), this::decide);
+        readers = new Gathering<>(parts.loop(), this::prove);
+    }
+
+    /** The outcomes of each batch. From any thread. */
+    public CompletableFuture<List<Outcomes>> offer(SaveRequest request) {
+        parts.clock().hearOfClose(request.toldClosed());
+        if (!leads()) {
+            return CompletableFuture.completedFuture(request.all(Outcomes.NOT_PROPOSED));
+        }
+        long now = parts.liveness().nowMillis();
+        var outcomes = new ArrayList<CompletableFuture<Outcomes>>();
+        for (PackedPositions batch : request.batches()) {
+            outcomes.add(new CompletableFuture<>());
+            offers.add(
+                    new Offer(request.sender(), batch, request.timely(), outcomes.getLast()),
+                    rounds.proposeByMillis(batch.tick(), now),
+                    now);
+        }
+        return Futures.all(outcomes);
+    }
+
+    /** Proposes a seal if one is owed, and says whether the replica here still lacks it. */
+    public boolean tendSeal(long closedByTheClock) {
+        long closed = sealable(closedByTheClock, parts.clock().lease());
+        if (owesSeal(closed)) {
+            decide();
+        }
+        conflicts.sweep();
+        return awaitsSeal(closed);
+    }
+
+    /**
+     * The replica here, once an entry has shown that it holds every position acknowledged before the call. Callers share
+     * entries, so a flood of them cannot crowd out the saves. From any thread.
+     */
+    public CompletableFuture<ShardMachine> provenReplica() {
+        var proven = new CompletableFuture<ShardMachine>();
+        long now = parts.liveness().nowMillis();
+        readers.add(proven, now + rounds.gathering().toMillis(), now);
+        return proven;
+    }
+
+    private void prove() {
+        List<CompletableFuture<ShardMachine>> waiting = readers.take();
+        decide();
+        ShardMachine machine = parts.replicas().get(group);
+        Futures.when(
+                commit(new Entry(sealed, false, parts.clock().published(), List.of())),
+                (_, failure) -> waiting.forEach(reader -> {
+                    if (failure == null && machine != null) {
+                        reader.complete(machine);
+                    } else {
+                        reader.completeExceptionally(
+                                new IllegalStateException(Groups.name(group) + " cannot be read here now"));
+                    }
+                }));
+    }
+
+    /** Makes an entry of what has been offered, with the seal if that is owed. */
+    private void decide() {
+        Lease lease = parts.clock().lease();
+        // The time is read first: if the majority holds after that, the reading was the majority's.
+        long closed = sealable(parts.clock().closed(), lease);
+        boolean sealing = owesSeal(closed);
+        List<Offer> offered = takeOffers(closed, sealing);
+        ShardMachine machine = parts.replicas().get(group);
+        if (machine == null || !leading) {
+            offered.forEach(offer -> offer.outcomes.complete(Outcomes.NOT_PROPOSED));
+            return;
+        }
+        PositionTable table = machine.table();
+        boolean noDisk = disks.mustRefuse(group);
+        var tooLate = new ArrayList<Offer>();
+        for (Offer offer : offered) {
+            long tick = offer.batch.tick();
+            if (!parts.clock().manual() && !lease.lets(group, tick)) {
+                offer.outcomes.complete(Outcomes.NOT_PROPOSED);
+            } else if (tick <= Math.max(sealed, table.sealed()) || (!offer.timely && tick <= closed)) {
+                tooLate.add(offer);
+            } else if (!parts.clock().manual() && lease.tenure().owns(tick) == (offer.sender == PositionLog.COPIER)) {
+                offer.outcomes.complete(Outcomes.NOT_PROPOSED);
+            } else if (noDisk) {
+                offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
+            } else {
+                spend(entries, offer, () -> disclosed(offer, admit(offer.sender, offer.batch, table)));
+            }
+        }
+        if (sealing && lease.tenure().copy() != null) {
+            sealHeldTicks(closed, lease.tenure().firstTick(), table);
+        }
+        if (sealing || !pending.isEmpty()) {
+            propose(sealing ? closed : sealed, table);
+        }
+        for (Offer offer : tooLate) {
+            spend(
+                    lookups,
+                    offer,
+                    () -> disclosed(
+                            offer, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))));
+        }
+    }
+
+    /** A seal that is due goes ahead of what a stall has left for the open ticks. */
+    private List<Offer> takeOffers(long closed, boolean sealing) {
+        List<Offer> all = offers.take();
+        boolean sealIsNear = sealing || (leading && sealed < closed && parts.nanos() - sealFromNanos < 0);
+        if (!sealIsNear || parts.clock().manual()) {
+            return all;
+        }
+        List<Offer> open =
+                all.stream().filter(offer -> offer.batch.tick() > closed).toList();
+        if (open.stream().mapToLong(offer -> offer.batch.count()).sum() < BACKLOG_POSITIONS) {
+            return all;
+        }
+        long now = parts.liveness().nowMillis();
+        offers.putBack(open, now + rounds.gathering().toMillis() + 1, now);
+        return all.stream().filter(offer -> offer.batch.tick() <= closed).toList();
+    }
+
+    /**
+     * A successor's first ticks close together, once the last copy is in. One seal for them all would say that the shard
+     * had not been running, and an archive could not tell that from a rollback.
+     */
+    private void sealHeldTicks(long closed, long firstTick, PositionTable table) {
+        if (ledSinceTick <= firstTick
+                && Math.max(sealed, table.sealed()) < firstTick
+                && closed - firstTick <= Lease.TICKS) {
+            for (long tick = Math.max(sealed + 1, firstTick - 1); tick < closed; tick++) {
+                propose(tick, table);
+            }
+        }
+    }
+
+    /** A seal past the lease would show a region an empty tick, whose positions a successor may have. */
+    private long sealable(long closed, Lease lease) {
+        if (parts.clock().manual()) {
+            return closed;
+        }
+        // Until the first tick is fixed, the lease reaches only the first ticks of 1970.
+        return lease.fixedThrough() < 0 ? -1 : Math.min(closed, lease.lastTick(group));
+    }
+
+    /** Past the budget, senders keep the rest and try again. */
+    private void spend(BytesInFlight budget, Offer offer, Supplier<CompletableFuture<Outcomes>> work) {
+        if (!budget.take(group, offer.batch.bytes())) {
+            offer.outcomes.complete(Outcomes.all(Overload.BUSY.code()));
+            return;
+        }
+        Futures.when(work.get(), (decided, failure) -> {
+            budget.giveBack(group, offer.batch.bytes());
+            boolean refused = failure != null && Failures.cause(failure) instanceof Groups.NotProposedException;
+            offer.outcomes.complete(failure == null ? decided : refused ? Outcomes.NOT_PROPOSED : Outcomes.HIDDEN);
+        });
+    }
+
+    private CompletableFuture<Outcomes> disclosed(Offer offer, CompletableFuture<Outcomes> found) {
+        return found.thenApply(outcomes -> conflicts.disclose(offer.sender, offer.batch, outcomes));
+    }
+
+    private CompletableFuture<Outcomes> admit(long sender, PackedPositions batch, PositionTable table) {
+        return openTicks.admit(
+                batch, table, () -> admission.admit(sender, batch, false, table, admitted -> add(admitted, table)));
+    }
+
+    private CompletableFuture<Outcomes> add(PackedPositions batch, PositionTable table) {
+        if (!pending.hasRoomFor(batch)) {
+            propose(sealed, table);
+        }
+        return pending.add(batch);
+    }
+
+    private void propose(long sealThrough, PositionTable table) {
+        pending.commit(sealThrough, parts.clock().published(), table, this::commit);
+        pending = new PendingEntry();
+    }
+
+    /** Completes on the loop. */
+    private CompletableFuture<byte[]> commit(Entry entry) {
+        if (!leading) {
+            return CompletableFuture.failedFuture(new Groups.NotProposedException("not the leader, or no majority"));
+        }
+        boolean seals = entry.sealThrough() > sealed && awaitsSeal(entry.sealThrough());
+        CompletableFuture<byte[]> applied = parts.shards().groups().propose(group, entry.write());
+        if (seals) {
+            Futures.ifSucceeds(applied, _ -> parts.platform().trace().mark(Step.SEAL, entry.sealThrough()));
+        }
+        CompletableFuture<byte[]> reply = Futures.after(applied, parts.loop(), (_, failure) -> {
+            if (failure != null) {
+                sealed = -1;
+                published = -1;
+            }
+        });
+        if (entry.sealThrough() > sealed) {
+            sealed = entry.sealThrough();
+            newestSeal = reply.exceptionally(_ -> null);
+        }
+        published = entry.published();
+        return reply;
+    }
+
+    /** A sealed tick never changes, so storing in it only finds the outcomes. */
+    private CompletableFuture<Outcomes> lookUp(PackedPositions batch, PositionTable table) {
+        CompletableFuture<?> seal = awaitsSeal(batch.tick()) ? newestSeal : CompletableFuture.completedFuture(null);
+        return Futures.after(
+                seal.thenApplyAsync(
+                        _ -> batch.tick() <= table.sealed() ? batch.storeIn(table) : Outcomes.NOT_PROPOSED,
+                        parts.lookups()),
+                parts.loop(),
+                (_, _) -> {});
+    }
+
+    private boolean isInLog(long vehicle) {
+        ShardMachine machine = parts.replicas().get(group);
+        return machine == null || machine.table().holds(vehicle);
+    }
+
+    private boolean awaitsSeal(long closed) {
+        ShardMachine machine = parts.replicas().get(group);
+        return machine != null && machine.table().sealed() < closed;
+    }
+
+    /** Also notes whether this server leads. */
+    private boolean owesSeal(long closed) {
+        if (!leading) {
+            putOffSeal(rounds.grace());
+            ledSinceTick = parts.clock().schedule().tickAt(parts.liveness().nowMillis());
+        } else if (closed > noticedClose
+                && parts.clock().millisSinceClose(closed) > rounds.gathering().toMillis()) {
+            putOffSeal(rounds.gathering());
+        }
+        noticedClose = Math.max(noticedClose, closed);
+        leading = leads();
+        return leading
+                && !parts.liveness().mayBeAhead()
+                && parts.nanos() - sealFromNanos >= 0
+                && ((awaitsSeal(closed) && sealed < closed) || parts.clock().published() - RELEASE_TICKS >= published);
+    }
+
+    private void putOffSeal(Duration wait) {
+        long until = parts.nanos() + wait.toNanos();
+        sealFromNanos = until - sealFromNanos > 0 ? until : sealFromNanos;
+    }
+
+    private boolean leads() {
+        return parts.liveness().hasMajority() && parts.shards().groups().leads(group);
+    }
+}

@@ -1,0 +1,124 @@
+package io.tailwatch.log.lease;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.Liveness;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Which ticks have closed, as one server sees it. On the wall clock that follows from the majority's time, within the {@link Tenure}. On the manual clock a
+ * client closes them, through the control group, and no tick has a time. Thread-safe.
+ */
+public final class TickClock {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    public static final int MAX_TICKS_AHEAD = 2;
+
+    private final Schedule schedule;
+    private final Liveness liveness;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final AtomicLong closedByClient = new AtomicLong(-1);
+    private volatile long published = -1;
+    private volatile long firstNamed = -1;
+    private volatile Lease lease = Lease.NONE;
+
+    public TickClock(Schedule schedule, Liveness liveness) {
+        this.schedule = schedule;
+        this.liveness = liveness;
+    }
+
+    public Schedule schedule() {
+        return schedule;
+    }
+
+    public boolean manual() {
+        return schedule.manual();
+    }
+
+    /** The newest tick that should be closed by now, or -1. Shard leaders seal up to it. */
+    public long closed() {
+        return manual()
+                ? closedByClient.get()
+                : Math.min(
+                        schedule.lastClosedAt(liveness.nowMillis()),
+                        lease.tenure().lastToClose());
+    }
+
+    /** The newest tick whose results may have gone out, or -1. The log keeps what later and resumable results need. */
+    public long published() {
+        return manual() ? published : closed();
+    }
+
+    /** The Unix time that is so long after the tick's close, or {@link #NEVER}. */
+    public long afterClose(long tick, long millis) {
+        return manual() ? NEVER : schedule.closeMillis(tick) + millis;
+    }
+
+    /** 0 on the manual clock. */
+    public long millisSinceClose(long tick) {
+        return manual() ? 0 : liveness.nowMillis() - schedule.closeMillis(tick);
+    }
+
+    /** Takes the control group's news, which only the manual clock needs. */
+    public void advance(long closedTick, long publishedTick) {
+        if (manual()) {
+            hearOfClose(closedTick);
+            published = publishedTick;
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    /** By this server's newest view of the control log. */
+    public Lease lease() {
+        return lease;
+    }
+
+    public void grant(Lease newest) {
+        boolean copied = lease.tenure().copies()
+                && newest.tenure().lastToClose() > lease.tenure().lastToClose();
+        boolean unlimited = lease.tenure().limit() != null && newest.tenure().limit() == null;
+        lease = newest;
+        if (copied || unlimited) {
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Takes the tick that is the manual clock's current one until the first close, or -1. */
+    public void nameFirst(long tick) {
+        firstNamed = tick;
+    }
+
+    /** Calls the listener, which must not block, at each close that no time foretells. */
+    public void onUnscheduledClose(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** What a request carries to another server, whose own view may lag. Only a leader's own time closes a tick of the wall clock. */
+    public long toldClosed() {
+        return closedByClient.get();
+    }
+
+    public void hearOfClose(long toldClosed) {
+        closedByClient.accumulateAndGet(toldClosed, Math::max);
+    }
+
+    public long millisUntilCloseOf(long tick) {
+        return manual() || tick > lease.tenure().lastToClose() ? NEVER : -millisSinceClose(tick);
+    }
+
+    /** Whether the tick is further ahead than the wall clock would allow, whose current tick is up to two after the closed one. */
+    public boolean isFarAhead(long tick) {
+        long closed = closedByClient.get();
+        return manual() && tick - MAX_TICKS_AHEAD - 2 > (closed < 0 ? firstNamed - 1 : closed);
+    }
+
+    /** Until the manual clock's first close, any number of ticks before its current one are open too. */
+    public boolean isBeforeFirstNamed(long tick) {
+        return manual() && closedByClient.get() < 0 && tick < firstNamed;
+    }
+
+    public boolean isEarly(long tick) {
+        return !manual() && tick > schedule.tickAt(liveness.nowMillis()) + MAX_TICKS_AHEAD;
+    }
+}

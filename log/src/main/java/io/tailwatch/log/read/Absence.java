@@ -1,0 +1,38 @@
+package io.tailwatch.log.read;
+
+import io.tailwatch.log.shards.Rounds;
+import io.tailwatch.log.shards.Shards;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** Which groups have had no leader that can commit for longer than an election takes, as this server sees it. Thread-safe. */
+public final class Absence {
+    private final Shards shards;
+    private final LongSupplier nanos;
+    private final Map<Integer, Long> leaderlessSince = new ConcurrentHashMap<>();
+
+    public Absence(Shards shards, LongSupplier nanos) {
+        this.shards = shards;
+        this.nanos = nanos;
+    }
+
+    /** Every few milliseconds. A server that is cut off knows nothing of the groups. */
+    public void review() {
+        boolean hasMajority = shards.liveness().hasMajority();
+        List<Integer> leaderless = shards.generations()
+                .groups(shards.count())
+                .filter(group -> hasMajority && (shards.leader(group) == Shards.NOBODY || !shards.canCommit(group)))
+                .boxed()
+                .toList();
+        leaderlessSince.keySet().retainAll(leaderless);
+        leaderless.forEach(group -> leaderlessSince.putIfAbsent(group, nanos.getAsLong()));
+    }
+
+    /** The manual clock waits for every shard. */
+    public boolean isAbsent(int group) {
+        Long since = leaderlessSince.get(group);
+        return since != null && !shards.clock().manual() && nanos.getAsLong() - since > Rounds.PATIENCE.toNanos();
+    }
+}

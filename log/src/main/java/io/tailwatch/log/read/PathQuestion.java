@@ -1,0 +1,176 @@
+package io.tailwatch.log.read;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.batch.PackedPositions;
+import io.tailwatch.log.replica.ShardMachine;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.handoff.PathServer;
+import io.tailwatch.paths.handoff.PathServer.Purpose;
+import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.runtime.Priority;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Something that any replica of the tick's generation can answer once it has sealed the tick. */
+public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
+    private static final Kind[] KINDS = Kind.values();
+
+    /** The first byte of the positions of a tick that was leapt over. */
+    private static final int LEAPT = 2;
+
+    /** Ordinals are part of the wire format. */
+    public enum Kind {
+        PATHS,
+        FIRST_NOT_SILENT,
+        POSITIONS,
+        CENSUS,
+        NEWEST_POSITIONS,
+        TRAILS,
+        KEYS
+    }
+
+    public static PathQuestion firstNotSilent(int shard, long from, long closed) {
+        byte[] request = new ByteWriter(0).unsigned(from).toArray();
+        return new PathQuestion(shard, closed, Kind.FIRST_NOT_SILENT, request);
+    }
+
+    /** The answer to {@link #firstNotSilent}. */
+    public static long tickIn(byte[] body) {
+        return new ByteReader(body, 1).unsigned();
+    }
+
+    public static PathQuestion positions(int shard, long tick) {
+        return new PathQuestion(shard, tick, Kind.POSITIONS, new byte[0]);
+    }
+
+    public static PathQuestion newestPositions(int shard, long tick) {
+        return new PathQuestion(shard, tick, Kind.NEWEST_POSITIONS, new byte[0]);
+    }
+
+    static PathQuestion keys(int shard, Window window, long epoch) {
+        byte[] request = new ByteWriter(0).signed(epoch).toArray();
+        return new PathQuestion(shard, window.lastKeyTick(epoch), Kind.KEYS, request);
+    }
+
+    boolean isFor(Purpose purpose) {
+        return kind == Kind.PATHS && PathServer.purposeOf(request) == purpose;
+    }
+
+    boolean isExport() {
+        return kind == Kind.POSITIONS || kind == Kind.NEWEST_POSITIONS;
+    }
+
+    /** The answer to an export. */
+    public static PositionLog.TickPositions positionsIn(byte[] body) {
+        List<PackedPositions> batches = PackedPositions.readAll(new ByteReader(body, 1));
+        int count = PackedPositions.countOf(batches);
+        var all = new PositionLog.TickPositions(new long[count], new long[count], body[0] == LEAPT);
+        PackedPositions.unpackAll(batches, all.vehicles(), all.points());
+        return all;
+    }
+
+    /** What no result waits for yields to what does. */
+    public Priority priority() {
+        return kind == Kind.POSITIONS || kind == Kind.KEYS || isFor(Purpose.FETCH)
+                ? Priority.BACKGROUND
+                : Priority.LIVE;
+    }
+
+    /** After the group that is asked. */
+    static PathQuestion read(int group, ByteReader in) {
+        return new PathQuestion(Groups.shardOf(group), in.signed(), KINDS[in.unsignedInt()], in.block());
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    byte[] writeFor(int group) {
+        return new ByteWriter(request.length + 16)
+                .unsigned(group)
+                .signed(tick)
+                .unsigned(kind.ordinal())
+                .block(request)
+                .toArray();
+    }
+
+    public PathAnswer answerFrom(ShardMachine machine) {
+        return answerFrom(machine, asked -> machine.paths().answer(asked));
+    }
+
+    /** A replica that closes drops its ticks, which says nothing of the others'. */
+    private PathAnswer answerFrom(ShardMachine machine, UnaryOperator<byte[]> paths) {
+        if (kind == Kind.KEYS && !machine.paths().keysCheaply(new ByteReader(request).signed())) {
+            return PathAnswer.of(PathAnswer.Kind.ELSEWHERE);
+        }
+        PathAnswer answer;
+        try {
+            answer = isExport() && tick < machine.exportedFrom()
+                    ? PathAnswer.expired(
+                            "ticks before " + machine.exportedFrom() + " have expired", machine.exportedFrom())
+                    : new PathAnswer(PathAnswer.Kind.BODY, body(machine, paths));
+        } catch (PositionTable.ExpiredException e) {
+            answer = PathAnswer.expired(
+                    String.valueOf(e.getMessage()), machine.table().retainedFrom());
+        } catch (RuntimeException e) {
+            if (machine.damage().isEmpty()) {
+                throw e;
+            }
+            answer = PathAnswer.of(PathAnswer.Kind.ELSEWHERE);
+        }
+        return machine.isClosed() ? PathAnswer.of(PathAnswer.Kind.ELSEWHERE) : answer;
+    }
+
+    /** Does the work that these questions share, and gives what answers each. */
+    static Function<PathQuestion, PathAnswer> together(List<PathQuestion> questions, ShardMachine machine) {
+        List<PathQuestion> forPaths = questions.stream()
+                .filter(question -> question.kind == Kind.PATHS)
+                .toList();
+        if (forPaths.isEmpty()) {
+            return question -> question.answerFrom(machine);
+        }
+        UnaryOperator<byte[]> paths = expect(forPaths, machine);
+        return question -> question.answerFrom(machine, paths);
+    }
+
+    /** It only saves time. An answer that needs the same ticks meets the same failure, and tells its reader. */
+    private static UnaryOperator<byte[]> expect(List<PathQuestion> questions, ShardMachine machine) {
+        PathServer paths = machine.paths();
+        paths.rest(questions.stream().mapToLong(PathQuestion::tick).max().orElseThrow());
+        try {
+            return paths.expect(questions.stream().map(PathQuestion::request).toList());
+        } catch (RuntimeException e) {
+            if (!(e instanceof PositionTable.ExpiredException)
+                    && machine.damage().isEmpty()) {
+                throw e;
+            }
+            return paths::answer;
+        }
+    }
+
+    private byte[] body(ShardMachine machine, UnaryOperator<byte[]> paths) {
+        return switch (kind) {
+            case PATHS -> paths.apply(request);
+            case KEYS -> machine.paths().keys(new ByteReader(request).signed());
+            case TRAILS -> machine.paths().trails(tick, request);
+            case CENSUS -> machine.paths().census(tick);
+            case FIRST_NOT_SILENT ->
+                new ByteWriter(1)
+                        .unsigned(1)
+                        .unsigned(machine.table().firstNotSilent(new ByteReader(request).unsigned()))
+                        .toArray();
+            case POSITIONS, NEWEST_POSITIONS -> {
+                var out = new ByteWriter(13 * machine.table().vehicleCount())
+                        .unsigned(machine.leaptOver(tick) ? LEAPT : 1);
+                machine.table()
+                        .export(
+                                tick,
+                                PackedPositions.MAX_COUNT,
+                                (vehicles, points) -> PackedPositions.pack(tick, vehicles, points, points.length)
+                                        .write(out));
+                yield out.toArray();
+            }
+        };
+    }
+}

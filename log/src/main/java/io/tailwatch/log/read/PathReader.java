@@ -1,0 +1,179 @@
+package io.tailwatch.log.read;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.shards.Shards;
+import io.tailwatch.runtime.Futures;
+import io.tailwatch.runtime.Loop;
+import io.tailwatch.transport.Peers;
+import io.tailwatch.transport.Topic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A region's side of reading paths. Every reader asks a shard's leader first: it learns of a seal before the others,
+ * and the work that a tick's readers share is then done on one replica only. Once the tick has closed, a replica that is
+ * quiet is not waited for.
+ */
+public final class PathReader {
+    private static final Duration TIMEOUT = PathService.LONGEST_HOLD.multipliedBy(4);
+
+    private final Shards shards;
+    private final Absence absence;
+    private final Peers peers;
+    private final Loop loop;
+    private final List<Read> reads = new ArrayList<>();
+
+    public PathReader(Shards shards, Absence absence, Peers peers, Loop loop) {
+        this.absence = absence;
+        this.shards = shards;
+        this.peers = peers;
+        this.loop = loop;
+    }
+
+    /** From any thread. */
+    public CompletableFuture<byte[]> read(PathQuestion question) {
+        return start(new Read(question, true));
+    }
+
+    /** Like {@link #read}, but fails once the tick has closed, its group is absent and no replica has sealed it. */
+    public CompletableFuture<byte[]> readUnlessAway(PathQuestion question) {
+        return start(new Read(question, false));
+    }
+
+    private CompletableFuture<byte[]> start(Read read) {
+        loop.execute(() -> {
+            reads.add(read);
+            read.advance(true);
+        });
+        return read.result;
+    }
+
+    /** On the loop every few milliseconds, to notice servers that went down, and leaders and generations that changed. */
+    public void tend() {
+        reads.removeIf(read -> read.result.isDone());
+        reads.forEach(read -> read.advance(true));
+        // All shards answer at about the same time, so the last few are overdue.
+        List<Read> live =
+                reads.stream().filter(read -> !read.question.isExport()).toList();
+        if (live.size() <= Math.ceilDiv(shards.count(), 4)) {
+            live.forEach(read -> read.asked.forEach(peers::suspect));
+        }
+    }
+
+    /** Calls are never withdrawn: any replica's answer is right, so the first to come will do. */
+    private final class Read {
+        private final PathQuestion question;
+        private final boolean waits;
+        private final CompletableFuture<byte[]> result = new CompletableFuture<>();
+        private final Set<Integer> asked = new TreeSet<>();
+        private final Set<Integer> declined = new TreeSet<>();
+
+        private int group = Shards.FORGOTTEN;
+
+        Read(PathQuestion question, boolean waits) {
+            this.question = question;
+            this.waits = waits;
+        }
+
+        void advance(boolean mayStartOver) {
+            int owner = shards.groupAt(question.shard(), question.tick());
+            if (owner == Shards.FORGOTTEN) {
+                result.completeExceptionally(new PositionLog.ExpiredException(
+                        "tick " + question.tick() + " has left the log of shard " + question.shard(),
+                        lastClosedOfItsGeneration() + 1));
+                return;
+            }
+            if (owner != group) {
+                group = owner;
+                asked.clear();
+                declined.clear();
+            }
+            int server = choose(mayStartOver);
+            if (server != Shards.NOBODY) {
+                Futures.when(
+                        peers.callRepeatable(server, Topic.READ_PATHS, question.writeFor(owner), TIMEOUT),
+                        (reply, failure) -> hear(
+                                owner,
+                                server,
+                                failure == null ? PathAnswer.read(reply) : PathAnswer.of(PathAnswer.Kind.ELSEWHERE)));
+            }
+        }
+
+        private long lastClosedOfItsGeneration() {
+            return shards.generations().of(question.shard()).generations().stream()
+                    .mapToLong(generation -> generation.firstTick() - 1)
+                    .filter(last -> last >= question.tick())
+                    .reduce(shards.clock().closed(), Math::min);
+        }
+
+        /** A generation that has been succeeded may never return, and no line in {@code problems} would explain the wait. */
+        private boolean exportsFromLostGeneration() {
+            return question.isExport() && group != shards.generations().newestGroup(question.shard());
+        }
+
+        /** The next server to ask, if one should be. Only the timer starts a new round, so refusals cannot spin. */
+        private int choose(boolean mayStartOver) {
+            if (result.isDone()) {
+                return Shards.NOBODY;
+            }
+            int leader = shards.leader(group);
+            if (leader != Shards.NOBODY && !declined.contains(leader) && asked.add(leader)) {
+                return leader;
+            }
+            if (asked.stream().anyMatch(this::isWorthWaitingFor)) {
+                return Shards.NOBODY;
+            }
+            for (int replica : shards.replicas(group)) {
+                if (!declined.contains(replica) && asked.add(replica)) {
+                    return replica;
+                }
+            }
+            if (asked.stream().anyMatch(shards.liveness()::isUp)) {
+                return Shards.NOBODY;
+            }
+            if ((!waits || exportsFromLostGeneration())
+                    && absence.isAbsent(group)
+                    && question.tick() <= shards.clock().closed()) {
+                long last = lastClosedOfItsGeneration();
+                result.completeExceptionally(new PositionLog.AwayException(
+                        "ticks %d to %d cannot be read while %s has no leader"
+                                .formatted(question.tick(), last, Groups.name(group)),
+                        last));
+            } else if (mayStartOver && !declined.isEmpty()) {
+                declined.clear();
+                return choose(false);
+            }
+            return Shards.NOBODY;
+        }
+
+        private boolean isWorthWaitingFor(int server) {
+            return shards.liveness().isUp(server)
+                    && !(shards.liveness().isQuiet(server)
+                            && question.tick() <= shards.clock().closed());
+        }
+
+        /** On a network thread, so that an answer reaches its reader without waking the loop. */
+        private void hear(int askedGroup, int server, PathAnswer answer) {
+            switch (answer.kind()) {
+                case BODY -> result.complete(answer.body());
+                case EXPIRED -> result.completeExceptionally(answer.expiry(lastClosedOfItsGeneration()));
+                case OPEN, ELSEWHERE ->
+                    loop.execute(() -> {
+                        if (askedGroup != group) {
+                            return;
+                        }
+                        asked.remove(server);
+                        if (answer.kind() == PathAnswer.Kind.ELSEWHERE) {
+                            declined.add(server);
+                        }
+                        advance(false);
+                    });
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.tailwatch.log.read;
+
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.leader.ShardLeader;
+import io.tailwatch.log.lease.TickClock;
+import io.tailwatch.log.replica.ShardMachine;
+import io.tailwatch.log.shards.ByGroup;
+import io.tailwatch.log.shards.LogParts;
+import io.tailwatch.log.shards.Rounds;
+import io.tailwatch.log.shards.Shards;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.runtime.Futures;
+import io.tailwatch.transport.NotSentException;
+import io.tailwatch.transport.Topic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/**
+ * Reads one vehicle's positions from the leader of each generation that has some of the window, after an entry has proved
+ * that it still leads.
+ */
+public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int window) {
+    /** Fails if some leader does not answer within about a second. */
+    public CompletableFuture<List<PositionLog.Saved>> recent(long vehicle) {
+        return ask(vehicle, parts.nanos() + Rounds.PATIENCE.toNanos());
+    }
+
+    /** The window of the last closed tick, and whatever is saved for ticks still open. */
+    public CompletableFuture<byte[]> serve(byte[] request) {
+        var in = new ByteReader(request);
+        int group = in.unsignedInt();
+        long vehicle = in.unsigned();
+        parts.clock().hearOfClose(in.signed());
+        return leaders.get(group)
+                .provenReplica()
+                .thenApplyAsync(machine -> positions(machine, vehicle), parts.lookups());
+    }
+
+    private byte[] positions(ShardMachine machine, long vehicle) {
+        var out = new ByteWriter(16 * window);
+        machine.table()
+                .positions(vehicle, machine.table().sealed() - window + 1)
+                .forEach((tick, point) -> out.unsigned(tick).unsigned(point));
+        if (machine.isClosed()) {
+            throw new IllegalStateException("the replica is gone");
+        }
+        return out.toArray();
+    }
+
+    private CompletableFuture<List<PositionLog.Saved>> ask(long vehicle, long giveUpAt) {
+        return askEachGeneration(vehicle)
+                .exceptionallyComposeAsync(
+                        failure -> parts.nanos() - giveUpAt < 0
+                                ? ask(vehicle, giveUpAt)
+                                : CompletableFuture.failedFuture(failure),
+                        retry -> parts.loop().after(Rounds.POLL.multipliedBy(2), retry));
+    }
+
+    private CompletableFuture<List<PositionLog.Saved>> askEachGeneration(long vehicle) {
+        TickClock clock = parts.clock();
+        Shards shards = parts.shards();
+        int shard = shards.of(vehicle);
+        long first = Math.max(0, clock.closed() - window + 1);
+        long last = clock.manual()
+                ? first
+                : clock.schedule().tickAt(parts.liveness().nowMillis()) + TickClock.MAX_TICKS_AHEAD;
+        // Past the lease, a generation that this view does not show may have taken positions.
+        if (!clock.manual() && !clock.lease().lets(shards.groupAt(shard, last), last)) {
+            return CompletableFuture.failedFuture(new NotSentException("the vehicle's shard has no lease"));
+        }
+        return Futures.all(LongStream.rangeClosed(first, last)
+                        .mapToInt(tick -> shards.groupAt(shard, tick))
+                        .distinct()
+                        .mapToObj(group -> call(group, vehicle))
+                        .toList())
+                .thenApply(replies -> savedFrom(first, replies));
+    }
+
+    private CompletableFuture<byte[]> call(int group, long vehicle) {
+        int leader = group == Shards.FORGOTTEN ? Shards.NOBODY : parts.shards().leader(group);
+        if (leader == Shards.NOBODY) {
+            return CompletableFuture.failedFuture(
+                    new NotSentException("the vehicle's shard has no leader within reach"));
+        }
+        byte[] request = new ByteWriter(24)
+                .unsigned(group)
+                .unsigned(vehicle)
+                .signed(parts.clock().toldClosed())
+                .toArray();
+        return parts.peers().call(leader, Topic.READ_VEHICLE, request, Rounds.PATIENCE);
+    }
+
+    private static List<PositionLog.Saved> savedFrom(long first, List<byte[]> replies) {
+        var saved = new ArrayList<PositionLog.Saved>();
+        for (byte[] reply : replies) {
+            for (var in = new ByteReader(reply); in.hasMore(); ) {
+                saved.add(new PositionLog.Saved(in.unsigned(), in.unsigned()));
+            }
+        }
+        saved.removeIf(position -> position.tick() < first);
+        return saved;
+    }
+}

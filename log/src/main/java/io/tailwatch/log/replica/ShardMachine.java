@@ -1,0 +1,291 @@
+package io.tailwatch.log.replica;
+
+import io.tailwatch.consensus.Machine;
+import io.tailwatch.log.batch.Entry;
+import io.tailwatch.log.batch.NumberedPositions;
+import io.tailwatch.log.batch.Outcomes;
+import io.tailwatch.log.batch.PackedPositions;
+import io.tailwatch.log.batch.Save;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.PathRoster;
+import io.tailwatch.paths.handoff.PathServer;
+import io.tailwatch.paths.store.PositionTable;
+import io.tailwatch.paths.store.Scratch;
+import io.tailwatch.paths.store.TickSpans;
+import io.tailwatch.roads.distance.Plane;
+import io.tailwatch.runtime.Platform;
+import io.tailwatch.transport.ClusterConfig;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard. Its checkpoint holds no positions: it marks the log just before the first entry of any span
+ * of ticks that is still kept, and the entries after the mark rebuild the table. A generation is never asked for ticks before its first, so
+ * it need not know which that is.
+ */
+public final class ShardMachine implements Machine {
+    /** A place in the log, and how far the shard was sealed there. */
+    private record Mark(long index, long sealed) {}
+
+    private record Stray(long index, PackedPositions batch) {}
+
+    /**
+     * The manual clock takes positions for any future tick. One this far ahead would pin the mark, and so the whole log
+     * after it, for ever. Such strays travel in the checkpoint instead.
+     */
+    private static final long STRAY_TICKS = 1024;
+
+    /** A replica that is not read for this many seals has stopped leading. */
+    private static final int IDLE_SEALS = PathRoster.MOST_STEPS;
+
+    private final PositionTable table;
+    private final Scratch scratch;
+    private final ReplicaRoom.Share room;
+    private final Workers workers;
+    private final Supplier<PathServer> newPathServer;
+
+    /** Only while regions read here, or it is kept ready for them. */
+    private final AtomicReference<@Nullable PathServer> serving = new AtomicReference<>();
+
+    private final AtomicLong sealsSinceRead = new AtomicLong();
+    private final Retention retention;
+    private final Runnable onSeal;
+    private final NavigableMap<Long, Mark> markOfSpan = new TreeMap<>();
+    /** The first tick of each run that one entry sealed, by its last. */
+    private final NavigableMap<Long, Long> leaps = new ConcurrentSkipListMap<>();
+
+    private final boolean manual;
+    private final int ticksKept;
+    private final List<Stray> strays = new ArrayList<>();
+    /** The entry being applied lies at its end. */
+    private byte[] entryBytes = {};
+
+    private long applied = -1;
+    /** A checkpoint's retention is newer than its mark, so it already allows for the entries up to here. */
+    private long retentionIndex = -1;
+
+    private long strayBytes;
+    private volatile boolean closed;
+
+    public ShardMachine(
+            ClusterConfig config,
+            Plane plane,
+            Scratch scratch,
+            ReplicaRoom.Share room,
+            Platform platform,
+            Runnable onSeal) {
+        this.room = room;
+        var window = new Window(config.window());
+        table = new PositionTable(window, scratch);
+        workers = new LentWorkers(platform);
+        newPathServer = () -> new PathServer(table, window, plane, workers);
+        retention = new Retention(config);
+        manual = config.schedule().manual();
+        ticksKept = Retention.ticksKept(config.schedule(), config.window());
+        this.onSeal = onSeal;
+        this.scratch = scratch;
+    }
+
+    public PositionTable table() {
+        return table;
+    }
+
+    public PathServer paths() {
+        sealsSinceRead.set(0);
+        return Objects.requireNonNull(serving.updateAndGet(paths -> paths == null ? newPathServer.get() : paths));
+    }
+
+    /** Whether the shard was not running when this sealed tick closed, and so may have turned its positions away. */
+    public boolean leaptOver(long tick) {
+        Map.Entry<Long, Long> leap = leaps.ceilingEntry(tick);
+        return leap != null && leap.getValue() <= tick;
+    }
+
+    /** The oldest tick worth exporting. A group's first seal covers all since 1970, which expire only a minute later. */
+    public long exportedFrom() {
+        Map.Entry<Long, Long> first = leaps.firstEntry();
+        long retained = table.retainedFrom();
+        return first == null || first.getValue() > 0
+                ? retained
+                : Math.max(retained, Math.min(table.firstNotSilent(retained), first.getKey()) - ticksKept);
+    }
+
+    /** Nothing may be served from it any more. */
+    public boolean isClosed() {
+        return closed || damage().isPresent();
+    }
+
+    @Override
+    public Optional<? extends Throwable> damage() {
+        return room.refusal().map(Throwable.class::cast).or(scratch::damage);
+    }
+
+    @Override
+    public byte[] apply(long index, ByteBuffer bytes) {
+        requireRoom();
+        // An entry after the seal, when the tick's reads no longer need the cores.
+        table.offload();
+        Entry entry = read(bytes);
+        var before = new Mark(applied, table.sealed());
+        if (!manual && entry.sealThrough() > before.sealed() + 1) {
+            leaps.put(entry.sealThrough(), before.sealed() + 1);
+            markOfSpan.putIfAbsent(TickSpans.startOf(entry.sealThrough()), before);
+        }
+        if (!entry.sealsLast()) {
+            seal(entry.sealThrough());
+        }
+        if (index > retentionIndex) {
+            retentionIndex = index;
+            retention.observe(table.sealed(), entry.published());
+            dropExpired();
+        }
+        var verdicts = new ArrayList<Outcomes>(entry.batches().size());
+        for (PackedPositions batch : entry.batches()) {
+            requireRoom();
+            if (batch.tick() - STRAY_TICKS > table.sealed()) {
+                verdicts.add(storeStray(index, batch));
+                continue;
+            }
+            if (batch.tick() > table.sealed() && batch.tick() >= TickSpans.startOf(retention.keepFrom())) {
+                markOfSpan.putIfAbsent(TickSpans.startOf(batch.tick()), before);
+            }
+            verdicts.add(NumberedPositions.store(batch, table));
+        }
+        seal(entry.sealThrough());
+        requireRoom();
+        applied = index;
+        return Outcomes.writeAll(verdicts);
+    }
+
+    /** A machine that has once lacked room has missed a part of its log, and stays out of use. */
+    private boolean hasRoom() {
+        boolean fits = room.resize(table.heapBytes() + strayBytes);
+        if (!fits) {
+            close();
+        }
+        return fits;
+    }
+
+    private void requireRoom() {
+        if (!hasRoom()) {
+            throw room.refusal().orElseThrow();
+        }
+    }
+
+    @Override
+    public void expireAsOf(long millis) {
+        retention.expireAsOf(millis);
+        dropExpired();
+    }
+
+    /** Only what is new to the table is kept. That is charged as part of its open tick, and repeats have no bound. */
+    private Outcomes storeStray(long index, PackedPositions batch) {
+        Outcomes outcomes = batch.storeIn(table);
+        int[] stored = IntStream.range(0, batch.count())
+                .filter(i -> outcomes.outcome(i) == Outcome.ACCEPTED.code())
+                .toArray();
+        if (stored.length > 0) {
+            strays.add(new Stray(
+                    index,
+                    (stored.length == batch.count() ? batch : Save.unpack(batch).pack(stored)).copy()));
+            strayBytes += strays.getLast().batch().bytes();
+        }
+        return outcomes;
+    }
+
+    private void seal(long tick) {
+        if (tick > table.sealed()) {
+            table.seal(tick, serving.get() == null ? Workers.INLINE : workers);
+            onSeal.run();
+            if (sealsSinceRead.incrementAndGet() > IDLE_SEALS) {
+                serving.set(null);
+            }
+        }
+    }
+
+    @Override
+    public Optional<Checkpoint> checkpoint() {
+        Mark mark = markOfSpan.values().stream()
+                .min(Comparator.comparingLong(Mark::index))
+                .orElse(new Mark(applied, table.sealed()));
+        if (mark.index() < 0 || room.refusal().isPresent()) {
+            return Optional.empty();
+        }
+        var out = new ByteWriter(1024)
+                .unsigned(Entry.FORMAT)
+                .signed(mark.sealed())
+                .signed(retentionIndex);
+        retention.write(out);
+        strays.stream()
+                .filter(stray -> stray.index() <= mark.index())
+                .forEach(stray -> stray.batch().write(out));
+        return Optional.of(new Checkpoint(mark.index(), out.toArray()));
+    }
+
+    /** Older ticks expire at once: the entries after the mark hold only parts of them, which must never be served. */
+    @Override
+    public void restore(Checkpoint checkpoint) {
+        var in = new ByteReader(checkpoint.state());
+        Entry.checkFormat(in);
+        applied = checkpoint.index();
+        long sealed = in.signed();
+        retentionIndex = in.signed();
+        retention.read(in);
+        dropExpired();
+        for (PackedPositions stray : PackedPositions.readAll(in)) {
+            var _ = storeStray(applied, stray);
+            if (!hasRoom()) {
+                return;
+            }
+        }
+        table.seal(sealed);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        table.close();
+        strays.clear();
+        var _ = room.resize(0);
+    }
+
+    private Entry read(ByteBuffer bytes) {
+        if (entryBytes.length < bytes.remaining()) {
+            entryBytes = new byte[bytes.remaining() + bytes.remaining() / 2];
+        }
+        int from = entryBytes.length - bytes.remaining();
+        bytes.get(bytes.position(), entryBytes, from, bytes.remaining());
+        return Entry.read(new ByteReader(entryBytes, from));
+    }
+
+    private void dropExpired() {
+        long keepFrom = retention.keepFrom();
+        if (keepFrom > table.retainedFrom()) {
+            table.dropBefore(keepFrom);
+            leaps.headMap(keepFrom).clear();
+            markOfSpan.headMap(TickSpans.startOf(keepFrom)).clear();
+            if (strays.removeIf(stray -> stray.batch().tick() < keepFrom)) {
+                strayBytes = strays.stream()
+                        .mapToLong(stray -> stray.batch().bytes())
+                        .sum();
+            }
+        }
+    }
+}

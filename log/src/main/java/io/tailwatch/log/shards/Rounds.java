@@ -1,0 +1,68 @@
+package io.tailwatch.log.shards;
+
+import io.tailwatch.model.Schedule;
+import java.time.Duration;
+
+/**
+ * When held positions go to their leaders, and the other durations on the way of a position. Rounds end at the same
+ * moments of the majority's time on all servers, so a shard makes one entry a round however many hold positions.
+ */
+public record Rounds(Schedule schedule) {
+    /** Messages, entries and syncs are paid by the round, and an acknowledgement waits for one. */
+    public static final Duration LONGEST = Duration.ofMillis(100);
+
+    /** How often leaders and liveness are looked at while something waits, and so how soon an election is acted on. */
+    public static final Duration POLL = Duration.ofMillis(10);
+
+    /** Attempts go on for this long. It outlasts an election and the news of its result. */
+    public static final Duration PATIENCE = Duration.ofMillis(1200);
+
+    private static final int PER_TICK = 10;
+
+    /** The client may be waiting for the reply in order to close the tick. */
+    private static final long MANUAL_MILLIS = 2;
+
+    /** Time to split positions and get them to their leaders. */
+    private static final long LAST_CALL_MILLIS = 25;
+
+    /** A close falls midway between two ends, where no entry is in the way of its seal. */
+    public long endMillis(long millis) {
+        return millis
+                + lengthMillis()
+                - Math.floorMod(millis - schedule.closeDelayMillis() - lengthMillis() / 2, lengthMillis());
+    }
+
+    /** When a position that comes at this time leaves its gateway. What is late already is in no hurry. */
+    public long sendByMillis(long tick, long millis) {
+        return isClosing(tick, millis, lengthMillis() + LAST_CALL_MILLIS)
+                ? Math.clamp(schedule.closeMillis(tick) - LAST_CALL_MILLIS, millis, endMillis(millis))
+                : endMillis(millis);
+    }
+
+    /** When one that reaches its leader at this time goes into an entry. What answers the last call goes with the seal. */
+    public long proposeByMillis(long tick, long millis) {
+        return isClosing(tick, millis, LAST_CALL_MILLIS)
+                ? schedule.closeMillis(tick)
+                : millis + gathering().toMillis();
+    }
+
+    private boolean isClosing(long tick, long millis, long withinMillis) {
+        return !schedule.manual()
+                && millis < schedule.closeMillis(tick)
+                && schedule.closeMillis(tick) - millis <= withinMillis;
+    }
+
+    /** What was sent at the end of one round reaches a leader within this time. */
+    public Duration gathering() {
+        return Duration.ofMillis(lengthMillis()).dividedBy(10);
+    }
+
+    /** Time for every gateway to try a new leader with what it has held for that shard. */
+    public Duration grace() {
+        return Duration.ofMillis(schedule.manual() ? 0 : lengthMillis() / 2);
+    }
+
+    private long lengthMillis() {
+        return schedule.manual() ? MANUAL_MILLIS : Math.clamp(schedule.tickMillis() / PER_TICK, 1, LONGEST.toMillis());
+    }
+}

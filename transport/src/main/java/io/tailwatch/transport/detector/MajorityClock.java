@@ -1,0 +1,122 @@
+package io.tailwatch.transport.detector;
+
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The majority's time, kept as an offset from this server's monotonic clock, so that a step of its own wall clock
+ * counts as one vote and no more. One thread updates it and any may read it.
+ */
+final class MajorityClock {
+    private static final Logger LOG = LoggerFactory.getLogger(MajorityClock.class);
+    static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Less than the tolerance, since a drift goes on while it is being found. */
+    private static final long DISPUTED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long READING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final int READING_ATTEMPTS = 5;
+
+    private final LongSupplier nanos;
+    private final InstantSource wall;
+    private volatile long offset;
+    private volatile boolean known;
+    private boolean shownByClocks;
+    private volatile boolean disputed;
+    private boolean warned;
+
+    MajorityClock(LongSupplier nanos, InstantSource wall) {
+        this.nanos = nanos;
+        this.wall = wall;
+        offset = ownOffset();
+    }
+
+    long nowMillis() {
+        return Math.floorDiv(nanos.getAsLong() + offset, 1_000_000);
+    }
+
+    OptionalLong agreedOffset() {
+        return known ? OptionalLong.of(offset) : OptionalLong.empty();
+    }
+
+    /** Whether the only other server with a say keeps another time. Neither can tell whose monotonic clock went wrong. */
+    boolean isDisputed() {
+        return disputed;
+    }
+
+    /** This server's wall clock minus its monotonic clock. A reading split by a pause is taken again. */
+    long ownOffset() {
+        for (int attempt = 1; ; attempt++) {
+            long before = nanos.getAsLong();
+            Instant now = wall.instant();
+            if (nanos.getAsLong() - before < READING_NANOS || attempt == READING_ATTEMPTS) {
+                return Instant.EPOCH.until(now).toNanos() - before;
+            }
+        }
+    }
+
+    /**
+     * Moves the time as little as possible to lie within the bounds on the median.
+     *
+     * <p>Among three or more clocks, one wrong one cannot put the median outside the range of the right ones. Among
+     * two, the bounds span both, so a time that was right stays where it is. A wrong clock pulls a learned time to the
+     * edge of its bounds, so only narrow ones count, and every later round trip corrects it.
+     *
+     * @param clocks a majority's wall clocks, this server's among them
+     * @param learned the majority's time according to the peer that agrees best, for when the clocks alone cannot tell
+     * @return whether the clocks, or that peer, bear the time out
+     */
+    boolean update(long own, List<Span> clocks, Optional<Span> learned) {
+        long[] lows = clocks.stream().mapToLong(Span::low).sorted().toArray();
+        long[] highs = clocks.stream().mapToLong(Span::high).sorted().toArray();
+        var median = new Span(lows[(lows.length - 1) / 2], highs[highs.length / 2]);
+        long provenSpread = lows[lows.length - 1] - highs[0];
+        long before = known ? offset : firstGuess(own, median, provenSpread, learned);
+        shownByClocks |= median.isWithin(TOLERANCE_NANOS);
+        if (shownByClocks) {
+            offset = median.nearestTo(before);
+            known = true;
+        } else if (learned.isPresent() && learned.get().isWithin(TOLERANCE_NANOS)) {
+            offset = median.nearestTo(learned.get().nearestTo(before));
+            known = true;
+        }
+        disputed = known
+                && !median.isWithin(DISPUTED_NANOS)
+                && learned.filter(theirs -> theirs.distanceTo(offset) > DISPUTED_NANOS)
+                        .isPresent();
+        warnOfDisagreement(own, provenSpread);
+        return !disputed && (median.isWithin(TOLERANCE_NANOS) || learned.isPresent());
+    }
+
+    /** Two servers that each began from its own clock would dispute a skew that is allowed. A slow round trip is no skew. */
+    private static long firstGuess(long own, Span median, long provenSpread, Optional<Span> learned) {
+        if (median.isWithin(DISPUTED_NANOS) || provenSpread < DISPUTED_NANOS / 2) {
+            return own;
+        }
+        return learned.map(theirs -> theirs.nearestTo(own)).orElse(median.low() + (median.high() - median.low()) / 2);
+    }
+
+    private void warnOfDisagreement(long own, long provenSpread) {
+        boolean follows = known && !disputed;
+        boolean wrong = (follows ? Math.abs(own - offset) : provenSpread) > TOLERANCE_NANOS;
+        if (wrong && !warned) {
+            if (follows) {
+                LOG.warn(
+                        "This server's clock is {} ms from the majority's; following theirs",
+                        (own - offset) / 1_000_000);
+            } else {
+                LOG.warn(
+                        "Clocks differ by {} ms and too few servers are up to tell which is right",
+                        provenSpread / 1_000_000);
+            }
+        }
+        warned = wrong;
+    }
+}

@@ -1,0 +1,93 @@
+package io.tailwatch.transport.links;
+
+import io.tailwatch.transport.Failures;
+import io.tailwatch.transport.Handlers;
+import io.tailwatch.transport.NotSentException;
+import io.tailwatch.transport.Tripwire;
+import io.tailwatch.transport.detector.FailureDetector;
+import io.vertx.core.Context;
+import io.vertx.core.net.NetSocket;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The connections that other servers have opened to this one, and the answers sent on them. Network thread only. */
+final class Callers implements Connection.Listener {
+    private final Context thread;
+    private final Hello hello;
+    private final Founding founding;
+    private final FailureDetector detector;
+    private final Tripwire tripwire;
+    private final Handlers handlers;
+    private final Map<Connection, Hello> open = new HashMap<>();
+
+    Callers(Context thread, Hello hello, Links links, Handlers handlers) {
+        this.handlers = handlers;
+        this.thread = thread;
+        this.hello = hello;
+        founding = links.founding;
+        detector = links.detector;
+        tripwire = links.tripwire;
+    }
+
+    void accept(NetSocket socket) {
+        var _ = new Connection(thread.owner(), socket, hello, founding, this);
+    }
+
+    void closeAll() {
+        List.copyOf(open.keySet()).forEach(Connection::close);
+    }
+
+    /** A caller that is refused stays connected for a moment, so that it can log the reason. */
+    @Override
+    public boolean greeted(Connection connection, Hello theirs) {
+        if (hello.objectionTo(theirs).isPresent()) {
+            return false;
+        }
+        if (founding.objectionTo(theirs).isPresent()) {
+            if (Objects.equals(theirs.misses(), hello.server())) {
+                // It ran in that cluster before. A stray server, or a cluster that only tries to add it, stops nothing.
+                tripwire.trip("the cluster was founded twice, and server %d counts this one in the other founding"
+                        .formatted(theirs.server()));
+            }
+            return false;
+        }
+        Hello caller = theirs.from(null).missing(null);
+        // A connection abandoned during a partition is never seen to close from this side.
+        open.keySet().stream()
+                .filter(old -> caller.equals(open.get(old)))
+                .findAny()
+                .ifPresent(Connection::close);
+        open.put(connection, caller);
+        return true;
+    }
+
+    @Override
+    public void closed(Connection connection) {
+        open.remove(connection);
+    }
+
+    @Override
+    public void receive(Connection from, Frame frame) {
+        int caller = Objects.requireNonNull(open.get(from)).server();
+        if (frame.kind() != Frame.Kind.REQUEST) {
+            detector.receive(caller, frame.body());
+            return;
+        }
+        // The reply must not keep a large request alive while its handler waits.
+        Frame header = frame.answer(frame.kind(), new byte[0]);
+        var _ = handlers.handle(caller, frame.topic(), frame.body())
+                .whenComplete((answer, failure) -> thread.runOnContext(_ -> {
+                    from.send(failure == null ? header.answer(Frame.Kind.REPLY, answer) : failed(header, failure));
+                    from.pauseIfCongested();
+                }));
+    }
+
+    private static Frame failed(Frame request, Throwable failure) {
+        return request.answer(
+                failure instanceof NotSentException ? Frame.Kind.UNSERVED : Frame.Kind.FAILED,
+                String.valueOf(Failures.cause(failure).getMessage()).getBytes(StandardCharsets.UTF_8));
+    }
+}

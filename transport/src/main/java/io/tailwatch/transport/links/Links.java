@@ -1,0 +1,152 @@
+package io.tailwatch.transport.links;
+
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Tripwire;
+import io.tailwatch.transport.detector.FailureDetector;
+import io.tailwatch.transport.detector.NoteLinks;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.SocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** This server's way to every other member. Network thread only. */
+final class Links implements NoteLinks {
+    final FailureDetector detector;
+    final Founding founding;
+    final Tripwire tripwire = new Tripwire();
+
+    private final Vertx vertx;
+    private final NetClient client;
+    private final Hello hello;
+    private final Relocations relocations;
+    private final boolean hadHistory;
+    private final LongSupplier nanos;
+    private final Map<Integer, Route> byServer = new HashMap<>();
+    private final Set<Integer> overdue = ConcurrentHashMap.newKeySet();
+    private List<Member> members = List.of();
+
+    Links(
+            Vertx vertx,
+            NetClient client,
+            Hello hello,
+            Founding founding,
+            Relocations relocations,
+            LongSupplier nanos,
+            Function<NoteLinks, FailureDetector> newDetector) {
+        this.vertx = vertx;
+        this.client = client;
+        this.hello = hello;
+        this.nanos = nanos;
+        this.founding = founding;
+        this.relocations = relocations;
+        hadHistory = founding.id() != null;
+        detector = newDetector.apply(this);
+    }
+
+    @Override
+    public void send(int server, byte[] note) {
+        to(server).ifPresent(route -> route.urgent.note(Frame.note(Frame.Kind.BEAT, note)));
+    }
+
+    @Override
+    public boolean refuses(int server) {
+        return to(server).filter(route -> route.urgent.refused()).isPresent();
+    }
+
+    @Override
+    public boolean tryDetour(int server) {
+        to(server).ifPresent(Route::suspect);
+        return to(server).filter(Route::hasDetour).isPresent();
+    }
+
+    @Override
+    public void redial(int server) {
+        to(server).ifPresent(Route::redial);
+    }
+
+    long nanos() {
+        return nanos.getAsLong();
+    }
+
+    @Override
+    public boolean hadHistory() {
+        return hadHistory;
+    }
+
+    @Override
+    public void trip(String why) {
+        tripwire.trip(why);
+    }
+
+    @Override
+    public boolean isTripped() {
+        return tripwire.isTripped();
+    }
+
+    /** On any thread. */
+    @Override
+    public Member locate(Member member) {
+        return relocations.locate(member);
+    }
+
+    /** Whether this server has a majority of members among which that one is counted. */
+    boolean counts(int server) {
+        return detector.hasMajority() && detector.counted().stream().anyMatch(member -> member.id() == server);
+    }
+
+    /** On any thread. It wakes none, since callers repeat it many times a tick. */
+    void suspect(int server) {
+        overdue.add(server);
+    }
+
+    void step() {
+        follow(detector.members());
+        long now = nanos();
+        byServer.forEach((server, route) -> route.step(now, overdue.remove(server) && detector.isUp(server)));
+    }
+
+    Optional<Route> to(int server) {
+        return Optional.ofNullable(byServer.get(server));
+    }
+
+    Future<Connection> dial(SocketAddress target, Hello own, Link link) {
+        return client.connect(target).map(socket -> new Connection(vertx, socket, own, founding, link));
+    }
+
+    Optional<Route> anyResponsive() {
+        List<Route> routes = byServer.values().stream()
+                .filter(route -> detector.isUp(route.peer.id()) && !route.isSuspected())
+                .toList();
+        return routes.stream()
+                .skip(ThreadLocalRandom.current().nextInt(Math.max(1, routes.size())))
+                .findFirst();
+    }
+
+    /** A server that only changes its zone, or comes to count, keeps its connections. */
+    void follow(List<Member> current) {
+        if (current.equals(members)) {
+            return;
+        }
+        members = current;
+        List<Route> gone = byServer.values().stream()
+                .filter(route -> current.stream()
+                        .noneMatch(member -> member.inZone(route.peer.zone())
+                                .withJoining(route.peer.joining())
+                                .equals(route.peer)))
+                .toList();
+        byServer.values().removeAll(gone);
+        current.stream()
+                .filter(member -> member.id() != hello.server())
+                .forEach(member -> byServer.computeIfAbsent(member.id(), _ -> new Route(this, member, hello)));
+        gone.forEach(Route::retire);
+    }
+}

@@ -1,0 +1,54 @@
+package io.tailwatch.transport.tls;
+
+import io.tailwatch.model.BadInputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+
+/** Certificates and keys as PEM text. */
+public final class Pem {
+    private Pem() {}
+
+    /** At least one, in the file's order. */
+    public static List<X509Certificate> certificates(Path file) {
+        try (InputStream in = Files.newInputStream(file)) {
+            List<X509Certificate> all = CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
+            if (all.isEmpty()) {
+                throw new BadInputException(file + " holds no certificate");
+            }
+            return all;
+        } catch (IOException | CertificateException e) {
+            throw new BadInputException("cannot read a certificate from " + file + ": " + e, e);
+        }
+    }
+
+    static byte[] encode(List<?> contents) throws IOException {
+        var text = new StringWriter();
+        try (var pem = new JcaPEMWriter(text)) {
+            for (Object content : contents) {
+                pem.writeObject(content);
+            }
+        }
+        return text.toString().getBytes(StandardCharsets.US_ASCII);
+    }
+
+    public static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException another) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** The cluster's authority, and each server's certificates and keys. */
+@NullMarked
+package io.tailwatch.transport.tls;
+
+import org.jspecify.annotations.NullMarked;

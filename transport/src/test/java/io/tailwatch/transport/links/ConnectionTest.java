@@ -1,0 +1,58 @@
+package io.tailwatch.transport.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.CertificateAuthority;
+import io.tailwatch.transport.tls.Keys;
+import io.vertx.core.Vertx;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetServer;
+import io.vertx.core.net.NetSocket;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConnectionTest implements Connection.Listener {
+    @Test
+    void closingUnderTlsDoesNotWaitForAPeerThatReadsNothing(@TempDir Path folder) {
+        ClusterConfig config = LocalNetworks.config(1, 1, 6, Schedule.WALL);
+        Member member = config.members().getFirst();
+        Keys keys = CertificateAuthority.create(folder, "test")
+                .issue(member, folder.resolve("server.pem"), folder.resolve("server.key"));
+        InetAddress own = InetAddress.getLoopbackAddress();
+        try (var networks = new LocalNetworks(folder)) {
+            Vertx vertx = networks.vertx(0);
+            NetServer server = vertx.createNetServer(SocketOptions.listening(own, member.peerPort(), keys));
+            NetClient client =
+                    vertx.createNetClient(SocketOptions.dialling(own, keys).setConnectTimeout(30_000));
+            server.connectHandler(NetSocket::pause).listen().await();
+            var socket = (NetSocketInternal)
+                    client.connect(member.peerPort(), member.host()).await();
+            var staysOpen = new CompletableFuture<Boolean>();
+            socket.channelHandlerContext().executor().execute(() -> {
+                var connection = new Connection(vertx, socket, Hello.of(config, "graph", 0), new Founding(null), this);
+                connection.send(Frame.note(Frame.Kind.BEAT, new byte[32 << 20]));
+                connection.close();
+                staysOpen.complete(socket.channelHandlerContext().channel().isOpen());
+            });
+            assertThat(staysOpen.join()).isFalse();
+        }
+    }
+
+    @Override
+    public boolean greeted(Connection connection, Hello theirs) {
+        return true;
+    }
+
+    @Override
+    public void receive(Connection connection, Frame frame) {}
+
+    @Override
+    public void closed(Connection connection) {}
+}
