@@ -4,7 +4,7 @@
 
 Prediction is only worth its code if it beats what a user could assemble from a spatial index and a router. The goal was
 10 times less CPU. We also wanted a number for the source papers' idea, which the design had rejected on reasoning alone.
-A weak rival proves nothing, so we profiled each and kept whatever made it cheaper. docs/baselines.md has the final runs.
+A weak rival proves nothing, so we profiled each and kept whatever made it cheaper. [Another entry](figures-of-the-parts.md#baselines) has the final runs.
 
 **The goal is narrowly missed.** The first engine was 6.6 to 7.6 times cheaper on the city. [Searching together](searching-together.md)
 and a quieter machine brought that to between 8.5 and 10: the first engine gave 8.4 in one span of ten ticks on that machine. Seeds 61 to 63 gave
@@ -104,7 +104,7 @@ break it too, as they also exceed the limit, but none of 24,000 town results was
 
 ## Against the forest
 
-The runs in `docs/baselines.md` were seed 4711 (ticks 80 to 99), 4712 (70 to 99) and, for the town, 4713 (70 to 89). Seed 4711 ran first in its
+The manual's runs were seed 4711 (ticks 80 to 99), 4712 (70 to 99) and, for the town, 4713 (70 to 89). Seed 4711 ran first in its
 process, and its ticks 70 to 79, at 886 ms and a ratio of 4.0, were left out because they include compilation.
 
 ## Due times from a speed limit: each run

@@ -27,4 +27,4 @@ Neither end of a shard's kept generations ever falls within a process, so a view
 `old-generation` failed in two of three runs, each time for one stream: opened on a server just after it woke from 35 s, it gave past ticks 1.4 to 1.6 s late. Both runs shared their four cores with a build or a second cluster.
 The run that had them to itself passed. The cause was not traced further.
 
-The [drills' figures](../docs/failover.md#several-faults) are in the manual. `GenerationsTest` runs these rules on real replicas.
+The [drills' figures](../docs/performance.md#what-faults-cost) are in the manual. `GenerationsTest` runs these rules on real replicas.

@@ -199,5 +199,5 @@ the busiest of 40 servers is at 3.40 in those ticks and 1.17 in the next 10.
 ./tailwatch graph generate --intersections 500000 --seed 1 --out city
 mvn -q -DskipTests package
 java --add-modules=jdk.incubator.vector -Xmx14g -cp 'benchmarks/target/classes:cli/target/lib/*' \
-  io.tailwatch.benchmarks.regions.PartitionBenchmark city RUSH_HOUR cost 40 2000000 50000 200 docs/predicted-cost.svg
+  io.tailwatch.benchmarks.regions.PartitionBenchmark city RUSH_HOUR cost 40 2000000 50000 200 predicted-cost.svg
 ```
