@@ -417,6 +417,7 @@ paths:
                   stage: {type: string, enum: [stuck, starting, following, handing_over, forced, done]}
                   tick: {type: [integer, 'null'], format: int64, description: The first that is to be this cluster's.}
                   detail: {type: string}
+                  notice: {type: [object, 'null'], description: 'After a takeover by force: the old servers'' `urls`, and the `claim` that makes them stand down.'}
         default: {$ref: '#/components/responses/Error'}
   /v1/log/successor:
     post:
@@ -436,6 +437,7 @@ paths:
                 urls: {type: array, items: {type: string}, description: The standby's servers.}
                 confirms: {type: [integer, 'null'], format: int64, description: The limit's tick.}
                 forced: {type: [integer, 'null'], format: int64, description: The tick at which the standby has taken over by force. This cluster then stands down for good.}
+                only_follows: {type: boolean, description: 'Sets no limit. It makes the standby known, so that a server which restarts asks it before it serves.'}
       responses:
         '200':
           description: The first tick that is to be the standby's.

@@ -138,15 +138,20 @@ class SwitchCommandTest {
         load.assertOneEventForEachTick();
 
         start("old");
+        assertThat(folder.resolve("old-data/standbys")).isNotEmptyFile();
         TailwatchClient returned = connect(options);
         while (returned.request("GET", "/v1/status", null)
                         .at("/tenure/limit/tick")
                         .asLong()
                 != tickIn(forced)) {
-            Thread.sleep(50);
+            assertThat(client.isReady(urlOf("old"))).isFalse();
+Thread.sleep(50);
         }
         assertThat(client.isReady(urlOf("old"))).isFalse();
         assertRefused("switch --to @/old", "replaced by force");
+        while (!Run.of(folder, "switch --to @/new").err().contains("has stood down")) {
+            Thread.sleep(50);
+        }
     }
 
     @Test

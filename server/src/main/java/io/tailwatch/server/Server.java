@@ -1,5 +1,6 @@
 package io.tailwatch.server;
 
+import io.tailwatch.server.standby.StandbyFile;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.Advice;
@@ -140,7 +141,7 @@ public final class Server implements AutoCloseable {
                 roads,
                 ShardedLog.Storage.in(data, writeBack),
                 ResultSpace.in(data, writeBack),
-                new Follower.Abroad(graph, identity.keys() != null, secrets::reach),
+                new Follower.Abroad(graph, identity.keys() != null, secrets::reach, new StandbyFile(data, writeBack)),
                 registry);
         core = parts;
         var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));

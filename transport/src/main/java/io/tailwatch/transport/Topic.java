@@ -26,7 +26,8 @@ public enum Topic {
     IS_RETIRED(false),
     BRIDGED(false),
     BULK_BRIDGED(true),
-    COPY_REPORT(false);
+    COPY_REPORT(false),
+    STANDBY(false);
 
     private final boolean bulk;
 

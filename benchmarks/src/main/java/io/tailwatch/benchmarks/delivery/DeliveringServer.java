@@ -79,7 +79,7 @@ final class DeliveringServer {
                 () -> true,
                 Map::of,
                 Optional::empty,
-                FixedQueries.stub(Admin.class, (_, _, _) -> null),
+                FixedQueries.stub(Admin.class, (_, _, _) -> false),
                 registry,
                 new KeyFiles(keys),
                 null,

@@ -248,6 +248,11 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
+    public boolean mayBeReplaced() {
+        return false;
+    }
+
+    @Override
     public CompletableFuture<Long> answer(Switch.Claim claim) {
         return CompletableFuture.completedFuture(claim.confirms() == null ? 40 : claim.confirms());
     }

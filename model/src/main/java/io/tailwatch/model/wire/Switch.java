@@ -41,8 +41,16 @@ public final class Switch {
      * How far a switch has got.
      *
      * @param tick the first that is to be this cluster's, once there is one
+     * @param notice null unless it has taken over by force
      */
-    public record Report(Stage stage, @Nullable Long tick, String detail) {}
+    public record Report(Stage stage, @Nullable Long tick, String detail, @Nullable Notice notice) {
+        public Report(Stage stage, @Nullable Long tick, String detail) {
+            this(stage, tick, detail, null);
+        }
+    }
+
+    /** What makes a cluster that was replaced by force stand down, for anyone who can reach its servers. */
+    public record Notice(List<String> urls, Claim claim) {}
 
     /**
      * A standby's request for its predecessor's ticks.
@@ -50,13 +58,14 @@ public final class Switch {
      * @param urls of the successor's servers
      * @param confirms the limit's tick, when that is near and the successor is whole; null asks for a limit
      * @param forced the tick at which the successor has taken over by force, if it has
+     * @param onlyFollows whether it asks only to be known as a standby
      */
     public record Claim(
             String cluster,
             String successor,
             List<String> urls,
             @Nullable Long confirms,
-            @Nullable Long forced) {}
+            @Nullable Long forced, boolean onlyFollows) {}
 
     /**
      * The answer to a claim.

@@ -1,5 +1,7 @@
 package io.tailwatch.server.standby;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Switch;
@@ -17,7 +19,7 @@ final class Fence {
     private final Loop loop;
 
     /** The first tick of the newest tenure that this has begun to tell of. */
-    private long toldOf = -1;
+    private @Nullable Long toldOf;
 
     Fence(Follower.Parts parts, Loop loop) {
         this.parts = parts;
@@ -26,13 +28,22 @@ final class Fence {
 
     /** At each change of the view. */
     void review() {
+        Switch.Notice notice = noticeOf(parts);
+        if (notice != null && !Objects.equals(toldOf, notice.claim().forced())) {
+            toldOf = notice.claim().forced();
+            tell(parts.abroad().others().at(notice.claim().cluster(), notice.urls()), notice.claim());
+        }
+    }
+
+    /** Null unless this cluster has taken over by force. For any thread. */
+    static Switch.@Nullable Notice noticeOf(Follower.Parts parts) {
         Tenure tenure = parts.tenure();
         Tenure.Copy copy = tenure.copy();
-        if (copy != null && tenure.wasForced() && toldOf != tenure.firstTick()) {
-            toldOf = tenure.firstTick();
-            var claim = new Switch.Claim(copy.source(), parts.config().clusterId(), parts.urls(), null, toldOf);
-            tell(parts.abroad().others().at(copy.source(), copy.urls()), claim);
+        if (copy == null || !tenure.wasForced()) {
+            return null;
         }
+        String self = parts.config().clusterId();
+        return new Switch.Notice(copy.urls(), new Switch.Claim(copy.source(), self, parts.urls(), null, tenure.firstTick(), false));
     }
 
     private void tell(OtherCluster old, Switch.Claim claim) {

@@ -1,5 +1,6 @@
 package io.tailwatch.server.standby;
 
+import io.tailwatch.model.wire.Switch;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -38,11 +39,11 @@ public final class Follower {
      * @param graph the fingerprint of this one's
      * @param tls whether this one's URLs are https
      */
-    public record Abroad(String graph, boolean tls, OtherCluster.Finder others) {
+    public record Abroad(String graph, boolean tls, OtherCluster.Finder others, StandbyWatch.Memory standbys) {
         /** For a cluster that never follows another. */
         public static final Abroad ALONE = new Abroad("", false, (cluster, _) -> {
             throw new IllegalStateException("there is no way to cluster " + cluster);
-        });
+        }, new StandbyWatch.Memory.InHeap());
     }
 
     /**
@@ -97,6 +98,7 @@ public final class Follower {
 
     static final Duration PERIOD = Duration.ofMillis(20);
     private static final Duration DESCRIBE_EVERY = Duration.ofSeconds(1);
+    private static final Duration ANNOUNCE_EVERY = Duration.ofSeconds(30);
 
     /** Two commits and a few calls take no less with shorter ticks. */
     private static final long LEAST_LAG_ALLOWED_MILLIS = 250;
@@ -106,8 +108,10 @@ public final class Follower {
     private final Parts parts;
     private final Loop loop;
     private final Copiers copiers;
+    private final StandbyWatch standbys;
     private Loop.@Nullable Timer steps;
     private @Nullable OtherCluster calls;
+    private long announceAtMillis;
     private volatile @Nullable Source source;
     private volatile @Nullable Succession leading;
     private volatile @Nullable String trouble;
@@ -116,6 +120,7 @@ public final class Follower {
     public Follower(Parts parts, MeterRegistry registry) {
         this.parts = parts;
         loop = parts.platform.newLoop("follower");
+        standbys = new StandbyWatch(parts, loop);
         copiers = new Copiers(parts, loop, () -> Objects.requireNonNull(source));
         parts.peers.serve(Topic.COPY_REPORT, (_, message) -> {
             Progress[] reports = Json.read(message, Progress[].class);
@@ -138,6 +143,7 @@ public final class Follower {
     }
 
     public void start() {
+        standbys.start();
         Fence fence = new Fence(parts, loop);
         parts.control
                 .view()
@@ -145,6 +151,15 @@ public final class Follower {
                     step();
                     fence.review();
                 }));
+    }
+
+    StandbyWatch standbys() {
+        return standbys;
+    }
+
+    /** Whether a standby may have taken over by force, for all that this server knows yet. For any thread. */
+    public boolean mayBeReplaced() {
+        return standbys.mayBeReplaced();
     }
 
     public Switchover switchover() {
@@ -272,10 +287,22 @@ public final class Follower {
         loop.when(other.describe(), (description, failure) -> {
             if (other.equals(calls)) {
                 trouble = failure == null ? objectionTo(description) : Switchover.causeOf(failure);
-                source = failure == null && trouble == null ? new Source(other, description) : source;
+                if (trouble == null) {
+                    source = new Source(other, description);
+                    announceTo(other, description);
+                }
                 loop.after(DESCRIBE_EVERY, () -> describe(other));
             }
         });
+    }
+
+    private void announceTo(OtherCluster other, LogDescription description) {
+        long now = parts.liveness.nowMillis();
+        if (now >= announceAtMillis) {
+            announceAtMillis = now + ANNOUNCE_EVERY.toMillis();
+            var claim = new Switch.Claim(description.cluster(), parts.config.clusterId(), parts.urls(), null, null, true);
+            loop.when(other.ask(description, claim), (_, failure) -> announceAtMillis = failure == null ? announceAtMillis : 0);
+        }
     }
 
     private @Nullable String objectionTo(LogDescription other) {
@@ -291,6 +318,7 @@ public final class Follower {
             copiers.stop();
             calls.close();
             calls = null;
+            announceAtMillis = 0;
             source = null;
             leading = null;
             trouble = null;

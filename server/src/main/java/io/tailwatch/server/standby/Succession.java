@@ -111,7 +111,7 @@ final class Succession {
         } else if (!limit.confirmed()
                 && untilSettled <= Math.max(CONFIRM_MILLIS, 2 * schedule.tickMillis())
                 && whole.getAsBoolean()) {
-            var claim = new Switch.Claim(source.id(), limit.successor(), limit.urls(), limit.tick(), null);
+            var claim = new Switch.Claim(source.id(), limit.successor(), limit.urls(), limit.tick(), null, false);
             attend(Duty.CONFIRMING, () -> source.calls().ask(source.description(), claim));
         }
     }

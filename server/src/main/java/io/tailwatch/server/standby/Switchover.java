@@ -23,7 +23,7 @@ import java.util.concurrent.TimeoutException;
  */
 public final class Switchover {
     /** A cluster that is silent for longer may be gone. */
-    private static final Duration PATIENCE = Duration.ofSeconds(4);
+    static final Duration PATIENCE = Duration.ofSeconds(4);
 
     /** For a limit to be committed before the lease has reached it. */
     private static final long COMMIT_MILLIS = 1000;
@@ -41,9 +41,13 @@ public final class Switchover {
         this.loop = loop;
     }
 
-    /** The owner's side: sets a limit for a standby, notes that it has confirmed that one, or yields to its force. Gives the limit's tick. */
+    /** The owner's side: learns of a standby, sets a limit for it, notes that it has confirmed that, or yields to its force. Gives the limit's tick. */
     public CompletableFuture<Long> answer(Switch.Claim claim) {
         requireSelf(claim.cluster());
+        if (claim.onlyFollows()) {
+            follower.standbys().announce(new StandbyWatch.Standby(claim.successor(), claim.urls()));
+            return CompletableFuture.completedFuture(firstBeyondTheLease());
+        }
         Long forced = claim.forced();
         if (forced != null) {
             return parts.control()
@@ -106,7 +110,7 @@ public final class Switchover {
         if (tenure.copies() || nowTick() < first) {
             return new Switch.Report(Stage.HANDING_OVER, first, "taking over at tick " + first);
         }
-        return new Switch.Report(Stage.DONE, first, gapOf(tenure));
+        return new Switch.Report(Stage.DONE, first, gapOf(tenure), Fence.noticeOf(parts));
     }
 
     private String gapOf(Tenure tenure) {
@@ -122,7 +126,7 @@ public final class Switchover {
                     "this cluster was replaced by force, and its log differs from its successor's: found a new standby");
         }
         OtherCluster successor = parts.abroad().others().at(limit.successor(), limit.urls());
-        return Futures.after(inTime(successor.describe()), (_, _) -> successor.close())
+        return Futures.after(inTime(successor.describe(), loop), (_, _) -> successor.close())
                 .handle((other, failure) -> {
                     if (failure != null) {
                         return force ? "" : "its successor does not answer: " + causeOf(failure);
@@ -162,8 +166,8 @@ public final class Switchover {
         String offMap = status.offMapPercent() == 0
                 ? ""
                 : ", and its map has no place for %d%% of the positions".formatted(status.offMapPercent());
-        var claim = new Switch.Claim(source.id(), parts.config().clusterId(), parts.urls(), null, null);
-        return inTime(source.calls().ask(source.description(), claim))
+        var claim = new Switch.Claim(source.id(), parts.config().clusterId(), parts.urls(), null, null, false);
+        return inTime(source.calls().ask(source.description(), claim), loop)
                 .handle((tick, failure) -> failure == null
                         ? new Switch.Report(Stage.HANDING_OVER, tick, "it is to take over at tick " + tick + offMap)
                         : report(Stage.STUCK, "the other cluster sets no limit: " + causeOf(failure)));
@@ -194,16 +198,16 @@ public final class Switchover {
                         first,
                         ("The positions and changes of queries that cluster %s took after tick %d may be lost. %s"
                                         + " Take its addresses from clients and the load balancer, and disable its servers."
-                                        + " If they run, they are a second owner until this cluster reaches them:"
+                                        + " If they run, they are a second owner until either cluster reaches the other:"
                                         + " what they accept is lost, and results that either calls exact can lack positions.")
-                                .formatted(copy.source(), copy.through(), gapOf(parts.tenure()))));
+                                .formatted(copy.source(), copy.through(), gapOf(parts.tenure())), Fence.noticeOf(parts)));
     }
 
     private long nowTick() {
         return parts.config().schedule().tickAt(parts.liveness().nowMillis());
     }
 
-    private <T> CompletableFuture<T> inTime(CompletableFuture<T> call) {
+    static <T> CompletableFuture<T> inTime(CompletableFuture<T> call, Loop loop) {
         CompletableFuture<T> limited = call.copy();
         loop.after(PATIENCE, () -> limited.completeExceptionally(new TimeoutException("no reply came in time")));
         return limited;

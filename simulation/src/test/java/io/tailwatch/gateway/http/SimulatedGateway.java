@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import java.util.function.BooleanSupplier;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
@@ -39,7 +40,7 @@ public record SimulatedGateway(
         Liveness liveness,
         PositionLog log,
         QueryBook book,
-        Streams streams) {
+        Streams streams, BooleanSupplier mayBeReplaced) {
 
     public static int statusOf(Throwable failure) {
         return Refusal.of(failure).status();
@@ -50,7 +51,7 @@ public record SimulatedGateway(
     }
 
     private Ownership ownership() {
-        return new Ownership(config, liveness, book);
+        return new Ownership(config, liveness, book, mayBeReplaced);
     }
 
     public CompletableFuture<?> save(PositionBatch batch) {

@@ -1,5 +1,7 @@
 package io.tailwatch.simulation.standby;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.tailwatch.simulation.standby.TwoClusters.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.faults.check.Rule;
@@ -55,6 +57,29 @@ class SwitchSeedsTest {
         Outcome outcome = TwoClusters.run(499, Plan.plain(FAULT_CHANCE), UnaryOperator.identity());
 
         assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
+    }
+
+    @Test
+    void aSiteThatRestartsAsksItsStandbyBeforeItServes() {
+        LongStream.range(0, 6).parallel().forEach(seed -> assertOneOwner(seed, Cut.FROM_THE_SUCCESSOR));
+    }
+
+    @Test
+    @ExpectedToFail(value = "A site cannot tell a successor that it cannot reach from a standby that has died", withExceptions = AssertionError.class)
+    void aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner() {
+        assertOneOwner(0, Cut.BOTH_WAYS);
+    }
+
+    private static void assertOneOwner(long seed, Cut cut) {
+        Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(cut), UnaryOperator.identity());
+
+        assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
+        assertThat(outcome.forced()).isTrue();
+    }
+
+    @Test
+    void aDeadStandbyCostsItsClusterOnlySecondsOfARestart() {
+        assertThat(TwoClusters.refusalsWithoutTheStandby(0)).isNotEmpty().allSatisfy(millis -> assertThat(millis).isBetween(0L, 5000L));
     }
 
     public static void main(String[] arguments) {

@@ -1,5 +1,7 @@
 package io.tailwatch.simulation.standby;
 
+import io.tailwatch.simulation.world.Host;
+import io.tailwatch.server.standby.StandbyWatch;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.check.Findings;
@@ -64,16 +66,23 @@ final class TwoClusters {
      * @param faultChance at each step
      * @param losesSite whether the old site fails or is cut off, and the operator then uses force
      * @param viewsLag whether some of a successor's servers are slow to learn what became of the last copies
+     * @param returns unless null, the site that is lost restarts after the takeover, cut off so, and is excused nothing from then on
      */
-    record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag) {
+    record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag, Cut returns) {
+        static Plan siteReturns(Cut cut) {
+            return new Plan(0, false, true, false, cut);
+        }
         static Plan plain(double faultChance) {
-            return new Plan(faultChance, false, false, false);
+            return new Plan(faultChance, false, false, false, null);
         }
 
         static Plan drawn(long seed, double faultChance) {
             var random = new SplittableRandom(seed);
-            return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0);
-        }
+            return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0, null); } }
+
+    enum Cut {
+        FROM_THE_SUCCESSOR,
+        BOTH_WAYS
     }
 
     /** As some server's view first shows it. */
@@ -103,7 +112,10 @@ final class TwoClusters {
     private final World world;
     private final Plan plan;
     private final List<SimulatedCluster> clusters;
-    private final SimulatedOther.Link link = new SimulatedOther.Link();
+    /** By the cluster that calls. */
+    private final List<SimulatedOther.Link> links = List.of(new SimulatedOther.Link(), new SimulatedOther.Link());
+
+    private final Map<Host, StandbyWatch.Memory> standbyFiles = new HashMap<>();
     private final Crew crew;
     private final List<Injector> injectors;
     private final Accounts accounts;
@@ -127,14 +139,17 @@ final class TwoClusters {
         int newWindow = plan.otherWindow
                 ? world.any(WINDOWS.stream().filter(other -> other != window).toList())
                 : window;
-        link.plantedBug = plantedBug;
-        link.oneWayMillis = world.chance(0.5) ? 15 : 0;
+        double oneWayMillis = world.chance(0.5) ? 15 : 0;
+        for (SimulatedOther.Link link : links) {
+            link.plantedBug = plantedBug;
+            link.oneWayMillis = oneWayMillis;
+        }
         clusters = List.of(
                 new SimulatedCluster(world, config("old", window, null), Seams.PLAIN),
                 new SimulatedCluster(
                         world, config("new", newWindow, new Origin("old", "old", List.of("http://old"))), Seams.PLAIN));
-        clusters.forEach(cluster -> cluster.abroad = _ ->
-                new Follower.Abroad(SimulatedOther.GRAPH, false, (_, _) -> new SimulatedOther(other(cluster), link)));
+        clusters.forEach(cluster -> cluster.abroad = jvm -> new Follower.Abroad(SimulatedOther.GRAPH, false, (_, _) -> new SimulatedOther(other(cluster), links.get(clusters.indexOf(cluster))),
+ standbyFiles.computeIfAbsent(jvm.host, _ -> new StandbyWatch.Memory.InHeap())));
         crew = new Crew(clusters, this::record);
         accounts = new Accounts(clusters);
         injectors = clusters.stream()
@@ -166,7 +181,7 @@ final class TwoClusters {
         try {
             run.play();
             List<Event> owed = run.forced
-                    ? Forfeit.from(run.history, run.switches.getFirst(), run.lastCopied * SCHEDULE.tickMillis())
+                    ? Forfeit.from(run.history, plan.returns == null ? run.switches.getFirst() : Long.MAX_VALUE, run.lastCopied * SCHEDULE.tickMillis())
                     : run.history;
             Set<Rule> broken = EnumSet.noneOf(Rule.class);
             var report = new StringBuilder(plan.toString());
@@ -181,6 +196,26 @@ final class TwoClusters {
             failure.printStackTrace(new PrintWriter(report));
             return run.outcome(seed, Set.of(Rule.UNEXPECTED), report.toString());
         }
+    }
+
+    /** The standby's site dies for good, and later its cluster restarts. Gives the milliseconds from then to each position that it refused. */
+    static List<Long> refusalsWithoutTheStandby(long seed) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        new Clients(run.crew, 10).start();
+        run.world.run(20_000);
+        int before = run.history.size();
+        run.clusters.getLast().servers().forEach(server -> server.stop(true));
+        run.world.run(30_000);
+        run.clusters.getFirst().servers().forEach(server -> server.stop(false));
+        run.clusters.getFirst().servers().forEach(SimulatedServer::start);
+        long restarted = run.world.millis();
+        run.world.run(30_000);
+        return run.history.stream()
+                .skip(before)
+                .flatMap(event -> event instanceof Event.Sent sent ? Stream.of(sent.exchange()) : Stream.empty())
+                .filter(exchange -> Crew.clusterOf(exchange) == 0 && !exchange.isOk())
+                .map(exchange -> exchange.repliedMs() - restarted)
+                .toList();
     }
 
     private Outcome outcome(long seed, Set<Rule> broken, String report) {
@@ -211,7 +246,7 @@ final class TwoClusters {
             world.run(world.spread(10, 8000));
         }
         injectors.forEach(Injector::heal);
-        long healedMillis = Math.max(world.millis(), link.cutUntilMillis);
+        long healedMillis = Math.max(world.millis(), links.getLast().cutUntilMillis);
         if (lacksRecentTicks && faults == 0) {
             record(new Event.Trouble(world.millis(), "a successor lacked ticks without a fault"));
         }
@@ -289,7 +324,7 @@ final class TwoClusters {
                     world.trace("STEP " + step + " " + view.tenure());
                     strike();
                     if (step == Step.FOLLOWING && plan.losesSite && switches.isEmpty()) {
-                        world.after(world.between(0, 40_000), this::loseSite);
+                        world.after(world.between(0, 40_000), plan.returns == null ? this::loseSite : this::loseSiteAndItsLink);
                     } else if (step == Step.TAKEN_OVER && plan.viewsLag) {
                         freezeViews(cluster);
                     }
@@ -327,6 +362,13 @@ final class TwoClusters {
         mayForce = true;
     }
 
+    private void loseSiteAndItsLink() {
+        faults++;
+        clusters.getFirst().servers().forEach(server -> injectors.getFirst().inject(Fault.POWER_CUT, server, 15_000));
+        (plan.returns == Cut.BOTH_WAYS ? links : List.of(links.getLast())).forEach(link -> link.cutUntilMillis = world.millis() + 45_000);
+        mayForce = true;
+    }
+
     /** Mostly the last copies never come, and are given up while those servers still await them. */
     private void freezeViews(SimulatedCluster successor) {
         faults++;
@@ -344,7 +386,7 @@ final class TwoClusters {
 
     private void cutSitesApart(double millis) {
         world.trace("FAULT between the sites for " + millis);
-        link.cutUntilMillis = Math.max(link.cutUntilMillis, world.millis() + (long) millis);
+        links.forEach(link -> link.cutUntilMillis = Math.max(link.cutUntilMillis, world.millis() + (long) millis));
     }
 
     /** Only the end of a lease moves. */

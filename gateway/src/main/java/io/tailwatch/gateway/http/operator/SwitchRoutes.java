@@ -58,7 +58,7 @@ public final class SwitchRoutes {
                             id(body, "successor"),
                             urls,
                             tick(body, "confirms"),
-                            tick(body, "forced")))
+                            tick(body, "forced"), flag(body, "only_follows")))
                     .thenApply(Switch.Limit::new);
         });
     }

@@ -21,4 +21,7 @@ public interface Admin {
 
     /** Gives the tick at which this cluster is to hand over to that standby. */
     CompletableFuture<Long> answer(Switch.Claim claim);
+
+    /** Whether this server has yet to learn that no standby has taken over by force. That takes seconds at most. */
+    boolean mayBeReplaced();
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.request;
 
+import java.util.function.BooleanSupplier;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.lease.Tenure;
@@ -14,9 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Turns away what is another cluster's to answer, so that to a client a switch is a failover. */
-public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
+public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book, BooleanSupplier mayBeReplaced) {
     public Ownership(GatewayParts parts) {
-        this(parts.config(), parts.liveness(), parts.book());
+        this(parts.config(), parts.liveness(), parts.book(), parts.admin()::mayBeReplaced);
     }
 
     /** The cluster that this one replaced may be answering too, and a client must know which is the later. */
@@ -29,7 +30,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book)
 
     /** For all that concerns the queries or the vehicles as they are now. */
     public void require() {
-        Tenure tenure = book.tenure();
+        Tenure tenure = undoubtedTenure();
         if (tenure.role() != Tenure.Role.OWNING) {
             throw refusal(tenure);
         }
@@ -47,7 +48,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book)
     }
 
     public void requireStream(long fromTick) {
-        Tenure tenure = book.tenure();
+        Tenure tenure = undoubtedTenure();
         if (!tenure.streams(fromTick)) {
             throw refusal(tenure);
         }
@@ -64,7 +65,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book)
 
     /** A predecessor's tick is closed, so saving in it only finds what has been copied. */
     public CompletableFuture<byte[]> save(long tick, long[] points, Supplier<CompletableFuture<byte[]>> save) {
-        Tenure tenure = book.tenure();
+        Tenure tenure = undoubtedTenure();
         if (tenure.owns(tick)) {
             return save.get();
         }
@@ -75,6 +76,16 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book)
                 tick < tenure.knownFrom() ? CompletableFuture.completedFuture(expired(points)) : save.get();
         Tenure.Copy copy = tenure.copy();
         return copy == null || copy.alike() ? outcomes : outcomes.thenApply(Ownership::withoutVerdicts);
+    }
+
+    private Tenure undoubtedTenure() {
+        // In this order, since the doubt also ends when the cluster has stood down.
+        boolean doubted = mayBeReplaced.getAsBoolean();
+        Tenure tenure = book.tenure();
+        if (doubted && tenure.role() == Tenure.Role.OWNING) {
+            throw new Refusal(503, "this server is asking whether a standby has taken over; try another server");
+        }
+        return tenure;
     }
 
     private static byte[] expired(long[] points) {
