@@ -1,5 +1,8 @@
 package io.tailwatch.engine;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.stream.IntStream;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.Arrays;
@@ -43,6 +46,17 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks, int[]
                         Arrays.copyOf(scoresDm, count),
                         Arrays.copyOf(silentTicks, count),
                         hasLags() ? Arrays.copyOf(lagTicks, count) : NO_LAGS);
+    }
+
+    /** The first k, if only each vehicle's best entry counts. */
+    public Matches firstDistinct(int k) {
+        LongSet seen = new LongOpenHashSet();
+        int[] kept = IntStream.range(0, size()).filter(i -> seen.add(vehicles[i])).limit(k).toArray();
+        return new Matches(
+                Arrays.stream(kept).mapToLong(i -> vehicles[i]).toArray(),
+                Arrays.stream(kept).mapToLong(i -> scoresDm[i]).toArray(),
+                Arrays.stream(kept).map(i -> silentTicks[i]).toArray(),
+                hasLags() ? Arrays.stream(kept).map(i -> lagTicks[i]).toArray() : NO_LAGS);
     }
 
     public int size() {

@@ -43,7 +43,8 @@ public final class PendingMerge {
     /** Takes one region's matches, and says whether they were the last. */
     synchronized boolean merge(Matches matches, long extraNanos, boolean regionIsWhole) {
         whole &= regionIsWhole;
-        best = best.merge(matches, k);
+        // A region that lacks a shard may still have an old path of a vehicle that another has anew.
+        best = whole ? best.merge(matches, k) : best.merge(matches, 2 * k).firstDistinct(k);
         remoteNanos += extraNanos;
         return --awaited == 0;
     }

@@ -1,5 +1,7 @@
 package io.tailwatch.region;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.tailwatch.model.Measure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QuerySet;
@@ -83,13 +85,74 @@ class LeftOutShardTest {
                 }
                 if (now == Lack.SHARD_ZERO_EVERYWHERE) {
                     assertThat(result.status()).isNotEqualTo(Status.EXACT);
-                    assertThat(result).matches(known.answer(query, tick)::sameAnswer);
+                    assertRanksTheOtherShards(result, known.answer(query, tick));
                 }
+                assertThat(result.vehicles()).doesNotHaveDuplicates();
             }
             cluster.fetch(viewAt(tick + random.nextInt(1, window.fetchTicks() + 1), window));
             cluster.prepare(set);
         }
         assertThat(seen).containsExactlyInAnyOrder(Lack.values());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, SAME_TICK", "7, SAME_TICK", "30, SAME_TICK", "7, TRAIL", "30, TRAIL"})
+    void aShardsVehiclesFallSilentWhileItIsLeftOutAndLeaveNoTraceAfterwards(int windowSize, Measure measure) {
+        var window = new Window(windowSize);
+        var traffic = new Traffic(GRAPH, Scenario.STEADY, 400, RIDERS, windowSize);
+        var all = new Oracle(GRAPH, windowSize);
+        var read = new Oracle(GRAPH, windowSize);
+        var alone = new SteppedCluster(ROADS, window);
+        var shifting = new SteppedCluster(ROADS, window);
+        List<Query> queries = IntStream.range(0, RIDERS)
+                .mapToObj(id -> Query.of(id, traffic.riders()[id], 5).by(measure))
+                .toList();
+        var set = new QuerySet(queries);
+        for (long tick = 0; tick < 70; tick++) {
+            boolean absent = tick >= 35 && tick < 55;
+            PositionBatch batch = traffic.next(tick);
+            all.add(batch);
+            read.add(absent ? withoutShardZero(batch) : batch);
+            for (SteppedCluster cluster : List.of(alone, shifting)) {
+                cluster.storeAndSeal(batch);
+                cluster.leavesOut = (_, shard) -> absent && shard == 0;
+            }
+            alone.load(new RegionView(tick, window.epochOf(tick), RegionMap.even(1, new int[] {0})));
+            shifting.load(viewAt(tick, window));
+            Map<Long, Result> ofOne = alone.search(set);
+            Map<Long, Result> ofMany = shifting.search(set);
+            for (Query query : queries) {
+                Result truth = (absent ? read : all).answer(query, tick);
+                Result none = Result.noPath(query.id(), tick);
+                Result moved = ofMany.getOrDefault(query.id(), none);
+                assertThat(ofOne.getOrDefault(query.id(), none)).matches(truth::sameAnswer);
+                if (absent) {
+                    assertThat(moved.status()).isNotEqualTo(Status.EXACT);
+                    assertThat(moved.riderSilentTicks()).isEqualTo(truth.riderSilentTicks());
+                    assertThat(measure == Measure.TRAIL || moved.vehicles().length == truth.vehicles().length).isTrue();
+                } else {
+                    assertThat(moved).hasToString(truth.toString());
+                }
+            }
+            alone.prepare(set);
+            shifting.prepare(set);
+        }
+    }
+
+    /** Silent vehicles of shard zero may stand among them. */
+    private static void assertRanksTheOtherShards(Result result, Result ofTheOthers) {
+        if (ofTheOthers.riderSilentTicks() != Result.NOT_LIVE) {
+            assertThat(result.riderSilentTicks()).isEqualTo(ofTheOthers.riderSilentTicks());
+            assertThat(result.vehicles()).hasSameSizeAs(ofTheOthers.vehicles());
+            for (int i = 0, rank = 0; i < result.vehicles().length; i++) {
+                if (SteppedCluster.shardOf(result.vehicles()[i]) != 0) {
+                    assertThat(result.vehicles()[i]).isEqualTo(ofTheOthers.vehicles()[rank]);
+                    assertThat(result.scoresDm()[i]).isEqualTo(ofTheOthers.scoresDm()[rank++]);
+                } else {
+                    assertThat(result.silentTicks()[i]).isPositive();
+                }
+            }
+        }
     }
 
     /** Every ten ticks one more server, or one fewer, has a region. */

@@ -1,5 +1,7 @@
 package io.tailwatch.region;
 
+import java.util.stream.IntStream;
+import io.tailwatch.model.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QuerySet;
@@ -132,11 +134,16 @@ final class SteppedCluster {
                 }
             });
             Stream.concat(search.giveUp().stream(), search.results().stream())
-                    .forEach(result -> assertThat(results.put(result.query(), result))
-                            .as("a second owner")
-                            .isNull());
+                    .forEach(result -> results.merge(result.query(), result, this::ofTwoOwners));
         }
         return results;
+    }
+
+    /** Only a region that has left a rider's shard out may answer for it beside another. */
+    private Result ofTwoOwners(Result one, Result other) {
+        assertThat(regions.values()).as("a second owner").anyMatch(region -> IntStream.range(0, SHARDS).anyMatch(shard -> region.heldTickOf(shard).isEmpty()));
+        assertThat(List.of(one.status(), other.status())).contains(Status.INCOMPLETE);
+        return one.status() == Status.EXACT ? one : other;
     }
 
     void prepare(QuerySet next) {

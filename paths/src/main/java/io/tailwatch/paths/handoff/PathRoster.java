@@ -25,7 +25,7 @@ public final class PathRoster {
     /** One load goes at most this many ticks on. Their points take as many bytes as whole windows of 60. */
     public static final int MOST_STEPS = 20;
 
-    /** Stands for a shard's reply in a load that goes without it. Its paths are dropped, and its next request starts from nothing. */
+    /** Stands for a shard's reply in a load that goes without it. The shard must have been {@link #release released}. */
     public static final byte[] LEFT_OUT = {};
 
     /** A reply does not lead on from what is held. A shard that has lost part of its log sends such a one. */
@@ -126,25 +126,23 @@ public final class PathRoster {
         int[] present = IntStream.range(0, shards.length)
                 .filter(shard -> replies[shard].length > 0)
                 .toArray();
-        TickLoader withoutTheRest = (tick, changes) -> loader.load(tick, () -> {
-            IntStream.range(0, shards.length)
-                    .filter(shard -> replies[shard].length == 0)
-                    .forEach(shard -> drop(shard, sink));
-            changes.run();
-        });
+        if (IntStream.range(0, shards.length).anyMatch(shard -> replies[shard].length == 0 && held[shard] != null)) {
+            throw new IllegalStateException("a shard is left out, but still held");
+        }
         apply(
                 want.tick(),
                 present,
                 shard -> loading(shard, want),
                 shard -> replies[shard],
                 sink,
-                withoutTheRest,
+                loader,
                 workers);
     }
 
-    private void drop(int shard, PathSink sink) {
-        shards[shard].removeAll(sink);
+    /** Forgets a shard, whose next request starts from nothing. Its paths stay in these slots of the sink, for the caller to remove. */
+    public int[] release(int shard) {
         held[shard] = null;
+        return shards[shard].release();
     }
 
     /** Empty if it holds nothing of the shard, as it was left out or nothing has been loaded. */

@@ -56,10 +56,11 @@ final class ShardRoster {
         }
     }
 
-    void removeAll(PathSink sink) {
-        Arrays.stream(sinkSlots, 0, count).forEach(sink::remove);
+    int[] release() {
+        int[] slots = Arrays.copyOf(sinkSlots, count);
         count = 0;
         idDigest = 0;
+        return slots;
     }
 
     void append(Steps steps, PathSink sink) {

@@ -1,5 +1,7 @@
 package io.tailwatch.region.tick;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import static io.tailwatch.region.tick.SteppedCores.QUERIES;
 import static io.tailwatch.region.tick.SteppedCores.WINDOW;
 import static io.tailwatch.region.tick.SteppedCores.resultsOf;
@@ -25,6 +27,7 @@ class BestEffortTest {
 
     private final SteppedCores cores = new SteppedCores(4, WALL, 1);
     private long tick = WALL.tickAt(cores.nowMillis());
+    private long lastExact;
 
     @Test
     void ridersKeepTheKnownVehiclesUntilTheShardIsBackAndThenAreExactAtOnce() {
@@ -107,8 +110,8 @@ class BestEffortTest {
         assertExactFor(2);
     }
 
-    private void assertExactFor(int ticks) {
-        for (int i = 0; i < ticks; i++) {
+    private void assertExactFor(int ticks) { for (int i = 0; i < ticks; i++) {
+lastExact = tick;
             assertThat(next())
                     .allSatisfy(result -> assertThat(result)
                             .hasToString(
@@ -120,9 +123,28 @@ class BestEffortTest {
         for (int i = 0; i < ticks; i++) {
             assertThat(next())
                     .allMatch(result -> result.status() == Status.INCOMPLETE)
-                    .allMatch(result -> result.sameAnswer(cores.answerWithoutShardZero(result.query(), result.tick())))
-                    .anyMatch(result -> result.vehicles().length > 0)
-                    .anyMatch(result -> result.riderSilentTicks() == Result.NOT_LIVE);
+                    .allSatisfy(this::assertBestEffort)
+                    .anyMatch(result -> result.vehicles().length > 0);
+        }
+    }
+
+    /** For a window after the shard was last read, its vehicles stand among the others as silent ones. */
+    private void assertBestEffort(Result result) {
+        Result ofTheOthers = cores.answerWithoutShardZero(result.query(), result.tick());
+        long silence = result.tick() - lastExact;
+        if (silence >= WINDOW) {
+            assertThat(result).matches(ofTheOthers::sameAnswer);
+            return;
+        }
+        assertThat(result.vehicles()).hasSize(10);
+        if (ofTheOthers.riderSilentTicks() == Result.NOT_LIVE) {
+            assertThat(result.riderSilentTicks()).isEqualTo(silence);
+        } else {
+            long[] heard = IntStream.range(0, 10)
+                    .filter(i -> result.silentTicks()[i] != silence)
+                    .mapToLong(i -> result.vehicles()[i])
+                    .toArray();
+            assertThat(heard).isEqualTo(Arrays.copyOf(ofTheOthers.vehicles(), heard.length));
         }
     }
 
