@@ -5,8 +5,9 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Knows the senders of large batches that have only just come to a gateway which was serving others. A flood and a second
- * fleet both begin so, and either one's vehicles would cost riders their results if they all came at once. Not thread-safe.
+ * Knows the senders of large batches that have only just come to a gateway which was serving others, or that
+ * suddenly send far more than they did. A flood and a second fleet both begin so,
+ * and either one's vehicles would cost riders their results if they all came at once. Not thread-safe.
  */
 final class Strangers {
     /** Senders that begin within this time start together, and a later one is a stranger for this long. */
@@ -17,8 +18,38 @@ final class Strangers {
 
     private static final int MOST_SENDERS = 4096;
 
-    /** When each is no longer a stranger, the longest unheard first. */
-    private final SequencedMap<Object, Long> knownFrom = new LinkedHashMap<>(16, 0.75f, true);
+    /** A failover or a stall of a few seconds brings less than this many times a sender's usual bytes in one second. */
+    private static final int SURGE = 4;
+
+    private static final int LEAST_SURGE_BYTES = 256 << 10;
+
+    /** What is left of a busiest second after another in which the sender was heard. So a pause does not make its return a surge. */
+    private static final double FADING = 0.99;
+
+    private static final class Habit {
+        long knownFrom;
+        private long secondFrom;
+        private long bytesThisSecond;
+        private double mostBytesASecond;
+
+        Habit(long nowNanos) {
+            knownFrom = nowNanos;
+            secondFrom = nowNanos;
+        }
+
+        boolean isBrokenBy(long bytes, long nowNanos) {
+            if (nowNanos - secondFrom >= TimeUnit.SECONDS.toNanos(1)) {
+                mostBytesASecond = Math.max(FADING * mostBytesASecond, (double) bytesThisSecond);
+                bytesThisSecond = 0;
+                secondFrom = nowNanos;
+            }
+            bytesThisSecond += bytes;
+            return (double) bytesThisSecond > SURGE * mostBytesASecond + LEAST_SURGE_BYTES;
+        }
+    }
+
+    /** The longest unheard first. */
+    private final SequencedMap<Object, Habit> habits = new LinkedHashMap<>(16, 0.75f, true);
 
     private long servingSince;
     private long lastRequest;
@@ -34,11 +65,15 @@ final class Strangers {
         if (bytes < LEAST_BYTES) {
             return false;
         }
-        long from = knownFrom.computeIfAbsent(
-                sender, _ -> nowNanos + (nowNanos - servingSince < SETTLING_NANOS ? 0 : SETTLING_NANOS));
-        if (knownFrom.size() > MOST_SENDERS) {
-            knownFrom.pollFirstEntry();
+        boolean isNew = !habits.containsKey(sender);
+        Habit habit = habits.computeIfAbsent(sender, _ -> new Habit(nowNanos));
+        if (habits.size() > MOST_SENDERS) {
+            habits.pollFirstEntry();
         }
-        return nowNanos - from < 0;
+        boolean surges = habit.isBrokenBy(bytes, nowNanos);
+        if ((isNew || surges) && nowNanos - servingSince >= SETTLING_NANOS) {
+            habit.knownFrom = nowNanos + SETTLING_NANOS;
+        }
+        return nowNanos - habit.knownFrom < 0;
     }
 }

@@ -95,6 +95,17 @@ class FloodsTest {
     }
 
     @Test
+    void aKnownSenderIsSuspectAgainWhenItSuddenlySendsFarMore() throws InterruptedException {
+        serveTheFleetForAWhile();
+        nanos.addAndGet(Strangers.SETTLING_NANOS / 4);
+
+        for (int i = 0; i < 4; i++) {
+            assertThat(post("fleet", LARGE).pass().isSuspect()).as("as after a failover").isFalse();
+        }
+        assertThat(post("fleet", LARGE).pass().isSuspect()).isTrue();
+    }
+
+    @Test
     void aStrangersSecondBatchWaitsForItsFirstOutcomeAndIsThenReadWhole() throws InterruptedException {
         serveTheFleetForAWhile();
         Arrival first = post("stranger", LARGE);
