@@ -23,6 +23,14 @@ final class Witness {
     /** For a returning or a spare server to be chosen and filled. */
     private static final long SEAT_MILLIS = 12_000;
 
+    /** From the end of the last fault until lost files hold up no group. */
+    private static final long REPAIR_MILLIS = Long.getLong("repair", 2000);
+
+    /** For so long after a disk's last error, no failure counts against its files. */
+    private static final long DISK_DOUBTED_MILLIS = 10_000;
+
+    private static final String LOST_FILES = "lost files";
+
     private final Crew crew;
     private final SimulatedCluster cluster;
     private final Map<Integer, CutOff> cutOff = new TreeMap<>();
@@ -59,15 +67,27 @@ final class Witness {
 
     /**
      * Lost files have no cure but their repair. A damaged voter gives no word until its disk has worked for some seconds, and a group
-     * of two has no leader until its emptied voter has fetched a snapshot.
+     * of two has no leader until its emptied voter has fetched a snapshot. A repair that is overdue fails the run.
      */
     void watchFilesOf(int server) {
         if (cluster.consensus.mayStallAGroup(server)) {
-            disturbance("lost files", Disturbance.EVERY_SERVER).toMs = crew.world.millis() + 100;
+            if (crew.world.millis() > repairsAreDueMillis()) {
+                crew.record(new Event.Trouble(crew.world.millis(), "server " + server + "'s lost files still hold up a group"));
+                return;
+            }
+            disturbance(LOST_FILES, Disturbance.EVERY_SERVER).toMs = crew.world.millis() + 100;
         } else if (!cluster.consensus.hasDamagedFiles(server)) {
             return;
         }
         crew.world.after(100, () -> watchFilesOf(server));
+    }
+
+    private long repairsAreDueMillis() {
+        return disturbances.stream()
+                .filter(period -> period.concerns(Disturbance.EVERY_SERVER) && !period.isOfResultsOnly && !period.name.equals(LOST_FILES))
+                .mapToLong(period -> period.toMs + REPAIR_MILLIS + (period.name.equals(Fault.DISK_ERRORS.name()) ? DISK_DOUBTED_MILLIS : 0))
+                .max()
+                .orElseThrow();
     }
 
     void awayUntilItVotes(int server) {
