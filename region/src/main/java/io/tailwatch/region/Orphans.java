@@ -1,7 +1,7 @@
 package io.tailwatch.region;
 
 import io.tailwatch.engine.Engine;
-import io.tailwatch.model.Point;
+import io.tailwatch.roads.Point;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
