@@ -13,8 +13,27 @@ Clients that had both addresses spread their positions, and 236 `exact` results 
 | Ending the old servers' processes | Each restart would serve again until it was told. |
 | Asking only a cluster that describes itself as the owner | A server that is starting shows an old role. |
 
-**What is left.** In the check, a returning site accepted 5 or 6 positions, and once a query, before it was told. A site that clients reach and the successor does not goes on. Only a third party could prevent that, so the manual has its addresses taken away first.
+That left two gaps. In the check, a returning site accepted 5 or 6 positions, and once a query, before it was told. And a site that clients reach and the successor does not went on for good.
+
+## Asking first
+
+A standby makes itself known to its cluster every 30 s, and each server keeps that in `DATA/standbys`. A server with a majority asks its standbys once a second whether they have taken over, and commits `Yield` itself.
+After a start, or 10 s without having asked, it serves nobody until they have answered or 4 s have passed. `switch` also tells the old site itself, since the operator's machine may reach both.
+
+| Option | Verdict |
+| --- | --- |
+| Serve only while the standby renews a lease | It closes the gap, but a standby's death would stop its cluster. |
+| Wait for the standby without limit, only after a restart | A power cut would then need an operator whenever the standby is away. |
+| Call results `incomplete` while the standby is silent | Riders lose the same, and the successor's results would still lack positions. |
+| Wait a few seconds at every start, to be told | Clusters without a standby pay too, and a site at new addresses is never told. |
+| A witness at a third site | It closes the gap, but it is one more thing to run, so it cannot be the default. |
+| **Ask, and take silence for death** | Built. A dead standby costs a restart 4 s at most, and is forgotten after an hour. |
+
+Only the last was built. The list is in each server's own file and not in the control log, since a server that is starting has an old view of that.
+
+**What is left.** A site that is cut off from its successor both ways cannot tell that from a dead standby, and goes on. So the manual has its addresses taken away first.
+A site that never stopped also serves on for the moment between the end of such a cut and the next question.
 
 A Java client that sees the takeover [shuns the old site](bug-last-tick-sent-to-the-successor.md).
 
-**Tests.** `SwitchCommandTest`, `SuccessionTest`, and the seeds of `SwitchSeedsTest` that lose a site.
+**Tests.** `SwitchCommandTest`, `SuccessionTest`, and the seeds of `SwitchSeedsTest` that lose a site. There, `aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner` is expected to fail.

@@ -145,7 +145,7 @@ class SwitchCommandTest {
                         .asLong()
                 != tickIn(forced)) {
             assertThat(client.isReady(urlOf("old"))).isFalse();
-Thread.sleep(50);
+            Thread.sleep(50);
         }
         assertThat(client.isReady(urlOf("old"))).isFalse();
         assertRefused("switch --to @/old", "replaced by force");

@@ -1,11 +1,11 @@
 package io.tailwatch.engine;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.stream.IntStream;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Vehicles in order of (score, id), each with the ticks since its latest position.
@@ -51,7 +51,10 @@ public record Matches(long[] vehicles, long[] scoresDm, int[] silentTicks, int[]
     /** The first k, if only each vehicle's best entry counts. */
     public Matches firstDistinct(int k) {
         LongSet seen = new LongOpenHashSet();
-        int[] kept = IntStream.range(0, size()).filter(i -> seen.add(vehicles[i])).limit(k).toArray();
+        int[] kept = IntStream.range(0, size())
+                .filter(i -> seen.add(vehicles[i]))
+                .limit(k)
+                .toArray();
         return new Matches(
                 Arrays.stream(kept).mapToLong(i -> vehicles[i]).toArray(),
                 Arrays.stream(kept).mapToLong(i -> scoresDm[i]).toArray(),

@@ -1,10 +1,9 @@
 package io.tailwatch.region;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.tailwatch.model.Measure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QuerySet;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Regions go on without shards, and need not agree on which, while paths move and loads take several ticks. */
@@ -129,7 +129,8 @@ class LeftOutShardTest {
                 if (absent) {
                     assertThat(moved.status()).isNotEqualTo(Status.EXACT);
                     assertThat(moved.riderSilentTicks()).isEqualTo(truth.riderSilentTicks());
-                    assertThat(measure == Measure.TRAIL || moved.vehicles().length == truth.vehicles().length).isTrue();
+                    assertThat(measure == Measure.TRAIL || moved.vehicles().length == truth.vehicles().length)
+                            .isTrue();
                 } else {
                     assertThat(moved).hasToString(truth.toString());
                 }

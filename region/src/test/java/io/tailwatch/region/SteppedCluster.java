@@ -1,12 +1,11 @@
 package io.tailwatch.region;
 
-import java.util.stream.IntStream;
-import io.tailwatch.model.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QuerySet;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.handoff.PathRoster;
@@ -23,6 +22,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Shards and regions in one thread, with messages passed by hand. */
@@ -141,7 +141,10 @@ final class SteppedCluster {
 
     /** Only a region that has left a rider's shard out may answer for it beside another. */
     private Result ofTwoOwners(Result one, Result other) {
-        assertThat(regions.values()).as("a second owner").anyMatch(region -> IntStream.range(0, SHARDS).anyMatch(shard -> region.heldTickOf(shard).isEmpty()));
+        assertThat(regions.values())
+                .as("a second owner")
+                .anyMatch(region -> IntStream.range(0, SHARDS)
+                        .anyMatch(shard -> region.heldTickOf(shard).isEmpty()));
         assertThat(List.of(one.status(), other.status())).contains(Status.INCOMPLETE);
         return one.status() == Status.EXACT ? one : other;
     }

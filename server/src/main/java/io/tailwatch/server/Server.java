@@ -1,6 +1,5 @@
 package io.tailwatch.server;
 
-import io.tailwatch.server.standby.StandbyFile;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.Advice;
@@ -23,6 +22,7 @@ import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.server.standby.Follower;
+import io.tailwatch.server.standby.StandbyFile;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;

@@ -43,7 +43,11 @@ public final class Switch {
      * @param tick the first that is to be this cluster's, once there is one
      * @param notice null unless it has taken over by force
      */
-    public record Report(Stage stage, @Nullable Long tick, String detail, @Nullable Notice notice) {
+    public record Report(
+            Stage stage,
+            @Nullable Long tick,
+            String detail,
+            @Nullable Notice notice) {
         public Report(Stage stage, @Nullable Long tick, String detail) {
             this(stage, tick, detail, null);
         }
@@ -65,7 +69,8 @@ public final class Switch {
             String successor,
             List<String> urls,
             @Nullable Long confirms,
-            @Nullable Long forced, boolean onlyFollows) {}
+            @Nullable Long forced,
+            boolean onlyFollows) {}
 
     /**
      * The answer to a claim.

@@ -1,12 +1,12 @@
 package io.tailwatch.server.standby;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.runtime.Loop;
 import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * After a takeover by force, has the old cluster give up its ticks as soon as it answers. A site that gets its power
@@ -43,7 +43,8 @@ final class Fence {
             return null;
         }
         String self = parts.config().clusterId();
-        return new Switch.Notice(copy.urls(), new Switch.Claim(copy.source(), self, parts.urls(), null, tenure.firstTick(), false));
+        return new Switch.Notice(
+                copy.urls(), new Switch.Claim(copy.source(), self, parts.urls(), null, tenure.firstTick(), false));
     }
 
     private void tell(OtherCluster old, Switch.Claim claim) {

@@ -1,6 +1,5 @@
 package io.tailwatch.server.standby;
 
-import io.tailwatch.model.wire.Switch;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,6 +13,7 @@ import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.Switch;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
@@ -41,9 +41,13 @@ public final class Follower {
      */
     public record Abroad(String graph, boolean tls, OtherCluster.Finder others, StandbyWatch.Memory standbys) {
         /** For a cluster that never follows another. */
-        public static final Abroad ALONE = new Abroad("", false, (cluster, _) -> {
-            throw new IllegalStateException("there is no way to cluster " + cluster);
-        }, new StandbyWatch.Memory.InHeap());
+        public static final Abroad ALONE = new Abroad(
+                "",
+                false,
+                (cluster, _) -> {
+                    throw new IllegalStateException("there is no way to cluster " + cluster);
+                },
+                new StandbyWatch.Memory.InHeap());
     }
 
     /**
@@ -300,8 +304,11 @@ public final class Follower {
         long now = parts.liveness.nowMillis();
         if (now >= announceAtMillis) {
             announceAtMillis = now + ANNOUNCE_EVERY.toMillis();
-            var claim = new Switch.Claim(description.cluster(), parts.config.clusterId(), parts.urls(), null, null, true);
-            loop.when(other.ask(description, claim), (_, failure) -> announceAtMillis = failure == null ? announceAtMillis : 0);
+            var claim =
+                    new Switch.Claim(description.cluster(), parts.config.clusterId(), parts.urls(), null, null, true);
+            loop.when(
+                    other.ask(description, claim),
+                    (_, failure) -> announceAtMillis = failure == null ? announceAtMillis : 0);
         }
     }
 

@@ -39,6 +39,7 @@ public final class StandbyWatch {
                 standbys = newest;
             }
         }
+
         List<Standby> load();
 
         /** It does not wait for the disk. */
@@ -50,7 +51,8 @@ public final class StandbyWatch {
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
     /** Twice a round with a dead standby, so only a server that was paused or had no majority is overdue. */
-    private static final Duration OVERDUE_AFTER = PAUSE.plus(Switchover.PATIENCE).multipliedBy(2);
+    private static final Duration OVERDUE_AFTER =
+            PAUSE.plus(Switchover.PATIENCE).multipliedBy(2);
 
     private static final Duration FORGET_AFTER = Duration.ofHours(1);
     private static final int MOST_STANDBYS = 8;
@@ -90,8 +92,7 @@ public final class StandbyWatch {
 
     /** For any thread. */
     boolean mayBeReplaced() {
-        return watching
-                && (parts.platform().nanos() - askedNanos >= OVERDUE_AFTER.toNanos() || ownsBefore(forcedAt));
+        return watching && (parts.platform().nanos() - askedNanos >= OVERDUE_AFTER.toNanos() || ownsBefore(forcedAt));
     }
 
     /** Tells every server, since each asks for itself. The standby repeats its word for those that miss it. For any thread. */
@@ -137,7 +138,9 @@ public final class StandbyWatch {
     }
 
     private void save() {
-        parts.abroad().standbys().save(known.values().stream().map(Known::standby).toList());
+        parts.abroad()
+                .standbys()
+                .save(known.values().stream().map(Known::standby).toList());
     }
 
     private void askAll() {

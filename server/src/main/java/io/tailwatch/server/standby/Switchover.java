@@ -183,7 +183,7 @@ public final class Switchover {
         CompletableFuture<byte[]> queries = other.describe()
                 .thenCompose(cluster ->
                         other.queries(cluster, parts.queries().snapshot().copiedThrough()));
-        return Futures.after(inTime(queries), (_, _) -> other.close())
+        return Futures.after(inTime(queries, loop), (_, _) -> other.close())
                 .handle((_, failure) -> failure == null)
                 .thenCompose(alive -> alive ? claim(order) : force(copy));
     }
@@ -200,7 +200,8 @@ public final class Switchover {
                                         + " Take its addresses from clients and the load balancer, and disable its servers."
                                         + " If they run, they are a second owner until either cluster reaches the other:"
                                         + " what they accept is lost, and results that either calls exact can lack positions.")
-                                .formatted(copy.source(), copy.through(), gapOf(parts.tenure())), Fence.noticeOf(parts)));
+                                .formatted(copy.source(), copy.through(), gapOf(parts.tenure())),
+                        Fence.noticeOf(parts)));
     }
 
     private long nowTick() {

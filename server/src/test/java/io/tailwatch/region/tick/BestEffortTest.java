@@ -1,7 +1,5 @@
 package io.tailwatch.region.tick;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import static io.tailwatch.region.tick.SteppedCores.QUERIES;
 import static io.tailwatch.region.tick.SteppedCores.WINDOW;
 import static io.tailwatch.region.tick.SteppedCores.resultsOf;
@@ -17,7 +15,9 @@ import io.tailwatch.region.results.TickResults;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.server.Core;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What riders get while shard 0, which has half of the vehicles, is absent. */
@@ -110,8 +110,9 @@ class BestEffortTest {
         assertExactFor(2);
     }
 
-    private void assertExactFor(int ticks) { for (int i = 0; i < ticks; i++) {
-lastExact = tick;
+    private void assertExactFor(int ticks) {
+        for (int i = 0; i < ticks; i++) {
+            lastExact = tick;
             assertThat(next())
                     .allSatisfy(result -> assertThat(result)
                             .hasToString(

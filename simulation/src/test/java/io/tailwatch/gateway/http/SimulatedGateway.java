@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http;
 
-import java.util.function.BooleanSupplier;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -40,7 +40,8 @@ public record SimulatedGateway(
         Liveness liveness,
         PositionLog log,
         QueryBook book,
-        Streams streams, BooleanSupplier mayBeReplaced) {
+        Streams streams,
+        BooleanSupplier mayBeReplaced) {
 
     public static int statusOf(Throwable failure) {
         return Refusal.of(failure).status();

@@ -24,7 +24,7 @@ final class Witness {
     private static final long SEAT_MILLIS = 12_000;
 
     /** From the end of the last fault until lost files hold up no group. */
-    private static final long REPAIR_MILLIS = Long.getLong("repair", 2000);
+    private static final long REPAIR_MILLIS = 2000;
 
     /** For so long after a disk's last error, no failure counts against its files. */
     private static final long DISK_DOUBTED_MILLIS = 10_000;
@@ -72,7 +72,8 @@ final class Witness {
     void watchFilesOf(int server) {
         if (cluster.consensus.mayStallAGroup(server)) {
             if (crew.world.millis() > repairsAreDueMillis()) {
-                crew.record(new Event.Trouble(crew.world.millis(), "server " + server + "'s lost files still hold up a group"));
+                crew.record(new Event.Trouble(
+                        crew.world.millis(), "server " + server + "'s lost files still hold up a group"));
                 return;
             }
             disturbance(LOST_FILES, Disturbance.EVERY_SERVER).toMs = crew.world.millis() + 100;
@@ -84,8 +85,12 @@ final class Witness {
 
     private long repairsAreDueMillis() {
         return disturbances.stream()
-                .filter(period -> period.concerns(Disturbance.EVERY_SERVER) && !period.isOfResultsOnly && !period.name.equals(LOST_FILES))
-                .mapToLong(period -> period.toMs + REPAIR_MILLIS + (period.name.equals(Fault.DISK_ERRORS.name()) ? DISK_DOUBTED_MILLIS : 0))
+                .filter(period -> period.concerns(Disturbance.EVERY_SERVER)
+                        && !period.isOfResultsOnly
+                        && !period.name.equals(LOST_FILES))
+                .mapToLong(period -> period.toMs
+                        + REPAIR_MILLIS
+                        + (period.name.equals(Fault.DISK_ERRORS.name()) ? DISK_DOUBTED_MILLIS : 0))
                 .max()
                 .orElseThrow();
     }

@@ -1,12 +1,11 @@
 package io.tailwatch.simulation.standby;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.tailwatch.simulation.standby.TwoClusters.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.model.ShardTick;
+import io.tailwatch.simulation.standby.TwoClusters.Cut;
 import io.tailwatch.simulation.standby.TwoClusters.Outcome;
 import io.tailwatch.simulation.standby.TwoClusters.Plan;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dswitches=100-199} on all cores. {@code -Dtrace} prints all that happens. */
 class SwitchSeedsTest {
@@ -65,7 +65,9 @@ class SwitchSeedsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A site cannot tell a successor that it cannot reach from a standby that has died", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A site cannot tell a successor that it cannot reach from a standby that has died",
+            withExceptions = AssertionError.class)
     void aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner() {
         assertOneOwner(0, Cut.BOTH_WAYS);
     }
@@ -79,7 +81,9 @@ class SwitchSeedsTest {
 
     @Test
     void aDeadStandbyCostsItsClusterOnlySecondsOfARestart() {
-        assertThat(TwoClusters.refusalsWithoutTheStandby(0)).isNotEmpty().allSatisfy(millis -> assertThat(millis).isBetween(0L, 5000L));
+        assertThat(TwoClusters.refusalsWithoutTheStandby(0))
+                .isNotEmpty()
+                .allSatisfy(millis -> assertThat(millis).isBetween(0L, 5000L));
     }
 
     public static void main(String[] arguments) {

@@ -1,7 +1,5 @@
 package io.tailwatch.simulation.standby;
 
-import io.tailwatch.simulation.world.Host;
-import io.tailwatch.server.standby.StandbyWatch;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.check.Findings;
@@ -13,6 +11,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.server.standby.Follower;
+import io.tailwatch.server.standby.StandbyWatch;
 import io.tailwatch.simulation.clients.Clients;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.Seams;
@@ -20,6 +19,7 @@ import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
+import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
@@ -72,13 +72,16 @@ final class TwoClusters {
         static Plan siteReturns(Cut cut) {
             return new Plan(0, false, true, false, cut);
         }
+
         static Plan plain(double faultChance) {
             return new Plan(faultChance, false, false, false, null);
         }
 
         static Plan drawn(long seed, double faultChance) {
             var random = new SplittableRandom(seed);
-            return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0, null); } }
+            return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0, null);
+        }
+    }
 
     enum Cut {
         FROM_THE_SUCCESSOR,
@@ -148,8 +151,11 @@ final class TwoClusters {
                 new SimulatedCluster(world, config("old", window, null), Seams.PLAIN),
                 new SimulatedCluster(
                         world, config("new", newWindow, new Origin("old", "old", List.of("http://old"))), Seams.PLAIN));
-        clusters.forEach(cluster -> cluster.abroad = jvm -> new Follower.Abroad(SimulatedOther.GRAPH, false, (_, _) -> new SimulatedOther(other(cluster), links.get(clusters.indexOf(cluster))),
- standbyFiles.computeIfAbsent(jvm.host, _ -> new StandbyWatch.Memory.InHeap())));
+        clusters.forEach(cluster -> cluster.abroad = jvm -> new Follower.Abroad(
+                SimulatedOther.GRAPH,
+                false,
+                (_, _) -> new SimulatedOther(other(cluster), links.get(clusters.indexOf(cluster))),
+                standbyFiles.computeIfAbsent(jvm.host, _ -> new StandbyWatch.Memory.InHeap())));
         crew = new Crew(clusters, this::record);
         accounts = new Accounts(clusters);
         injectors = clusters.stream()
@@ -181,7 +187,10 @@ final class TwoClusters {
         try {
             run.play();
             List<Event> owed = run.forced
-                    ? Forfeit.from(run.history, plan.returns == null ? run.switches.getFirst() : Long.MAX_VALUE, run.lastCopied * SCHEDULE.tickMillis())
+                    ? Forfeit.from(
+                            run.history,
+                            plan.returns == null ? run.switches.getFirst() : Long.MAX_VALUE,
+                            run.lastCopied * SCHEDULE.tickMillis())
                     : run.history;
             Set<Rule> broken = EnumSet.noneOf(Rule.class);
             var report = new StringBuilder(plan.toString());
@@ -324,7 +333,9 @@ final class TwoClusters {
                     world.trace("STEP " + step + " " + view.tenure());
                     strike();
                     if (step == Step.FOLLOWING && plan.losesSite && switches.isEmpty()) {
-                        world.after(world.between(0, 40_000), plan.returns == null ? this::loseSite : this::loseSiteAndItsLink);
+                        world.after(
+                                world.between(0, 40_000),
+                                plan.returns == null ? this::loseSite : this::loseSiteAndItsLink);
                     } else if (step == Step.TAKEN_OVER && plan.viewsLag) {
                         freezeViews(cluster);
                     }
@@ -365,7 +376,8 @@ final class TwoClusters {
     private void loseSiteAndItsLink() {
         faults++;
         clusters.getFirst().servers().forEach(server -> injectors.getFirst().inject(Fault.POWER_CUT, server, 15_000));
-        (plan.returns == Cut.BOTH_WAYS ? links : List.of(links.getLast())).forEach(link -> link.cutUntilMillis = world.millis() + 45_000);
+        (plan.returns == Cut.BOTH_WAYS ? links : List.of(links.getLast()))
+                .forEach(link -> link.cutUntilMillis = world.millis() + 45_000);
         mayForce = true;
     }
 

@@ -1,12 +1,5 @@
 package io.tailwatch.tools.standby;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Callable;
-import java.util.List;
-import java.net.URI;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.LogReader;
@@ -14,7 +7,14 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.model.wire.Switch.Stage;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -44,7 +44,8 @@ public final class Switching {
                 report -> report.stage() == Stage.DONE || report.stage() == Stage.FORCED);
         Switch.Notice notice = last.notice();
         if (notice != null && deliver(notice)) {
-            notes.accept("Cluster %s still runs, and has stood down.".formatted(notice.claim().cluster()));
+            notes.accept("Cluster %s still runs, and has stood down."
+                    .formatted(notice.claim().cluster()));
         }
         return last;
     }

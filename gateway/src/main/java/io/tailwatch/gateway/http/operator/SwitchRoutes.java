@@ -58,7 +58,8 @@ public final class SwitchRoutes {
                             id(body, "successor"),
                             urls,
                             tick(body, "confirms"),
-                            tick(body, "forced"), flag(body, "only_follows")))
+                            tick(body, "forced"),
+                            flag(body, "only_follows")))
                     .thenApply(Switch.Limit::new);
         });
     }

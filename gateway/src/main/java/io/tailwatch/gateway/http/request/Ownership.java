@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http.request;
 
-import java.util.function.BooleanSupplier;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.lease.Tenure;
@@ -12,6 +11,7 @@ import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Turns away what is another cluster's to answer, so that to a client a switch is a failover. */

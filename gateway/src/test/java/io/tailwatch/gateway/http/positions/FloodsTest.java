@@ -100,7 +100,9 @@ class FloodsTest {
         nanos.addAndGet(Strangers.SETTLING_NANOS / 4);
 
         for (int i = 0; i < 4; i++) {
-            assertThat(post("fleet", LARGE).pass().isSuspect()).as("as after a failover").isFalse();
+            assertThat(post("fleet", LARGE).pass().isSuspect())
+                    .as("as after a failover")
+                    .isFalse();
         }
         assertThat(post("fleet", LARGE).pass().isSuspect()).isTrue();
     }
