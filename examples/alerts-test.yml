@@ -57,6 +57,27 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: No positions are being saved}
       - {alertname: TailwatchPositionsStopped, eval_time: 90m, exp_alerts: *stopped}
+  - name: a short hole shows, also while one server cannot count
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_tick_positions_least{instance="a"}', values: 1000x10 250 250 1000x10}
+      - {series: 'tailwatch_tick_positions_least{instance="b"}', values: 1000x8 NaN NaN NaN NaN 1000x10}
+    alert_rule_test:
+      - {alertname: TailwatchPositionsCollapsed, eval_time: 10m}
+      - alertname: TailwatchPositionsCollapsed
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: A recent tick had only 25% of the usual positions}
+      - {alertname: TailwatchPositionsCollapsed, eval_time: 13m}
+  - name: neither nightfall nor a switch is a collapse
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_tick_positions_least{instance="a"}', values: 1000-7x120 0x10}
+      - {series: 'tailwatch_owner{instance="a"}', values: 1x120 0x10}
+    alert_rule_test:
+      - {alertname: TailwatchPositionsCollapsed, eval_time: 120m}
+      - {alertname: TailwatchPositionsCollapsed, eval_time: 122m}
   - name: auditing fails
     interval: 1m
     input_series:

@@ -27,6 +27,15 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: No positions are being saved}
+      - alert: TailwatchPositionsCollapsed
+        # Results stay exact over the few that were saved, so nothing else shows a hole in the pipeline. One tick sets it off.
+        # A fleet of under 20 halves by chance.
+        expr: >
+          quantile(0.5, tailwatch_tick_positions_least >= 0)
+          / (max(quantile_over_time(0.5, tailwatch_tick_positions_least[30m])) >= 20) < 0.5
+          unless max(tailwatch_owner) == 0
+        labels: {severity: page}
+        annotations: {summary: 'A recent tick had only {{ $value | humanizePercentage }} of the usual positions'}
       - alert: TailwatchPositionsRefused
         expr: >
           sum by (outcome) (rate(tailwatch_positions_total{outcome!="accepted"}[5m]))

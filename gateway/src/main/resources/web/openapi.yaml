@@ -719,13 +719,17 @@ components:
         started_text: {type: array, items: {$ref: '#/components/schemas/IdText'}}
     FeedEvent:
       type: object
-      required: [tick, deadline_ms, results]
+      required: [tick, deadline_ms, positions, results]
       additionalProperties: false
       properties:
         tick: {$ref: '#/components/schemas/Whole'}
         deadline_ms: {$ref: '#/components/schemas/Deadline'}
         started: {$ref: '#/components/schemas/Started'}
         started_text: {type: array, items: {$ref: '#/components/schemas/IdText'}}
+        positions:
+          type: [integer, 'null']
+          minimum: 0
+          description: How many saved positions the tick had in the whole cluster. Null if the feed has no query, or no region had the tick from every shard.
         partial: {type: boolean, description: The feed may have had more queries in this tick. They ended long ago and are forgotten.}
         results: {type: array, items: {$ref: '#/components/schemas/Result'}}
     Frames:

@@ -1,5 +1,8 @@
 package io.tailwatch.cli;
 
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.tailwatch.tools.archive.Hole;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
@@ -30,6 +33,8 @@ import picocli.CommandLine.Option;
                 + "  tailwatch incident --archive /srv/evidence --graph city --rider 5 \\%n"
                 + "      --measure trail --from 1790000000 --until 1790000600 --out rider-5")
 final class IncidentCommand implements Callable<Integer> {
+    private static final int MOST_HOLES = 20;
+
     @Option(names = "--archive", paramLabel = "DIR", required = true, description = "The folder written by archive.")
     private Path archive;
 
@@ -108,6 +113,7 @@ final class IncidentCommand implements Callable<Integer> {
                 incident.untilTick(),
                 results.size() == until - from + 1 ? "" : ", which are all that it had of those asked for");
         System.out.print(summary(results, findings.sightings()));
+        System.out.print(warning(findings.holes()));
         return 0;
     }
 
@@ -143,5 +149,20 @@ final class IncidentCommand implements Callable<Integer> {
         return unseen == 0
                 ? listed
                 : listed + "The rider had no path in %d of the %d ticks.%n".formatted(unseen, results.size());
+    }
+
+    private static String warning(List<Hole> holes) {
+        if (holes.isEmpty()) {
+            return "";
+        }
+        String longest = holes.stream()
+                .sorted(Comparator.comparingLong(hole -> hole.firstTick() - hole.lastTick()))
+                .limit(MOST_HOLES)
+                .sorted(Comparator.comparingLong(Hole::firstTick))
+                .map(hole -> "  " + hole + "\n")
+                .collect(Collectors.joining());
+        return "These ticks had under half of the usual positions, so results of them and of a window after may miss a follower:\n"
+                + longest
+                + (holes.size() > MOST_HOLES ? "  and %d more stretches, none longer%n".formatted(holes.size() - MOST_HOLES) : "");
     }
 }

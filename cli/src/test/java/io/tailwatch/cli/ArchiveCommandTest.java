@@ -44,6 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** With servers in this JVM. */
 @Timeout(240)
 class ArchiveCommandTest {
+    private static final long HOLE = 17;
     private static final String INCIDENT = "incident --archive @/archive --graph @/g --out @/case ";
 
     @TempDir
@@ -89,7 +90,7 @@ class ArchiveCommandTest {
         SplittableRandom random = new SplittableRandom(tick);
         PositionBatch.Builder batch = new PositionBatch.Builder(tick);
         for (int vehicle = 0; vehicle < 20; vehicle++) {
-            if (random.nextInt(3) > 0) {
+            if (tick == HOLE ? vehicle == 0 : random.nextInt(3) > 0) {
                 batch.add(vehicle, graph.edgeId(random.nextInt(graph.edgeCount())), 0);
             }
         }
@@ -126,7 +127,7 @@ class ArchiveCommandTest {
                 .hasSize(5)
                 .isEqualTo(got);
         assertThat(Run.succeeding(folder, INCIDENT + "--rider 6 --k 2 --from 0 --until 19"))
-                .contains("rider 6, ticks 0 to 19", "ticks listed");
+                .contains("rider 6, ticks 0 to 19", "ticks listed", "tick 17: as few as 1 of about 1");
         assertThat(Files.readAllLines(folder.resolve("case/results.jsonl")))
                 .hasSize(20)
                 .allMatch(line -> line.split("score_m", -1).length == 3);

@@ -21,14 +21,17 @@ abstract class EventReader {
         return json ? "text/event-stream" : FeedCodec.MEDIA_TYPE + ", " + FeedCodec.MEDIA_TYPE_V2;
     }
 
-    static EventReader of(InputStream stream, boolean json) {
-        return json ? new ServerSent(stream) : new Framed(stream);
+    /** @param type the media type that the server chose */
+    static EventReader of(InputStream stream, boolean json, String type) {
+        return json ? new ServerSent(stream) : new Framed(stream, type.startsWith(FeedCodec.MEDIA_TYPE_V2));
     }
 
     private static final class Framed extends EventReader {
         private final InputStream stream;
+        private final boolean isV2;
 
-        Framed(InputStream stream) {
+        Framed(InputStream stream, boolean isV2) {
+            this.isV2 = isV2;
             this.stream = stream;
         }
 
@@ -47,7 +50,7 @@ abstract class EventReader {
 
         @Override
         FeedEvent decode(byte[] bytes) {
-            return FeedCodec.decode(bytes);
+            return isV2 ? FeedCodec.decodeV2(bytes) : FeedCodec.decode(bytes);
         }
     }
 

@@ -313,6 +313,6 @@ class SubscriptionTest {
     @Test
     void aCommentIsAKeepAliveWithoutABlankLine() throws IOException {
         var stream = new ByteArrayInputStream(": keep-alive\n".getBytes(StandardCharsets.UTF_8));
-        assertThat(EventReader.of(stream, true).next()).isEmpty();
+        assertThat(EventReader.of(stream, true, "text/event-stream").next()).isEmpty();
     }
 }

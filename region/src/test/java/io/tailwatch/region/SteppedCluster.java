@@ -1,5 +1,6 @@
 package io.tailwatch.region;
 
+import io.tailwatch.model.FeedEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QuerySet;
@@ -84,6 +85,8 @@ final class SteppedCluster {
                             ? PathRoster.LEFT_OUT
                             : shards.get(shard).answer(region.request(shard, want)));
             region.load(want, replies, Workers.INLINE);
+            boolean lacksAShard = Arrays.asList(replies).contains(PathRoster.LEFT_OUT);
+            assertThat(region.positions() == FeedEvent.UNCOUNTED).isEqualTo(lacksAShard);
         }
     }
 

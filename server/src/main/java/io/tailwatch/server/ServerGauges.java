@@ -1,5 +1,6 @@
 package io.tailwatch.server;
 
+import io.tailwatch.model.FeedEvent;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -116,6 +117,14 @@ final class ServerGauges {
                 "room.queries",
                 "Further queries with k = 10 that would be admitted",
                 now -> now.headroom().roomForQueries());
+        gauges.add(
+                "tick.positions.least",
+                "The fewest positions that the cluster saved in one of the last 120 ticks, so no hole falls between two scrapes",
+                now -> now.ticks().stream()
+                        .filter(tick -> tick.positions() != FeedEvent.UNCOUNTED)
+                        .mapToDouble(TickStats::positions)
+                        .min()
+                        .orElse(Double.NaN));
         gauges.add("region.paths", "Paths in this server's region", now -> perTick(now, TickStats::paths));
         gauges.add(
                 "region.match.cpu.seconds",

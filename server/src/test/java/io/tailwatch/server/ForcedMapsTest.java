@@ -56,6 +56,7 @@ class ForcedMapsTest {
     @TempDir
     Path folder;
 
+    private final Map<Long, Long> saved = new HashMap<>();
     private final Map<Integer, Server> running = new TreeMap<>();
 
     @AfterEach
@@ -99,6 +100,7 @@ class ForcedMapsTest {
                 PositionBatch batch = traffic.next(tick);
                 assertThat(client.send(batch).join().count(Outcome.ACCEPTED)).isEqualTo(batch.size());
                 oracle.add(batch);
+                saved.put(tick, (long) batch.size());
                 if (step % TICKS_PER_MAP == 0) {
                     rotateRegions(tick + step % 2).ifPresent(forcedMaps::add);
                 }
@@ -133,8 +135,9 @@ class ForcedMapsTest {
         assertThat(forcedMaps).hasSizeGreaterThan(TICKS / TICKS_PER_MAP / 2);
     }
 
-    private static void assertEvent(FeedEvent event, long tick, Map<Long, List<String>> expected) {
+    private void assertEvent(FeedEvent event, long tick, Map<Long, List<String>> expected) {
         assertThat(event.tick()).isEqualTo(tick);
+        assertThat(event.positions()).isEqualTo(saved.get(tick));
         assertThat(event.results().stream().map(Result::toString)).containsExactlyElementsOf(expected.get(tick));
     }
 

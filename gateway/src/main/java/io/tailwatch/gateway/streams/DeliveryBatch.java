@@ -121,8 +121,10 @@ final class DeliveryBatch {
         List<PackedEvent> events = new ArrayList<>(share.lines().size());
         for (Order.Line line : share.lines()) {
             long deadline = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(line.tick());
-            PackedEvent event = resultsOf(line).pack(line.places(), deadline, line.started());
-            events.add(line.partial() ? event.asPartial() : event);
+            TickResults results = resultsOf(line);
+            PackedEvent event = results.pack(line.places(), deadline, line.started());
+            boolean isFeed = share.kind().subject() instanceof Subject.Feed;
+            events.add(isFeed ? event.ofFeed(line.partial(), results.positions()) : event);
         }
         EncodedEvents encoded = new EncodedEvents(events, share.streams());
         encoded.at(parts.liveness().nowMillis());

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import io.tailwatch.model.FeedEvent;
 import static io.tailwatch.gateway.streams.SteppedGateway.MAP;
 import static io.tailwatch.gateway.streams.SteppedGateway.REGIONS;
 import static io.tailwatch.gateway.streams.SteppedGateway.START;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Region 2 gives out its results a few at a time. Query 2 is its first. */
 class StreamedPartsTest {
     private static final int OWN = 1000;
+    private static final long POSITIONS = 5000;
     private static final long TICK = START + 1;
     private static final long LAST = 2 + REGIONS * (OWN - 1);
     private static final long ABSENT = LAST + REGIONS;
@@ -32,7 +34,7 @@ class StreamedPartsTest {
         gateway.add("a", 2, LongStream.rangeClosed(0, OWN).map(i -> 2 + REGIONS * i));
         gateway.begin(1);
         results = gateway.results(2, TICK);
-        outlet = gateway.stores.get(2).begin(new RegionView(TICK, 0, MAP), OWN, true);
+        outlet = gateway.stores.get(2).begin(new RegionView(TICK, 0, MAP), OWN, true, POSITIONS);
     }
 
     private void giveOut(int from, int to) {
@@ -56,6 +58,19 @@ class StreamedPartsTest {
         gateway.pass(5);
 
         assertThat(absent.statuses()).isEqualTo("n");
+    }
+
+    @Test
+    void onlyAFeedLearnsTheTicksPositionsAndOneRegionsCountIsEnough() {
+        Client feed = gateway.feed("a", TICK);
+        Client single = gateway.single(2, TICK);
+        giveOut(0, OWN);
+        outlet.end(true);
+        gateway.tick(TICK, 0, 1);
+        gateway.pass(5);
+
+        assertThat(feed.events.getFirst().positions()).isEqualTo(POSITIONS);
+        assertThat(single.events.getFirst().positions()).isEqualTo(FeedEvent.UNCOUNTED);
     }
 
     @Test

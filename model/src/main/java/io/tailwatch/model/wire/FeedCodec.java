@@ -9,14 +9,14 @@ import java.util.List;
 
 /**
  * The binary form of a result stream. A frame is a little-endian uint32 length, then that many bytes: the tick, the
- * deadline (0 if none) and a count as {@link ByteWriter} integers, then that many {@link ResultCodec} records, then a count and
+ * deadline (0 if none), one more than the tick's positions (0 if unknown) and a count as {@link ByteWriter} integers, then that many {@link ResultCodec} records, then a count and
  * that many ids of queries that started, and last a 1 if the event is partial. A frame
  * of length zero is a keep-alive.
  */
 public final class FeedCodec {
     public static final String MEDIA_TYPE = "application/vnd.tailwatch.feed.v3";
 
-    /** The same without lags, so that {@link #decode} reads it too. */
+    /** The same without lags and positions. */
     public static final String MEDIA_TYPE_V2 = "application/vnd.tailwatch.feed.v2";
 
     /** Also without each match's silent ticks and the queries that started. */
@@ -36,17 +36,19 @@ public final class FeedCodec {
     /** Adds a frame. The records are copied as they are. */
     public static void write(PackedEvent event, ByteWriter out) {
         int start = begin(event, out);
+        out.unsigned(event.positions() + 1).unsigned(event.results());
         out.raw(event.records(), 0, event.records().length);
         endWithMarks(event, start, out);
     }
 
     public static void writeV2(PackedEvent event, ByteWriter out) {
-        if (!event.hasLags()) {
-            write(event, out);
-            return;
-        }
         int start = begin(event, out);
-        event.decoded().results().forEach(result -> ResultCodec.write(result, true, false, out));
+        out.unsigned(event.results());
+        if (event.hasLags()) {
+            event.decoded().results().forEach(result -> ResultCodec.write(result, true, false, out));
+        } else {
+            out.raw(event.records(), 0, event.records().length);
+        }
         endWithMarks(event, start, out);
     }
 
@@ -61,13 +63,14 @@ public final class FeedCodec {
 
     public static void writeV1(PackedEvent event, ByteWriter out) {
         int start = begin(event, out);
+        out.unsigned(event.results());
         event.decoded().results().forEach(result -> ResultCodec.write(result, false, false, out));
         end(start, out);
     }
 
     private static int begin(PackedEvent event, ByteWriter out) {
         int start = out.extend(LENGTH_BYTES);
-        out.unsigned(event.tick()).unsigned(event.deadlineMillis()).unsigned(event.results());
+        out.unsigned(event.tick()).unsigned(event.deadlineMillis());
         return start;
     }
 
@@ -86,14 +89,24 @@ public final class FeedCodec {
 
     /** Reads the bytes that follow a frame's length, if there are any. */
     public static FeedEvent decode(byte[] payload) {
+        return decode(payload, true);
+    }
+
+    /** The same for {@link #MEDIA_TYPE_V2}. */
+    public static FeedEvent decodeV2(byte[] payload) {
+        return decode(payload, false);
+    }
+
+    private static FeedEvent decode(byte[] payload, boolean hasPositions) {
         ByteReader in = new ByteReader(payload);
         long tick = in.unsigned();
         long deadlineMillis = in.unsigned();
+        long positions = hasPositions ? in.unsigned() - 1 : FeedEvent.UNCOUNTED;
         Result[] results = new Result[in.unsignedInt()];
         Arrays.setAll(results, i -> ResultCodec.read(tick, in));
         Long[] started = new Long[in.unsignedInt()];
         Arrays.setAll(started, i -> in.unsigned());
         return new FeedEvent(
-                tick, deadlineMillis, List.of(results), List.of(started), in.hasMore() && in.unsigned() == 1);
+                tick, deadlineMillis, List.of(results), List.of(started), in.hasMore() && in.unsigned() == 1, positions);
     }
 }

@@ -14,9 +14,9 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record PackedEvent(
-        long tick, long deadlineMillis, byte[] records, int[] starts, List<Long> started, boolean partial) {
+        long tick, long deadlineMillis, byte[] records, int[] starts, List<Long> started, boolean partial, long positions) {
     public PackedEvent(long tick, long deadlineMillis, byte[] records, int[] starts, List<Long> started) {
-        this(tick, deadlineMillis, records, starts, started, false);
+        this(tick, deadlineMillis, records, starts, started, false, FeedEvent.UNCOUNTED);
     }
 
     public static PackedEvent of(FeedEvent event) {
@@ -27,7 +27,7 @@ public record PackedEvent(
             ResultCodec.write(event.results().get(i), records);
         }
         return new PackedEvent(
-                event.tick(), event.deadlineMillis(), records.toArray(), starts, event.started(), event.partial());
+                event.tick(), event.deadlineMillis(), records.toArray(), starts, event.started(), event.partial(), event.positions());
     }
 
     public int results() {
@@ -57,17 +57,18 @@ public record PackedEvent(
         for (int start : starts) {
             ResultCodec.markLate(late, start);
         }
-        return new PackedEvent(tick, deadlineMillis, late, starts, started, partial);
+        return new PackedEvent(tick, deadlineMillis, late, starts, started, partial, positions);
     }
 
-    public PackedEvent asPartial() {
-        return new PackedEvent(tick, deadlineMillis, records, starts, started, true);
+    /** With what only a feed is told. */
+    public PackedEvent ofFeed(boolean isPartial, long tickPositions) {
+        return new PackedEvent(tick, deadlineMillis, records, starts, started, isPartial, tickPositions);
     }
 
     public FeedEvent decoded() {
         ByteReader in = new ByteReader(records);
         Result[] results = new Result[starts.length];
         Arrays.setAll(results, i -> ResultCodec.read(tick, in));
-        return new FeedEvent(tick, deadlineMillis, List.of(results), started, partial);
+        return new FeedEvent(tick, deadlineMillis, List.of(results), started, partial, positions);
     }
 }

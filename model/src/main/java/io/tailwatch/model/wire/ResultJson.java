@@ -69,6 +69,7 @@ public final class ResultJson {
         private int matches;
         private final List<Long> started = new ArrayList<>(0);
         private boolean partial;
+        private long positions = FeedEvent.UNCOUNTED;
         private @Nullable List<Result> results;
 
         Fields(JsonParser in) throws IOException {
@@ -89,6 +90,7 @@ public final class ResultJson {
                         }
                     }
                     case "partial" -> partial = in.getBooleanValue();
+                    case "positions" -> positions = isNull() ? FeedEvent.UNCOUNTED : in.getLongValue();
                     case "results" -> results = readResults();
                     default -> in.skipChildren();
                 }
@@ -134,7 +136,7 @@ public final class ResultJson {
         }
 
         FeedEvent event() throws IOException {
-            return new FeedEvent(tick, deadlineMillis, results == null ? List.of(result()) : results, started, partial);
+            return new FeedEvent(tick, deadlineMillis, results == null ? List.of(result()) : results, started, partial, positions);
         }
 
         private Result result() throws IOException {

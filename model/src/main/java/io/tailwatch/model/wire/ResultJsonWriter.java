@@ -26,6 +26,7 @@ public final class ResultJsonWriter {
     private static final byte[] LAG_TICKS = ascii(",'lag_ticks':");
     private static final byte[] FEED_TICK = ascii("{'tick':");
     private static final byte[] DEADLINE = ascii(",'deadline_ms':");
+    private static final byte[] POSITIONS = ascii(",'positions':");
     private static final byte[] RESULTS = ascii(",'results':[");
     private static final byte[] NULL = ascii("null");
 
@@ -69,6 +70,8 @@ public final class ResultJsonWriter {
         put(FEED_TICK);
         number(event.tick());
         eventFields();
+        put(POSITIONS);
+        numberUnless(FeedEvent.UNCOUNTED, event.positions());
         put(RESULTS);
         for (int i = 0; i < event.results(); i++) {
             if (i > 0) {
@@ -82,11 +85,7 @@ public final class ResultJsonWriter {
 
     private void eventFields() {
         put(DEADLINE);
-        if (event.deadlineMillis() == FeedEvent.NO_DEADLINE) {
-            put(NULL);
-        } else {
-            number(event.deadlineMillis());
-        }
+        numberUnless(FeedEvent.NO_DEADLINE, event.deadlineMillis());
         if (event.partial()) {
             put(ascii(",'partial':true"));
         }
@@ -151,6 +150,14 @@ public final class ResultJsonWriter {
     private static int put(byte[] bytes, byte[] json, int at) {
         System.arraycopy(bytes, 0, json, at, bytes.length);
         return at + bytes.length;
+    }
+
+    private void numberUnless(long none, long value) {
+        if (value == none) {
+            put(NULL);
+        } else {
+            number(value);
+        }
     }
 
     private void number(long value) {

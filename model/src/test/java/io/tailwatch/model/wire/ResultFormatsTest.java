@@ -27,32 +27,39 @@ class ResultFormatsTest {
                 .isEqualTo("{\"query\":7,\"tick\":12,\"status\":\"stale\",\"reason\":\"incomplete\","
                         + "\"rider_silent_ticks\":null,\"matches\":[],\"deadline_ms\":null}");
         assertThat(new String(ResultJson.writeFeedEvent(new FeedEvent(12, 14_500, List.of())), UTF_8))
-                .isEqualTo("{\"tick\":12,\"deadline_ms\":14500,\"results\":[]}");
+                .isEqualTo("{\"tick\":12,\"deadline_ms\":14500,\"positions\":null,\"results\":[]}");
+        assertThat(new String(ResultJson.writeFeedEvent(new FeedEvent(12, 14_500, List.of(), List.of(), false, 0)), UTF_8))
+                .isEqualTo("{\"tick\":12,\"deadline_ms\":14500,\"positions\":0,\"results\":[]}");
     }
 
     @Test
     void theFirstBinaryFormKeepsItsBytesAndTheSecondAddsSilencesAndStarts() {
-        FeedEvent event = new FeedEvent(12, 0, List.of(EXACT), List.of(7L));
+        FeedEvent event = new FeedEvent(12, 0, List.of(EXACT), List.of(7L), false, 40);
         ByteWriter first = new ByteWriter(0);
         FeedCodec.writeV1(PackedEvent.of(event), first);
         assertThat(first.toArray()).containsExactly(10, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9);
-        assertThat(FeedCodec.frame(event)).containsExactly(13, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9, 3, 1, 7);
+        ByteWriter second = new ByteWriter(0);
+        FeedCodec.writeV2(PackedEvent.of(event), second);
+        assertThat(second.toArray()).containsExactly(13, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9, 3, 1, 7);
+        assertThat(FeedCodec.decodeV2(Arrays.copyOfRange(second.array(), FeedCodec.LENGTH_BYTES, second.size())))
+                .hasToString(new FeedEvent(12, 0, List.of(EXACT), List.of(7L)).toString());
     }
 
     @Test
-    void lagsAreOnlyInJsonAndTheThirdBinaryForm() {
+    void lagsAndPositionsAreOnlyInJsonAndTheThirdBinaryForm() {
         Result trail =
                 new Result(7, 12, Status.EXACT, 0, new long[] {5}, new long[] {1234}, new int[] {3}, new int[] {25});
         assertThat(new String(ResultJson.writeResult(trail), UTF_8)).contains("\"silent_ticks\":3,\"lag_ticks\":25}");
-        PackedEvent event = PackedEvent.of(new FeedEvent(12, 0, List.of(trail), List.of(7L)));
+        PackedEvent event = PackedEvent.of(new FeedEvent(12, 0, List.of(trail), List.of(7L), false, 40));
         assertThat(event.late().decoded().results().getFirst())
                 .hasToString(trail.late().toString());
+        assertThat(event.late().decoded().late().positions()).isEqualTo(40);
         assertThat(event.late().status(0)).isEqualTo(Status.LATE);
         assertThat(ResultCodec.sizeOf(trail)).isEqualTo(event.records().length);
 
         ByteWriter frames = new ByteWriter(0);
         FeedCodec.write(event, frames);
-        assertThat(frames.toArray()).containsExactly(14, 0, 0, 0, 12, 0, 1, 7, 4, 1, 1, 5, 0xd2, 9, 3, 25, 1, 7);
+        assertThat(frames.toArray()).containsExactly(15, 0, 0, 0, 12, 0, 41, 1, 7, 4, 1, 1, 5, 0xd2, 9, 3, 25, 1, 7);
         frames.truncate(0);
         FeedCodec.writeV2(event, frames);
         assertThat(frames.toArray()).containsExactly(13, 0, 0, 0, 12, 0, 1, 7, 0, 1, 1, 5, 0xd2, 9, 3, 1, 7);
@@ -73,7 +80,7 @@ class ResultFormatsTest {
                     tick,
                     round % 2 * 1_800_000_000_000L,
                     results,
-                    random.longs(round % 3, 0, Long.MAX_VALUE).boxed().toList());
+                    random.longs(round % 3, 0, Long.MAX_VALUE).boxed().toList(), round % 5 == 0, round % 4 == 0 ? FeedEvent.UNCOUNTED : random.nextLong(1L << 40));
             FeedEvent single = new FeedEvent(tick, event.deadlineMillis(), results.subList(0, 1));
             byte[] frame = FeedCodec.frame(event);
 

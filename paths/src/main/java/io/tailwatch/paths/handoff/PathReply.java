@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
  * What turns the share a reader holds into the one it wants. Both ends list a share in order of vehicle id, so paths
  * that stay need no name.
  *
+ * @param positions how many the shard has in the tick, for all regions together
  * @param count the paths in the wanted share
  * @param digest the sum of {@link #digestOf} over them
  * @param departures indexes into the held list, ascending
@@ -23,6 +24,7 @@ record PathReply(
         long tick,
         long epoch,
         long mapNumber,
+        int positions,
         int count,
         long digest,
         int[] departures,
@@ -45,7 +47,7 @@ record PathReply(
                 .write(out)
                 .signed(tick)
                 .signed(epoch - tick)
-                .signed(mapNumber)
+                .signed(mapNumber).unsigned(positions)
                 .unsigned(count)
                 .unsigned(digest);
         out.unsigned(departures.length);
@@ -72,6 +74,7 @@ record PathReply(
         long tick = in.signed();
         long epoch = tick + in.signed();
         long mapNumber = in.signed();
+        int positions = in.unsignedInt();
         int count = in.unsignedInt();
         long digest = in.unsigned();
         int[] departures = new int[in.unsignedInt()];
@@ -89,6 +92,6 @@ record PathReply(
         byte[] windows = Arrays.copyOfRange(bytes, windowsAt, windowsAt + windowBytes + WindowCodec.SLACK);
         List<Steps> steps =
                 IntStream.range(0, ticks).mapToObj(_ -> Steps.read(in)).toList();
-        return new PathReply(tick, epoch, mapNumber, count, digest, departures, arrivals, migrated, steps, windows);
+        return new PathReply(tick, epoch, mapNumber, positions, count, digest, departures, arrivals, migrated, steps, windows);
     }
 }

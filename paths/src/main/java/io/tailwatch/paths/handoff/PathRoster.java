@@ -1,5 +1,6 @@
 package io.tailwatch.paths.handoff;
 
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.handoff.Share.Ranges;
@@ -53,6 +54,7 @@ public final class PathRoster {
 
     private OptionalLong heldTick = OptionalLong.empty();
     private long migrated;
+    private long positions = FeedEvent.UNCOUNTED;
     private volatile int mostArrivals = Integer.MAX_VALUE;
 
     public PathRoster(Window window, int shards, int server) {
@@ -129,7 +131,8 @@ public final class PathRoster {
         if (IntStream.range(0, shards.length).anyMatch(shard -> replies[shard].length == 0 && held[shard] != null)) {
             throw new IllegalStateException("a shard is left out, but still held");
         }
-        apply(want.tick(), present, shard -> loading(shard, want), shard -> replies[shard], sink, loader, workers);
+        PathReply[] loaded = apply(want.tick(), present, shard -> loading(shard, want), shard -> replies[shard], sink, loader, workers);
+        positions = loaded.length < shards.length ? FeedEvent.UNCOUNTED : Arrays.stream(loaded).mapToLong(PathReply::positions).sum();
     }
 
     /** Forgets a shard, whose next request starts from nothing. Its paths stay in these slots of the sink, for the caller to remove. */
@@ -172,7 +175,7 @@ public final class PathRoster {
         }
     }
 
-    private void apply(
+    private PathReply[] apply(
             long tick,
             int[] asked,
             IntFunction<PathRequest> requestOf,
@@ -202,6 +205,7 @@ public final class PathRoster {
             held[asked[i]] = requests[i].want();
         }
         heldTick = OptionalLong.of(tick);
+        return replies;
     }
 
     /** Paths leave with the first step and arrive with the last, so no work is spent on them in between. */
@@ -223,6 +227,11 @@ public final class PathRoster {
     /** The paths so far that came from another region in mid-trip. The first load counts none. */
     public long migrated() {
         return migrated;
+    }
+
+    /** How many the held tick has in all shards, whoever owns their paths. {@link FeedEvent#UNCOUNTED} if one was left out. */
+    public long positions() {
+        return positions;
     }
 
     public int pathCount() {

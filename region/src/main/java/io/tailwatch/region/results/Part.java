@@ -21,6 +21,7 @@ final class Part {
      * @param share of the search's queries
      * @param coverage in the last part, for all of them together
      * @param whole whether the region had every position, so that a rider whom it did not find is not there
+     * @param positions as {@link io.tailwatch.model.FeedEvent#positions}
      */
     record Label(
             long tick,
@@ -30,12 +31,12 @@ final class Part {
             boolean last,
             float share,
             Coverage coverage,
-            boolean whole) {
+            boolean whole, long positions) {
         ByteWriter write(ByteWriter out) {
             out.signed(tick).unsigned(origin).signed(search).unsigned(index);
             out.unsigned(last ? 1 : 0).unsigned(Float.floatToIntBits(share));
             out.unsigned(coverage.map).signed(coverage.epoch).unsigned(coverage.regions);
-            return out.unsigned(whole ? 1 : 0);
+            return out.unsigned(whole ? 1 : 0).signed(positions);
         }
 
         static Label read(ByteReader in) {
@@ -47,7 +48,7 @@ final class Part {
                     in.unsignedInt() == 1,
                     Float.intBitsToFloat(in.unsignedInt()),
                     new Coverage(in.unsigned(), in.signed(), in.unsignedInt()),
-                    in.unsignedInt() == 1);
+                    in.unsignedInt() == 1, in.signed());
         }
     }
 

@@ -22,6 +22,7 @@ public final class ResultOutlet {
     private final long search;
     private final int queries;
     private final boolean whole;
+    private final long positions;
     private final Keeper keeper;
     private List<ResultRun> runs = new ArrayList<>();
     private int results;
@@ -29,12 +30,13 @@ public final class ResultOutlet {
     private int parts;
     private int partsAtLastFlush;
 
-    ResultOutlet(RegionView searched, int origin, long search, int queries, boolean whole, Keeper keeper) {
+    ResultOutlet(RegionView searched, int origin, long search, int queries, boolean whole, long positions, Keeper keeper) {
         this.searched = searched;
         this.origin = origin;
         this.search = search;
         this.queries = queries;
         this.whole = whole;
+        this.positions = positions;
         this.keeper = keeper;
     }
 
@@ -73,7 +75,7 @@ public final class ResultOutlet {
 
     private void cut(boolean last, Coverage coverage) {
         float share = queries == 0 ? 1 : (float) results / queries;
-        keeper.keep(new Part.Label(searched.tick(), origin, search, parts++, last, share, coverage, whole), runs);
+        keeper.keep(new Part.Label(searched.tick(), origin, search, parts++, last, share, coverage, whole, positions), runs);
         runs = new ArrayList<>();
         results = 0;
         weight = 0;

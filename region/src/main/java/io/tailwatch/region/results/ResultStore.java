@@ -1,5 +1,6 @@
 package io.tailwatch.region.results;
 
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.results.Part.Coverage;
@@ -94,8 +95,9 @@ public final class ResultStore {
      * Says that a search has begun, which must be {@link ResultOutlet#end ended}. Gateways wait for no other.
      *
      * @param whole whether the region has every position that the tick needs
+     * @param positions as {@link FeedEvent#positions}
      */
-    public ResultOutlet begin(RegionView searched, int queries, boolean whole) {
+    public ResultOutlet begin(RegionView searched, int queries, boolean whole, long positions) {
         loop.execute(() -> expectedTick = searched.tick());
         return new ResultOutlet(
                 searched,
@@ -103,12 +105,13 @@ public final class ResultStore {
                 copies.newSearch(),
                 queries,
                 whole,
+ positions,
                 (label, runs) -> loop.execute(() -> keep(label, runs)));
     }
 
     /** For a search that is over already. */
     public void add(RegionView searched, List<Result> results, boolean complete, boolean whole) {
-        ResultOutlet outlet = begin(searched, results.size(), whole);
+        ResultOutlet outlet = begin(searched, results.size(), whole, FeedEvent.UNCOUNTED);
         results.stream()
                 .gather(Gatherers.windowFixed(RESULTS_A_RUN))
                 .map(ResultRun::of)
@@ -209,7 +212,7 @@ public final class ResultStore {
                         true,
                         1,
                         Coverage.SILENCE,
-                        silence.getValue().isWhole.test(tick));
+                        silence.getValue().isWhole.test(tick), 0);
                 parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_TWIN));
             }
         }

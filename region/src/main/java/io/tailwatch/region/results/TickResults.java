@@ -1,5 +1,6 @@
 package io.tailwatch.region.results;
 
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.ByteReader;
@@ -57,6 +58,7 @@ public final class TickResults {
     private boolean everyRegionComplete;
     private boolean everyRegionWhole;
     private boolean ended;
+    private volatile long positions = FeedEvent.UNCOUNTED;
 
     public TickResults(long tick, WantedQueries queries) {
         this.tick = tick;
@@ -68,12 +70,20 @@ public final class TickResults {
         return tick;
     }
 
+    /** See {@link FeedEvent#positions}. For any thread. */
+    public long positions() {
+        return positions;
+    }
+
     public long[] queries() {
         return IntStream.range(0, queries.size()).mapToLong(queries::idAt).toArray();
     }
 
     /** Takes records that are each behind their length, as far as a zero. */
     void accept(Part.Label part, ByteReader in) {
+        if (part.positions() != FeedEvent.UNCOUNTED) {
+            positions = part.positions();
+        }
         arrays.add(in.array());
         long[] ids = new long[LOOKED_UP_TOGETHER];
         long[] found = new long[LOOKED_UP_TOGETHER];

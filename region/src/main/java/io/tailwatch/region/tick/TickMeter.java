@@ -50,6 +50,7 @@ final class TickMeter {
         keep(new TickStats(
                 held.tick(),
                 held.map().number(),
+                region.positions(),
                 region.pathCount(),
                 now.lookups() - (rebuilt ? 0 : last.lookups()),
                 now.migrated() - (rebuilt ? 0 : last.migrated()),

@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 /**
  * What one tick cost this server, its follow-up planning included.
  *
+ * @param positions saved in the whole cluster, or -1 if a shard was left out
  * @param loadedMs when its paths were loaded, counted from the scheduled close; 0 on the manual clock
  * @param searchedMs when every region had finished searching, counted likewise
  * @param readCpuMs CPU time that this server's shards spent on answering regions
@@ -13,6 +14,7 @@ import java.lang.management.ManagementFactory;
 public record TickStats(
         long tick,
         long map,
+        long positions,
         int paths,
         long lookups,
         long migrated,

@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import java.util.stream.IntStream;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.EarlierRoads;
@@ -32,8 +33,11 @@ public final class Incident {
     /** The ticks that one cluster served, with its roads and window. */
     private record Part(Run ticks, Evidence evidence, Origin origin, RoadGraph graph) {}
 
-    /** The paths that some results were made from, and every vehicle that they list, the longest listed first. */
-    public record Findings(byte[] geoJson, List<Sighting> sightings) {}
+    /** The paths that some results were made from, and every vehicle that they list, the longest listed first, and the holes in their windows. */
+    public record Findings(byte[] geoJson, List<Sighting> sightings, List<Hole> holes) {}
+
+    /** @param positions how many the whole tick had */
+    private record Excerpt(PositionBatch wanted, int positions) {}
 
     private final Query query;
     private final boolean stood;
@@ -145,18 +149,20 @@ public final class Incident {
         int longestWindow =
                 parts.stream().mapToInt(part -> part.origin().window()).max().orElseThrow();
         IncidentPaths paths = new IncidentPaths(longestWindow, query, results);
-        long first = Math.max(0, fromTick() - parts.getFirst().origin().window() + 1);
+        long oldest = Math.max(0, fromTick() - parts.getFirst().origin().window() + 1);
+        IntStream.Builder positions = IntStream.builder();
+        long first = oldest;
         for (Part part : parts) {
             List<Run> stretches = stretches(part, new Run(first, part.ticks().last()));
             Parallel.map(stretches.size(), i -> {
-                        List<PositionBatch> wanted = new ArrayList<>();
+                        List<Excerpt> wanted = new ArrayList<>();
                         Run stretch = stretches.get(i);
-                        part.evidence().read(stretch.first(), stretch.last(), tick -> wanted.add(paths.wantedOf(tick)));
+                        part.evidence().read(stretch.first(), stretch.last(), tick -> wanted.add(new Excerpt(paths.wantedOf(tick), tick.size())));
                         return wanted;
                     })
-                    .forEach(ticks -> ticks.forEach(tick -> paths.add(part.graph(), tick)));
+                    .forEach(ticks -> ticks.forEach(tick -> { paths.add(part.graph(), tick.wanted()); positions.add(tick.positions()); }));
             first = part.ticks().last() + 1;
         }
-        return new Findings(paths.toGeoJson(parts.getLast().origin(), stood), paths.sightings());
+        return new Findings(paths.toGeoJson(parts.getLast().origin(), stood), paths.sightings(), Hole.among(oldest, positions.build().toArray()));
     }
 }

@@ -1,0 +1,59 @@
+package io.tailwatch.tools.archive;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Consecutive ticks that each had under half of the usual positions.
+ *
+ * @param fewest in any of them
+ */
+public record Hole(long firstTick, long lastTick, int fewest, int usual) {
+    /** The usual number is the median of so many of the nearest ticks that are in no hole. So it follows the day, and no outage. */
+    private static final int USUAL_TICKS = 15;
+
+    /** @param positions of each tick from that one on */
+    static List<Hole> among(long firstTick, int[] positions) {
+        List<Integer> ticks = IntStream.range(0, positions.length).boxed().toList();
+        int[] missed = new int[positions.length];
+        mark(ticks, positions, missed);
+        // A hole that began before the first tick shows only by its end.
+        mark(ticks.reversed(), positions, missed);
+        List<Hole> holes = new ArrayList<>();
+        for (int from = 0, to = 0; from < positions.length; from = ++to) {
+            while (to < positions.length && missed[to] > 0) {
+                to++;
+            }
+            if (to > from) {
+                int fewest = Arrays.stream(positions, from, to).min().orElseThrow();
+                int usual = Arrays.stream(missed, from, to).max().orElseThrow();
+                holes.add(new Hole(firstTick + from, firstTick + to - 1, fewest, usual));
+            }
+        }
+        return holes;
+    }
+
+    /** Notes the usual number for each tick that falls short of it, judged by those before it in this order. */
+    private static void mark(List<Integer> ticks, int[] positions, int[] missed) {
+        Deque<Integer> recent = new ArrayDeque<>();
+        ticks.stream().limit(USUAL_TICKS).forEach(tick -> recent.add(positions[tick]));
+        for (int tick : ticks) {
+            int usual = recent.stream().sorted().toList().get(recent.size() / 2);
+            if (2L * positions[tick] < usual) {
+                missed[tick] = usual;
+            } else {
+                recent.remove();
+                recent.add(positions[tick]);
+            }
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "%s: as few as %d of about %d".formatted(new TickRanges.Run(firstTick, lastTick), fewest, usual);
+    }
+}
