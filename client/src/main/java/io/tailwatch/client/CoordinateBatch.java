@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** Positions for one tick by their coordinates. A server snaps each to a road. */
@@ -9,12 +10,19 @@ public record CoordinateBatch(long tick, List<Fix> fixes) {
      *
      * @param bearing clockwise from north, or NaN if it is unknown
      * @param speed in any unit, or NaN. Under 1, it marks a bearing of 0 as unknown.
+     * @param onEdge the same place, if the sender knows it. That is then saved, unless it is over 50 m from the coordinates.
      */
-    public record Fix(long vehicle, double lat, double lon, double bearing, double speed) {
+    public record Fix(long vehicle, double lat, double lon, double bearing, double speed, @Nullable OnEdge onEdge) {
+        public Fix(long vehicle, double lat, double lon, double bearing, double speed) {
+            this(vehicle, lat, lon, bearing, speed, null);
+        }
+
         public Fix(long vehicle, double lat, double lon) {
             this(vehicle, lat, lon, Double.NaN, Double.NaN);
         }
     }
+
+    public record OnEdge(int edge, int offsetDm) {}
 
     public CoordinateBatch {
         fixes = List.copyOf(fixes);

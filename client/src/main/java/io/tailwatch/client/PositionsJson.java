@@ -15,17 +15,10 @@ final class PositionsJson {
         StringBuilder json = new StringBuilder(USUAL_POSITION_CHARS * (batch.size() + 1));
         json.append("{\"tick\":").append(batch.tick()).append(",\"positions\":[");
         for (int i = 0; i < batch.size(); i++) {
-            // Unsigned, as in the binary form, so that both refuse the same positions.
-            long offsetDm = Integer.toUnsignedLong(batch.offsetsDm()[i]);
             json.append(i == 0 ? "{\"vehicle\":" : ",{\"vehicle\":")
-                    .append(batch.vehicles()[i])
-                    .append(",\"edge\":")
-                    .append(batch.edgeIds()[i])
-                    .append(",\"offset_m\":")
-                    .append(offsetDm / 10)
-                    .append('.')
-                    .append(offsetDm % 10)
-                    .append('}');
+                    .append(batch.vehicles()[i]);
+            appendEdge(json, batch.edgeIds()[i], batch.offsetsDm()[i]);
+            json.append('}');
         }
         return json.append("]}").toString().getBytes(StandardCharsets.UTF_8);
     }
@@ -40,10 +33,20 @@ final class PositionsJson {
             appendIfFinite(json, ",\"lon\":", fix.lon());
             appendIfFinite(json, ",\"bearing\":", fix.bearing());
             appendIfFinite(json, ",\"speed\":", fix.speed());
+            if (fix.onEdge() != null) {
+                appendEdge(json, fix.onEdge().edge(), fix.onEdge().offsetDm());
+            }
             json.append('}');
             opening = ",{\"vehicle\":";
         }
         return json.append("]}").toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static void appendEdge(StringBuilder json, int edge, int offsetDm) {
+        // As in the binary form, so that both refuse the same positions.
+        long unsigned = Integer.toUnsignedLong(offsetDm);
+        json.append(",\"edge\":").append(edge);
+        json.append(",\"offset_m\":").append(unsigned / 10).append('.').append(unsigned % 10);
     }
 
     /** JSON has no NaN, and one would spoil the whole request. */

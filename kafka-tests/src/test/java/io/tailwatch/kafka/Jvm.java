@@ -46,6 +46,10 @@ final class Jvm implements AutoCloseable {
         }
     }
 
+    ProcessHandle handle() {
+        return process.toHandle();
+    }
+
     void kill() {
         process.destroyForcibly().onExit().join();
     }

@@ -41,10 +41,14 @@ final class Kafka implements AutoCloseable {
 
     private final String rest = "http://127.0.0.1:" + freePort();
     private final HttpClient http = HttpClient.newHttpClient();
+    private final Path folder;
+    private final List<String> jvmOptions;
     private final Admin admin;
     private final KafkaProducer<String, String> producer;
 
     Kafka(Path folder, List<String> jvmOptions) throws Exception {
+        this.folder = folder;
+        this.jvmOptions = jvmOptions;
         String controller = "127.0.0.1:" + freePort();
         String brokerFile = Files.writeString(folder.resolve("broker.properties"), """
                 process.roles=broker,controller
@@ -76,9 +80,22 @@ final class Kafka implements AutoCloseable {
                 .awaitSuccess();
         broker = new Jvm(folder.resolve("broker.log"), jvmOptions, "kafka.Kafka", brokerFile);
 
+        worker = startWorker("worker", rest);
+        admin = Admin.create(Map.of("bootstrap.servers", address));
+        producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address, "batch.size", 1 << 18),
+                new StringSerializer(),
+                new StringSerializer());
+    }
+
+    Jvm startSecondWorker() throws IOException {
+        return startWorker("second-worker", "http://127.0.0.1:" + freePort());
+    }
+
+    private Jvm startWorker(String name, String listener) throws IOException {
         // Of two lines with one key, the later counts.
         Path workerFile = Files.writeString(
-                folder.resolve("worker.properties"),
+                folder.resolve(name + ".properties"),
                 Files.readString(EXAMPLE.resolve("worker.properties"))
                                 .replace("offset.storage.file", "# offset.storage.file")
                         + """
@@ -98,17 +115,12 @@ final class Kafka implements AutoCloseable {
                 status.storage.topic=connect-statuses
                 status.storage.replication.factor=1
                 status.storage.partitions=1
-                """.formatted(address, rest, Files.createDirectory(folder.resolve("plugins"))));
-        worker = new Jvm(
-                folder.resolve("worker.log"),
+                """.formatted(address, listener, Files.createDirectories(folder.resolve("plugins"))));
+        return new Jvm(
+                folder.resolve(name + ".log"),
                 jvmOptions,
                 "org.apache.kafka.connect.cli.ConnectDistributed",
                 workerFile.toString());
-        admin = Admin.create(Map.of("bootstrap.servers", address));
-        producer = new KafkaProducer<>(
-                Map.of("bootstrap.servers", address, "batch.size", 1 << 18),
-                new StringSerializer(),
-                new StringSerializer());
     }
 
     /** Below those that the system gives to connections, since a restart must find it still free. */

@@ -120,7 +120,7 @@ final class PipelineTest {
                                 "positions",
                                 now,
                                 FOLLOWER,
-                                "{'device':%s,'time':'%s','edge':3,'offset_m':90}"
+                                "{'device':%s,'time':'%s','edge':3,'offset_m':90,'lat':10.001,'lon':20.001}"
                                         .formatted(Json.MAPPER.valueToTree(FOLLOWER), Instant.ofEpochMilli(now))),
                         kafka.send(
                                 "positions",
@@ -188,6 +188,18 @@ final class PipelineTest {
         assertThat(result.get("ride").asText()).isEqualTo("ride/1");
         assertThat(result.findValuesAsText("device")).containsExactly(FOLLOWER, BYSTANDER, "slow-cab");
         assertThat(result.findValuesAsText("score_m")).containsExactly("30.0", "450.0", "600.0");
+        assertThat(result.findValues("lag_ticks")).allMatch(JsonNode::isNull);
+        assertThat(result.get("positions").asInt()).isBetween(1, 4);
+    }
+
+    @Test
+    void aRideMayAskForItsTrail() throws Exception {
+        startRide("misspelt", ",'measure':'trial'");
+        startRide("trail", ",'measure':'trail'");
+        JsonNode result = awaitPresent("trail", 1);
+        assertThat(result.findValuesAsText("device")).containsExactly(FOLLOWER);
+        assertThat(result.findValuesAsText("lag_ticks")).containsExactly("0");
+        assertThat(standing()).doesNotContainKey(Ids.of("misspelt"));
     }
 
     @Test
@@ -214,6 +226,7 @@ final class PipelineTest {
                 "early: ", "{'device':'a','time':%d,'edge':3,'offset_m':1}".formatted(now + 3_600_000),
                 "invalid: no road", "{'device':'a','time':%d,'lat':11,'lon':20}".formatted(now),
                 "invalid: the graph", "{'device':'a','time':%d,'edge':99,'offset_m':1}".formatted(now),
+                "invalid: the graph has no such edge and offset within 50 m", "{'device':'a','time':%d,'edge':3,'offset_m':1,'lat':10.001,'lon':20.0018}".formatted(now),
                 "invalid: the record has no time", "{'device':'a','edge':3,'offset_m':1}",
                 "Converting byte[]", "{'device':");
         for (Map.Entry<String, String> bad : byRefusal.entrySet()) {

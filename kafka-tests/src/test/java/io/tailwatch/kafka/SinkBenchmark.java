@@ -1,64 +1,91 @@
 package io.tailwatch.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
-import java.nio.file.Files;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * How many positions a second the sink settles from JSON with UUIDs. It drains a full topic into one server whose ticks stay
- * open meanwhile. Run it in this module's folder: {@code SinkBenchmark SCRATCH TASKS json|bytes edge|coordinates}.
+ * How many positions a second the sink saves from JSON with UUIDs. It drains a full topic into a cluster whose ticks stay open
+ * meanwhile. docs/kafka.md has the command, to which {@code -Dtasks}, {@code -Dservers}, {@code -Ddevices}, {@code -Dticks} and {@code -Dedges} may be added.
  */
 final class SinkBenchmark {
-    private static final int DEVICES = 500_000;
-    private static final int TICKS = 8;
-    private static final int PARTITIONS = 4;
+    private static final int SERVERS = Integer.getInteger("servers", 3);
+    private static final int DEVICES = Integer.getInteger("devices", 500_000);
+    private static final int TICKS = Integer.getInteger("ticks", 24);
+    private static final int PARTITIONS = 8;
+    private static final long CLOSE_DELAY_MILLIS = 240_000;
+    private static final long TICK_MILLIS = 1000;
 
-    private SinkBenchmark() {}
+    private record Reading(long nanos, long saved, long workerCpuNanos) {}
 
-    public static void main(String[] arguments) throws Exception {
-        Path folder = Files.createDirectories(Path.of(arguments[0]));
-        String place = arguments[3].equals("edge") ? "'edge':3,'offset_m':90.5" : "'lat':10.001012,'lon':20.001234";
-        Map<String, String> changes = new HashMap<>(Map.of("tasks.max", arguments[1]));
-        if (arguments[2].equals("bytes")) {
-            changes.put("value.converter", "org.apache.kafka.connect.converters.ByteArrayConverter");
-        }
-        ClusterSettings settings = new ClusterSettings(1, null, null, null, 3, 5000L, 60_000L, null, null);
+    static Stream<String> tasks() {
+        return Stream.of(System.getProperty("tasks", "1,2,4").split(",", -1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("tasks")
+    void drain(String tasks, @TempDir Path folder) throws Exception {
+        Fleet fleet = new Fleet(folder, DEVICES);
+        var settings = new ClusterSettings(SERVERS, null, null, null, 3, TICK_MILLIS, CLOSE_DELAY_MILLIS, null, null);
         try (Kafka kafka = new Kafka(folder, List.of("-Xmx2g", "-XX:+UseParallelGC"));
-                LocalCluster cluster =
-                        LocalCluster.start(Path.of("../examples/corner"), folder.resolve("cluster"), settings, 1);
-                Topic refused = kafka.read("positions-refused")) {
+                LocalCluster cluster = LocalCluster.start(fleet.graph, folder.resolve("cluster"), settings, 0);
+                TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             kafka.createTopic("positions", PARTITIONS);
-            List<String> devices = Stream.generate(() -> UUID.randomUUID().toString())
-                    .limit(DEVICES)
-                    .toList();
-            long first = System.currentTimeMillis() - 15_000;
+            long first = System.currentTimeMillis();
             for (int tick = 0; tick < TICKS; tick++) {
-                long millis = first + tick * 5000L;
-                for (String device : devices) {
-                    var _ = kafka.send(
-                            "positions",
-                            millis,
-                            device,
-                            "{'device':'" + device + "','time':" + millis + "," + place + "}");
+                long millis = first + tick * TICK_MILLIS;
+                Thread.sleep(Math.max(0, millis - System.currentTimeMillis()));
+                for (int device = 0; device < DEVICES; device++) {
+                    fleet.report(kafka, device, millis);
                 }
             }
-            kafka.connect("positions", cluster.clientOptions().servers(), changes);
-
-            // The first quarter names the devices and warms the worker up.
+            kafka.connect("positions", client.servers(), Map.of("tasks.max", tasks));
+            // The first quarter names the devices and warms the worker up. In the last tenth some tasks have ended.
             long all = (long) DEVICES * TICKS;
-            kafka.await("a quarter", () -> kafka.committed("positions") >= all / 4);
-            long start = System.nanoTime();
-            long timed = all - kafka.committed("positions");
-            kafka.await("the rest", () -> kafka.committed("positions") == all);
+            Reading start = awaitSaved(all / 4, kafka, client);
+            Reading end = awaitSaved(all * 9 / 10, kafka, client);
+            kafka.await("the last commit", () -> kafka.committed("positions") == all);
+            assertThat(saved(client)).isGreaterThanOrEqualTo(all);
+            double timed = (double) (end.saved - start.saved);
             System.out.printf(
-                    "%.0f positions/s, %d dead letters seen%n",
-                    timed * 1e9 / (System.nanoTime() - start), refused.soFar().size());
+                    "%s tasks: %,.0f positions/s, %.1f us of the worker's CPU each, %d sent twice%n",
+                    tasks,
+                    timed * 1e9 / (end.nanos - start.nanos),
+                    (end.workerCpuNanos - start.workerCpuNanos) / 1e3 / timed,
+                    saved(client) - all);
         }
+    }
+
+    private static Reading awaitSaved(long positions, Kafka kafka, TailwatchClient client) throws Exception {
+        kafka.await(positions + " saved", () -> saved(client) >= positions);
+        long cpuNanos = kafka.worker.handle().info().totalCpuDuration().orElseThrow().toNanos();
+        return new Reading(System.nanoTime(), saved(client), cpuNanos);
+    }
+
+    private static long saved(TailwatchClient client) throws IOException {
+        long saved = 0;
+        for (URI server : client.servers()) {
+            try (InputStream metrics = client.open(server, "/metrics", "text/plain")) {
+                saved += new String(metrics.readAllBytes(), UTF_8)
+                        .lines()
+                        .filter(line -> line.startsWith("tailwatch_positions_total{outcome=\"accepted\"}"))
+                        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
+                        .sum();
+            }
+        }
+        return saved;
     }
 }

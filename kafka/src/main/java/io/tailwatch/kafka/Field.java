@@ -79,7 +79,7 @@ final class Field {
         return value;
     }
 
-    private BadInputException isNot(String wanted, Object value) {
+    BadInputException isNot(String wanted, Object value) {
         return new BadInputException(
                 name + " is " + BadInputException.quote(value.toString()) + ", which is not " + wanted);
     }

@@ -24,6 +24,7 @@ final class ResultRecords {
             .field("device", Schema.STRING_SCHEMA)
             .field("score_m", Schema.FLOAT64_SCHEMA)
             .field("silent_ticks", Schema.INT32_SCHEMA)
+.field("lag_ticks", Schema.OPTIONAL_INT32_SCHEMA)
             .build();
 
     private static final Schema RESULT = SchemaBuilder.struct()
@@ -35,6 +36,7 @@ final class ResultRecords {
             .field("started", Schema.BOOLEAN_SCHEMA)
             .field("rider_silent_ticks", Schema.OPTIONAL_INT32_SCHEMA)
             .field("deadline_ms", Schema.INT64_SCHEMA)
+.field("positions", Schema.OPTIONAL_INT64_SCHEMA)
             .field("matches", SchemaBuilder.array(MATCH).build())
             .build();
 
@@ -104,7 +106,7 @@ final class ResultRecords {
                         Schema.STRING_SCHEMA,
                         ride,
                         RESULT,
-                        value(ride, result, starts, event.deadlineMillis())));
+                        value(ride, result, starts, event)));
             }
         }
         previous = current;
@@ -117,12 +119,13 @@ final class ResultRecords {
                 || !Arrays.equals(before.vehicles(), result.vehicles());
     }
 
-    private Struct value(String ride, Result result, boolean starts, long deadlineMillis) {
+    private Struct value(String ride, Result result, boolean starts, FeedEvent event) {
         List<Struct> matches = IntStream.range(0, result.vehicles().length)
                 .mapToObj(i -> new Struct(MATCH)
                         .put("device", names.of(result.vehicles()[i]))
                         .put("score_m", result.scoresDm()[i] / 10.0)
-                        .put("silent_ticks", result.silentTicks()[i]))
+                        .put("silent_ticks", result.silentTicks()[i])
+.put("lag_ticks", result.lagTicks().length == 0 ? null : result.lagTicks()[i]))
                 .toList();
         Status status = result.status();
         return new Struct(RESULT)
@@ -134,7 +137,8 @@ final class ResultRecords {
                 .put(
                         "rider_silent_ticks",
                         result.riderSilentTicks() == Result.NOT_LIVE ? null : result.riderSilentTicks())
-                .put("deadline_ms", deadlineMillis)
+                .put("deadline_ms", event.deadlineMillis())
+.put("positions", event.positions() == FeedEvent.UNCOUNTED ? null : event.positions())
                 .put("matches", matches);
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.kafka;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
 import java.time.Duration;
@@ -9,7 +10,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A record that starts or ends a ride. An end has no rider. */
-record Ride(RideMark mark, long rider, int k, List<Long> exclude) {
+record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclude) {
     static final class Reader {
         /** A time that is further ahead would hide the ride's later records. */
         private static final Duration MOST_AHEAD = Duration.ofHours(1);
@@ -44,7 +45,7 @@ record Ride(RideMark mark, long rider, int k, List<Long> exclude) {
                     record.originalKafkaPartition(),
                     record.originalKafkaOffset());
             if (ends) {
-                return new Ride(mark, 0, 0, List.of());
+                return new Ride(mark, 0, 0, Measure.SAME_TICK, List.of());
             }
             List<Long> exclude = settings.field("exclude").texts(source).stream()
                     .map(Ids::of)
@@ -58,7 +59,14 @@ record Ride(RideMark mark, long rider, int k, List<Long> exclude) {
                     mark,
                     Ids.of(settings.field("rider").text(source)),
                     k.isIn(source) ? k.whole(source, 1, Query.MAX_K) : settings.getInt(RidesSink.K),
+                    measure(source),
                     exclude);
+        }
+
+        private Measure measure(Field.Source source) {
+            Field field = settings.field("measure");
+            String label = field.isIn(source) ? field.text(source) : settings.getString(RidesSink.MEASURE);
+            return Measure.named(label).orElseThrow(() -> field.isNot(Measure.CHOICES, label));
         }
     }
 }

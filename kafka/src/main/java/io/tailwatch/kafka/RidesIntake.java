@@ -29,7 +29,7 @@ final class RidesIntake implements AutoCloseable {
     private static final int CHANGES_AT_ONCE = 32;
     private static final Duration PRUNE_PERIOD = Duration.ofHours(1);
 
-    private record Body(long rider, int k, String feed, List<Long> exclude, long untilTick) {}
+    private record Body(long rider, int k, String measure, String feed, List<Long> exclude, long untilTick) {}
 
     private record Change(Ride ride, SinkRecord record) {}
 
@@ -162,7 +162,7 @@ final class RidesIntake implements AutoCloseable {
                     path,
                     new Body(
                             ride.rider(),
-                            ride.k(),
+                            ride.k(), ride.measure().label(),
                             feed,
                             ride.exclude(),
                             time.schedule().tickAt(untilMillis)));

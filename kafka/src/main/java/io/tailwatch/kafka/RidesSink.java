@@ -1,5 +1,7 @@
 package io.tailwatch.kafka;
 
+import java.util.stream.Stream;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import java.util.List;
 import java.util.Map;
@@ -14,12 +16,13 @@ public final class RidesSink extends SinkConnector {
     static final String START_EVENTS = "tailwatch.events.start";
     static final String END_EVENTS = "tailwatch.events.end";
     static final String K = "tailwatch.k";
+    static final String MEASURE = "tailwatch.measure";
     static final String MAX_HOURS = "tailwatch.ride.max.hours";
 
     private Map<String, String> given = Map.of();
 
     static ConfigDef definition() {
-        return Settings.withFeed(Settings.definition("ride", "event", "rider", "time", "k", "exclude"))
+        return Settings.withFeed(Settings.definition("ride", "event", "rider", "time", "k", "measure", "exclude"))
                 .define(START_EVENTS, ConfigDef.Type.LIST, "start", Importance.MEDIUM, "The events that start a ride.")
                 .define(END_EVENTS, ConfigDef.Type.LIST, "end", Importance.MEDIUM, "The events that end a ride.")
                 .define(
@@ -29,6 +32,13 @@ public final class RidesSink extends SinkConnector {
                         Range.between(1, Query.MAX_K),
                         Importance.MEDIUM,
                         "How many matches a ride has, unless its record says.")
+                .define(
+                        MEASURE,
+                        ConfigDef.Type.STRING,
+                        Measure.SAME_TICK.label(),
+                        ConfigDef.ValidString.in(Stream.of(Measure.values()).map(Measure::label).toArray(String[]::new)),
+                        Importance.MEDIUM,
+                        "What a ride's matches are ranked by, unless its record says.")
                 .define(
                         MAX_HOURS,
                         ConfigDef.Type.INT,

@@ -91,8 +91,7 @@ final class Shipments {
 
     void refuse(Position position, Outcome outcome) {
         String detail = switch (outcome) {
-            case INVALID ->
-                position.coordinates() == null ? "the graph has no such edge and offset" : "no road is within 50 m";
+            case INVALID -> position.whyInvalid();
             case EARLY -> "its time is over two ticks ahead of the cluster's";
             case EXPIRED -> "its tick has left the log";
             case CONFLICT -> "the device has another position in that tick";

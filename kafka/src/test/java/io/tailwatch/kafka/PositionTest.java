@@ -50,14 +50,23 @@ class PositionTest {
                 "'time':1e30",
                 "'lat':'north'",
                 "'lon':null",
-                "'edge':1.5",
-                "'edge':4294967299",
+                "'edge':1.5,'offset_m':1",
+                "'edge':4294967299,'offset_m':1",
                 "'offset_m':-1,'edge':3"
             })
     void aBadValueIsRefusedByItsFieldsName(String field) {
         assertThatThrownBy(() -> read("{'device':1,'time':1800000000,'lat':1,'lon':2," + field + "}", Map.of()))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(field.split("'", -1)[1]);
+    }
+
+    @Test
+    void bothFormsGoToTheServerAndHalfOfOneDoesNotCount() {
+        String start = "{'device':1,'time':1800000000,";
+        assertThat(read(start + "'edge':3,'offset_m':9,'lat':1,'lon':2}", Map.of()).coordinates())
+                .isEqualTo(new CoordinateBatch.Fix(1, 1, 2, Double.NaN, Double.NaN, new CoordinateBatch.OnEdge(3, 90)));
+        assertThat(read(start + "'edge':3,'lat':1,'lon':2}", Map.of()).coordinates()).isEqualTo(new CoordinateBatch.Fix(1, 1, 2));
+        assertThat(read(start + "'edge':3,'offset_m':9,'lat':1}", Map.of()).coordinates()).isNull();
     }
 
     @Test
