@@ -1,8 +1,5 @@
 package io.tailwatch.cli;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.tailwatch.tools.archive.Hole;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
@@ -13,14 +10,17 @@ import io.tailwatch.model.wire.ResultJson;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.archive.Archive;
+import io.tailwatch.tools.archive.Hole;
 import io.tailwatch.tools.archive.Incident;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -163,6 +163,8 @@ final class IncidentCommand implements Callable<Integer> {
                 .collect(Collectors.joining());
         return "These ticks had under half of the usual positions, so results of them and of a window after may miss a follower:\n"
                 + longest
-                + (holes.size() > MOST_HOLES ? "  and %d more stretches, none longer%n".formatted(holes.size() - MOST_HOLES) : "");
+                + (holes.size() > MOST_HOLES
+                        ? "  and %d more stretches, none longer%n".formatted(holes.size() - MOST_HOLES)
+                        : "");
     }
 }

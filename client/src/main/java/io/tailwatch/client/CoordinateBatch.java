@@ -1,7 +1,7 @@
 package io.tailwatch.client;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Positions for one tick by their coordinates. A server snaps each to a road. */
 public record CoordinateBatch(long tick, List<Fix> fixes) {
@@ -12,7 +12,13 @@ public record CoordinateBatch(long tick, List<Fix> fixes) {
      * @param speed in any unit, or NaN. Under 1, it marks a bearing of 0 as unknown.
      * @param onEdge the same place, if the sender knows it. That is then saved, unless it is over 50 m from the coordinates.
      */
-    public record Fix(long vehicle, double lat, double lon, double bearing, double speed, @Nullable OnEdge onEdge) {
+    public record Fix(
+            long vehicle,
+            double lat,
+            double lon,
+            double bearing,
+            double speed,
+            @Nullable OnEdge onEdge) {
         public Fix(long vehicle, double lat, double lon, double bearing, double speed) {
             this(vehicle, lat, lon, bearing, speed, null);
         }

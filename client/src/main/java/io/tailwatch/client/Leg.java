@@ -99,7 +99,8 @@ final class Leg implements Runnable {
             if (reply.status() != 200) {
                 return reply;
             }
-            EventReader events = EventReader.of(connection.body(), router.options.json(), connection.text("Content-Type"));
+            EventReader events =
+                    EventReader.of(connection.body(), router.options.json(), connection.text("Content-Type"));
             for (byte[] bytes = events.next();
                     !dropped && !endpoint.shunned && !subscription.isOver();
                     bytes = events.next()) {

@@ -15,8 +15,7 @@ final class PositionsJson {
         StringBuilder json = new StringBuilder(USUAL_POSITION_CHARS * (batch.size() + 1));
         json.append("{\"tick\":").append(batch.tick()).append(",\"positions\":[");
         for (int i = 0; i < batch.size(); i++) {
-            json.append(i == 0 ? "{\"vehicle\":" : ",{\"vehicle\":")
-                    .append(batch.vehicles()[i]);
+            json.append(i == 0 ? "{\"vehicle\":" : ",{\"vehicle\":").append(batch.vehicles()[i]);
             appendEdge(json, batch.edgeIds()[i], batch.offsetsDm()[i]);
             json.append('}');
         }

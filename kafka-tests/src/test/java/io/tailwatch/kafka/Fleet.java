@@ -36,6 +36,7 @@ final class Fleet {
 
     void report(Kafka kafka, int device, long millis) {
         String id = devices[device];
-        var _ = kafka.send("positions", millis, id, "{'device':'" + id + "','time':" + millis + "," + places[device] + "}");
+        var _ = kafka.send(
+                "positions", millis, id, "{'device':'" + id + "','time':" + millis + "," + places[device] + "}");
     }
 }

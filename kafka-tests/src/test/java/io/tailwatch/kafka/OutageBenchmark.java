@@ -49,7 +49,8 @@ final class OutageBenchmark {
     @Test
     void recover(@TempDir Path folder) throws Exception {
         Fleet fleet = new Fleet(folder, DEVICES);
-        var settings = new ClusterSettings(3, null, null, null, null, SCHEDULE.tickMillis(), SCHEDULE.closeDelayMillis(), null, null);
+        var settings = new ClusterSettings(
+                3, null, null, null, null, SCHEDULE.tickMillis(), SCHEDULE.closeDelayMillis(), null, null);
         try (Kafka kafka = new Kafka(folder, List.of("-Xmx1g", "-XX:+UseParallelGC"));
                 LocalCluster cluster = LocalCluster.start(fleet.graph, folder.resolve("cluster"), settings, 0);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
@@ -89,7 +90,8 @@ final class OutageBenchmark {
         }
     }
 
-    private static void suffer(Outage outage, Kafka kafka, LocalCluster cluster, TailwatchClient client) throws Exception {
+    private static void suffer(Outage outage, Kafka kafka, LocalCluster cluster, TailwatchClient client)
+            throws Exception {
         switch (outage) {
             case SINK_PAUSED -> {
                 kafka.order("PUT", "/connectors/positions/pause", "");
@@ -98,14 +100,18 @@ final class OutageBenchmark {
             }
             case WORKER_FROZEN -> freeze(List.of(kafka.worker.handle()));
             case WORKER_KILLED -> restart(kafka, kafka.worker, "Sink task finished initialization");
-            case SERVERS_FROZEN -> freeze(cluster.servers().stream().map(server -> server.process().toHandle()).toList());
+            case SERVERS_FROZEN ->
+                freeze(cluster.servers().stream()
+                        .map(server -> server.process().toHandle())
+                        .toList());
             case SERVERS_KILLED -> {
                 cluster.servers().forEach(ServerProcess::kill);
                 Thread.sleep(LENGTH);
                 for (ServerProcess server : cluster.servers()) {
                     server.start();
                 }
-                kafka.await("a ready server", () -> client.isReady(client.servers().getFirst()));
+                kafka.await(
+                        "a ready server", () -> client.isReady(client.servers().getFirst()));
             }
             case BROKER_KILLED -> restart(kafka, kafka.broker, "Kafka Server started");
             case ONE_OF_TWO_WORKERS_KILLED -> {
@@ -133,7 +139,11 @@ final class OutageBenchmark {
 
     private static void signal(String signal, List<ProcessHandle> processes) throws Exception {
         Stream<String> ids = processes.stream().map(process -> Long.toString(process.pid()));
-        assertThat(new ProcessBuilder(Stream.concat(Stream.of("kill", signal), ids).toList()).start().waitFor()).isZero();
+        assertThat(new ProcessBuilder(
+                                Stream.concat(Stream.of("kill", signal), ids).toList())
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private static void report(String outage, TailwatchClient client) throws InterruptedException {
@@ -146,14 +156,25 @@ final class OutageBenchmark {
                 saved[(int) (batch.tick() - first)] += batch.size();
             }
         }
-        int some = IntStream.range(0, WATCHED_TICKS).filter(i -> saved[i] > 0).findFirst().orElse(WATCHED_TICKS);
-        int whole = IntStream.range(0, WATCHED_TICKS).filter(i -> saved[i] < DEVICES).max().orElse(-1) + 1;
-        IntFunction<String> when = i -> i == WATCHED_TICKS ? "never" : "by %.1f s".formatted((SCHEDULE.closeMillis(first + i) - end) / 1e3);
+        int some = IntStream.range(0, WATCHED_TICKS)
+                .filter(i -> saved[i] > 0)
+                .findFirst()
+                .orElse(WATCHED_TICKS);
+        int whole = IntStream.range(0, WATCHED_TICKS)
+                        .filter(i -> saved[i] < DEVICES)
+                        .max()
+                        .orElse(-1)
+                + 1;
+        IntFunction<String> when = i ->
+                i == WATCHED_TICKS ? "never" : "by %.1f s".formatted((SCHEDULE.closeMillis(first + i) - end) / 1e3);
         System.out.printf(
                 "%-26s some %s, all %s. Percent by tick: %s%n",
                 outage,
                 when.apply(some),
                 when.apply(whole),
-                IntStream.of(saved).limit(whole + 1).mapToObj(count -> 100L * count / DEVICES).toList());
+                IntStream.of(saved)
+                        .limit(whole + 1)
+                        .mapToObj(count -> 100L * count / DEVICES)
+                        .toList());
     }
 }

@@ -226,7 +226,8 @@ final class PipelineTest {
                 "early: ", "{'device':'a','time':%d,'edge':3,'offset_m':1}".formatted(now + 3_600_000),
                 "invalid: no road", "{'device':'a','time':%d,'lat':11,'lon':20}".formatted(now),
                 "invalid: the graph", "{'device':'a','time':%d,'edge':99,'offset_m':1}".formatted(now),
-                "invalid: the graph has no such edge and offset within 50 m", "{'device':'a','time':%d,'edge':3,'offset_m':1,'lat':10.001,'lon':20.0018}".formatted(now),
+                "invalid: the graph has no such edge and offset within 50 m",
+                        "{'device':'a','time':%d,'edge':3,'offset_m':1,'lat':10.001,'lon':20.0018}".formatted(now),
                 "invalid: the record has no time", "{'device':'a','edge':3,'offset_m':1}",
                 "Converting byte[]", "{'device':");
         for (Map.Entry<String, String> bad : byRefusal.entrySet()) {

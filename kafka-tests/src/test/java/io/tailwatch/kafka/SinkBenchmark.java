@@ -71,7 +71,8 @@ final class SinkBenchmark {
 
     private static Reading awaitSaved(long positions, Kafka kafka, TailwatchClient client) throws Exception {
         kafka.await(positions + " saved", () -> saved(client) >= positions);
-        long cpuNanos = kafka.worker.handle().info().totalCpuDuration().orElseThrow().toNanos();
+        long cpuNanos =
+                kafka.worker.handle().info().totalCpuDuration().orElseThrow().toNanos();
         return new Reading(System.nanoTime(), saved(client), cpuNanos);
     }
 

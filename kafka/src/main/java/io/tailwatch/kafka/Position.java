@@ -57,7 +57,13 @@ record Position(
             int offsetDm = offset.decimetres(source);
             // Only a server has the graph, to see that the two forms agree. It ignores coordinates that are no numbers.
             Fix both = lat.isIn(source) && lon.isIn(source)
-                    ? new Fix(vehicle, lat.numberIfAny(source), lon.numberIfAny(source), Double.NaN, Double.NaN, new OnEdge(edgeId, offsetDm))
+                    ? new Fix(
+                            vehicle,
+                            lat.numberIfAny(source),
+                            lon.numberIfAny(source),
+                            Double.NaN,
+                            Double.NaN,
+                            new OnEdge(edgeId, offsetDm))
                     : null;
             return new Position(record, id, vehicle, millis, both, edgeId, offsetDm);
         }
@@ -68,6 +74,8 @@ record Position(
         if (coordinates == null) {
             return "the graph has no such edge and offset";
         }
-        return coordinates.onEdge() == null ? "no road is within 50 m" : "the graph has no such edge and offset within 50 m of its coordinates";
+        return coordinates.onEdge() == null
+                ? "no road is within 50 m"
+                : "the graph has no such edge and offset within 50 m of its coordinates";
     }
 }

@@ -24,7 +24,7 @@ final class ResultRecords {
             .field("device", Schema.STRING_SCHEMA)
             .field("score_m", Schema.FLOAT64_SCHEMA)
             .field("silent_ticks", Schema.INT32_SCHEMA)
-.field("lag_ticks", Schema.OPTIONAL_INT32_SCHEMA)
+            .field("lag_ticks", Schema.OPTIONAL_INT32_SCHEMA)
             .build();
 
     private static final Schema RESULT = SchemaBuilder.struct()
@@ -36,7 +36,7 @@ final class ResultRecords {
             .field("started", Schema.BOOLEAN_SCHEMA)
             .field("rider_silent_ticks", Schema.OPTIONAL_INT32_SCHEMA)
             .field("deadline_ms", Schema.INT64_SCHEMA)
-.field("positions", Schema.OPTIONAL_INT64_SCHEMA)
+            .field("positions", Schema.OPTIONAL_INT64_SCHEMA)
             .field("matches", SchemaBuilder.array(MATCH).build())
             .build();
 
@@ -125,7 +125,7 @@ final class ResultRecords {
                         .put("device", names.of(result.vehicles()[i]))
                         .put("score_m", result.scoresDm()[i] / 10.0)
                         .put("silent_ticks", result.silentTicks()[i])
-.put("lag_ticks", result.lagTicks().length == 0 ? null : result.lagTicks()[i]))
+                        .put("lag_ticks", result.lagTicks().length == 0 ? null : result.lagTicks()[i]))
                 .toList();
         Status status = result.status();
         return new Struct(RESULT)
@@ -138,7 +138,7 @@ final class ResultRecords {
                         "rider_silent_ticks",
                         result.riderSilentTicks() == Result.NOT_LIVE ? null : result.riderSilentTicks())
                 .put("deadline_ms", event.deadlineMillis())
-.put("positions", event.positions() == FeedEvent.UNCOUNTED ? null : event.positions())
+                .put("positions", event.positions() == FeedEvent.UNCOUNTED ? null : event.positions())
                 .put("matches", matches);
     }
 }

@@ -1,7 +1,7 @@
 package io.tailwatch.kafka;
 
-import io.tailwatch.model.Measure;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import java.time.Duration;
 import java.time.Instant;

@@ -162,7 +162,8 @@ final class RidesIntake implements AutoCloseable {
                     path,
                     new Body(
                             ride.rider(),
-                            ride.k(), ride.measure().label(),
+                            ride.k(),
+                            ride.measure().label(),
                             feed,
                             ride.exclude(),
                             time.schedule().tickAt(untilMillis)));

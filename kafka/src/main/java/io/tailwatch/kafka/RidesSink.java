@@ -1,10 +1,10 @@
 package io.tailwatch.kafka;
 
-import java.util.stream.Stream;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigDef.Range;
@@ -36,7 +36,8 @@ public final class RidesSink extends SinkConnector {
                         MEASURE,
                         ConfigDef.Type.STRING,
                         Measure.SAME_TICK.label(),
-                        ConfigDef.ValidString.in(Stream.of(Measure.values()).map(Measure::label).toArray(String[]::new)),
+                        ConfigDef.ValidString.in(
+                                Stream.of(Measure.values()).map(Measure::label).toArray(String[]::new)),
                         Importance.MEDIUM,
                         "What a ride's matches are ranked by, unless its record says.")
                 .define(

@@ -63,10 +63,13 @@ class PositionTest {
     @Test
     void bothFormsGoToTheServerAndHalfOfOneDoesNotCount() {
         String start = "{'device':1,'time':1800000000,";
-        assertThat(read(start + "'edge':3,'offset_m':9,'lat':1,'lon':2}", Map.of()).coordinates())
+        assertThat(read(start + "'edge':3,'offset_m':9,'lat':1,'lon':2}", Map.of())
+                        .coordinates())
                 .isEqualTo(new CoordinateBatch.Fix(1, 1, 2, Double.NaN, Double.NaN, new CoordinateBatch.OnEdge(3, 90)));
-        assertThat(read(start + "'edge':3,'lat':1,'lon':2}", Map.of()).coordinates()).isEqualTo(new CoordinateBatch.Fix(1, 1, 2));
-        assertThat(read(start + "'edge':3,'offset_m':9,'lat':1}", Map.of()).coordinates()).isNull();
+        assertThat(read(start + "'edge':3,'lat':1,'lon':2}", Map.of()).coordinates())
+                .isEqualTo(new CoordinateBatch.Fix(1, 1, 2));
+        assertThat(read(start + "'edge':3,'offset_m':9,'lat':1}", Map.of()).coordinates())
+                .isNull();
     }
 
     @Test

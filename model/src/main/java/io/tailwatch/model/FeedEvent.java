@@ -11,7 +11,8 @@ import java.util.List;
  * @param positions how many saved positions the tick had in the whole cluster, or {@link #UNCOUNTED}. Results are exact over
  *     those, however few, so a fall is the sign of a hole in the fleet's reports.
  */
-public record FeedEvent(long tick, long deadlineMillis, List<Result> results, List<Long> started, boolean partial, long positions) {
+public record FeedEvent(
+        long tick, long deadlineMillis, List<Result> results, List<Long> started, boolean partial, long positions) {
     public static final long NO_DEADLINE = 0;
 
     /** For a single query, a feed with no queries, and a tick that no region had from every shard. */

@@ -1,9 +1,9 @@
 package io.tailwatch.region;
 
-import io.tailwatch.model.FeedEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QuerySet;
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;

@@ -1,10 +1,10 @@
 package io.tailwatch.server;
 
-import io.tailwatch.model.FeedEvent;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.region.tick.TickStats;
 import io.tailwatch.runtime.Build;
 import io.tailwatch.transport.Drain;

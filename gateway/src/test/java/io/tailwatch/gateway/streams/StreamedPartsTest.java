@@ -1,12 +1,12 @@
 package io.tailwatch.gateway.streams;
 
-import io.tailwatch.model.FeedEvent;
 import static io.tailwatch.gateway.streams.SteppedGateway.MAP;
 import static io.tailwatch.gateway.streams.SteppedGateway.REGIONS;
 import static io.tailwatch.gateway.streams.SteppedGateway.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.gateway.streams.SteppedGateway.Client;
+import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.results.ResultOutlet;

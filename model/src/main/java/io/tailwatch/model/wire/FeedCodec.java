@@ -107,6 +107,11 @@ public final class FeedCodec {
         Long[] started = new Long[in.unsignedInt()];
         Arrays.setAll(started, i -> in.unsigned());
         return new FeedEvent(
-                tick, deadlineMillis, List.of(results), List.of(started), in.hasMore() && in.unsigned() == 1, positions);
+                tick,
+                deadlineMillis,
+                List.of(results),
+                List.of(started),
+                in.hasMore() && in.unsigned() == 1,
+                positions);
     }
 }

@@ -14,7 +14,13 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record PackedEvent(
-        long tick, long deadlineMillis, byte[] records, int[] starts, List<Long> started, boolean partial, long positions) {
+        long tick,
+        long deadlineMillis,
+        byte[] records,
+        int[] starts,
+        List<Long> started,
+        boolean partial,
+        long positions) {
     public PackedEvent(long tick, long deadlineMillis, byte[] records, int[] starts, List<Long> started) {
         this(tick, deadlineMillis, records, starts, started, false, FeedEvent.UNCOUNTED);
     }
@@ -27,7 +33,13 @@ public record PackedEvent(
             ResultCodec.write(event.results().get(i), records);
         }
         return new PackedEvent(
-                event.tick(), event.deadlineMillis(), records.toArray(), starts, event.started(), event.partial(), event.positions());
+                event.tick(),
+                event.deadlineMillis(),
+                records.toArray(),
+                starts,
+                event.started(),
+                event.partial(),
+                event.positions());
     }
 
     public int results() {

@@ -136,7 +136,8 @@ public final class ResultJson {
         }
 
         FeedEvent event() throws IOException {
-            return new FeedEvent(tick, deadlineMillis, results == null ? List.of(result()) : results, started, partial, positions);
+            return new FeedEvent(
+                    tick, deadlineMillis, results == null ? List.of(result()) : results, started, partial, positions);
         }
 
         private Result result() throws IOException {

@@ -28,7 +28,8 @@ class ResultFormatsTest {
                         + "\"rider_silent_ticks\":null,\"matches\":[],\"deadline_ms\":null}");
         assertThat(new String(ResultJson.writeFeedEvent(new FeedEvent(12, 14_500, List.of())), UTF_8))
                 .isEqualTo("{\"tick\":12,\"deadline_ms\":14500,\"positions\":null,\"results\":[]}");
-        assertThat(new String(ResultJson.writeFeedEvent(new FeedEvent(12, 14_500, List.of(), List.of(), false, 0)), UTF_8))
+        assertThat(new String(
+                        ResultJson.writeFeedEvent(new FeedEvent(12, 14_500, List.of(), List.of(), false, 0)), UTF_8))
                 .isEqualTo("{\"tick\":12,\"deadline_ms\":14500,\"positions\":0,\"results\":[]}");
     }
 
@@ -80,7 +81,9 @@ class ResultFormatsTest {
                     tick,
                     round % 2 * 1_800_000_000_000L,
                     results,
-                    random.longs(round % 3, 0, Long.MAX_VALUE).boxed().toList(), round % 5 == 0, round % 4 == 0 ? FeedEvent.UNCOUNTED : random.nextLong(1L << 40));
+                    random.longs(round % 3, 0, Long.MAX_VALUE).boxed().toList(),
+                    round % 5 == 0,
+                    round % 4 == 0 ? FeedEvent.UNCOUNTED : random.nextLong(1L << 40));
             FeedEvent single = new FeedEvent(tick, event.deadlineMillis(), results.subList(0, 1));
             byte[] frame = FeedCodec.frame(event);
 

@@ -47,7 +47,8 @@ record PathReply(
                 .write(out)
                 .signed(tick)
                 .signed(epoch - tick)
-                .signed(mapNumber).unsigned(positions)
+                .signed(mapNumber)
+                .unsigned(positions)
                 .unsigned(count)
                 .unsigned(digest);
         out.unsigned(departures.length);
@@ -92,6 +93,7 @@ record PathReply(
         byte[] windows = Arrays.copyOfRange(bytes, windowsAt, windowsAt + windowBytes + WindowCodec.SLACK);
         List<Steps> steps =
                 IntStream.range(0, ticks).mapToObj(_ -> Steps.read(in)).toList();
-        return new PathReply(tick, epoch, mapNumber, positions, count, digest, departures, arrivals, migrated, steps, windows);
+        return new PathReply(
+                tick, epoch, mapNumber, positions, count, digest, departures, arrivals, migrated, steps, windows);
     }
 }

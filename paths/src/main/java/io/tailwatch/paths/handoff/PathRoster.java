@@ -131,8 +131,11 @@ public final class PathRoster {
         if (IntStream.range(0, shards.length).anyMatch(shard -> replies[shard].length == 0 && held[shard] != null)) {
             throw new IllegalStateException("a shard is left out, but still held");
         }
-        PathReply[] loaded = apply(want.tick(), present, shard -> loading(shard, want), shard -> replies[shard], sink, loader, workers);
-        positions = loaded.length < shards.length ? FeedEvent.UNCOUNTED : Arrays.stream(loaded).mapToLong(PathReply::positions).sum();
+        PathReply[] loaded = apply(
+                want.tick(), present, shard -> loading(shard, want), shard -> replies[shard], sink, loader, workers);
+        positions = loaded.length < shards.length
+                ? FeedEvent.UNCOUNTED
+                : Arrays.stream(loaded).mapToLong(PathReply::positions).sum();
     }
 
     /** Forgets a shard, whose next request starts from nothing. Its paths stay in these slots of the sink, for the caller to remove. */

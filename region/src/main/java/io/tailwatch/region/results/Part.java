@@ -31,7 +31,8 @@ final class Part {
             boolean last,
             float share,
             Coverage coverage,
-            boolean whole, long positions) {
+            boolean whole,
+            long positions) {
         ByteWriter write(ByteWriter out) {
             out.signed(tick).unsigned(origin).signed(search).unsigned(index);
             out.unsigned(last ? 1 : 0).unsigned(Float.floatToIntBits(share));
@@ -48,7 +49,8 @@ final class Part {
                     in.unsignedInt() == 1,
                     Float.intBitsToFloat(in.unsignedInt()),
                     new Coverage(in.unsigned(), in.signed(), in.unsignedInt()),
-                    in.unsignedInt() == 1, in.signed());
+                    in.unsignedInt() == 1,
+                    in.signed());
         }
     }
 

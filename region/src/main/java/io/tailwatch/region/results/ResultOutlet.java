@@ -30,7 +30,8 @@ public final class ResultOutlet {
     private int parts;
     private int partsAtLastFlush;
 
-    ResultOutlet(RegionView searched, int origin, long search, int queries, boolean whole, long positions, Keeper keeper) {
+    ResultOutlet(
+            RegionView searched, int origin, long search, int queries, boolean whole, long positions, Keeper keeper) {
         this.searched = searched;
         this.origin = origin;
         this.search = search;
@@ -75,7 +76,9 @@ public final class ResultOutlet {
 
     private void cut(boolean last, Coverage coverage) {
         float share = queries == 0 ? 1 : (float) results / queries;
-        keeper.keep(new Part.Label(searched.tick(), origin, search, parts++, last, share, coverage, whole, positions), runs);
+        keeper.keep(
+                new Part.Label(searched.tick(), origin, search, parts++, last, share, coverage, whole, positions),
+                runs);
         runs = new ArrayList<>();
         results = 0;
         weight = 0;

@@ -105,7 +105,7 @@ public final class ResultStore {
                 copies.newSearch(),
                 queries,
                 whole,
- positions,
+                positions,
                 (label, runs) -> loop.execute(() -> keep(label, runs)));
     }
 
@@ -212,7 +212,8 @@ public final class ResultStore {
                         true,
                         1,
                         Coverage.SILENCE,
-                        silence.getValue().isWhole.test(tick), 0);
+                        silence.getValue().isWhole.test(tick),
+                        0);
                 parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_TWIN));
             }
         }

@@ -1,6 +1,5 @@
 package io.tailwatch.tools.archive;
 
-import java.util.stream.IntStream;
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.EarlierRoads;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** One query's results over some ticks, worked out again from an archive by scoring every vehicle. */
 public final class Incident {
@@ -157,12 +157,22 @@ public final class Incident {
             Parallel.map(stretches.size(), i -> {
                         List<Excerpt> wanted = new ArrayList<>();
                         Run stretch = stretches.get(i);
-                        part.evidence().read(stretch.first(), stretch.last(), tick -> wanted.add(new Excerpt(paths.wantedOf(tick), tick.size())));
+                        part.evidence()
+                                .read(
+                                        stretch.first(),
+                                        stretch.last(),
+                                        tick -> wanted.add(new Excerpt(paths.wantedOf(tick), tick.size())));
                         return wanted;
                     })
-                    .forEach(ticks -> ticks.forEach(tick -> { paths.add(part.graph(), tick.wanted()); positions.add(tick.positions()); }));
+                    .forEach(ticks -> ticks.forEach(tick -> {
+                        paths.add(part.graph(), tick.wanted());
+                        positions.add(tick.positions());
+                    }));
             first = part.ticks().last() + 1;
         }
-        return new Findings(paths.toGeoJson(parts.getLast().origin(), stood), paths.sightings(), Hole.among(oldest, positions.build().toArray()));
+        return new Findings(
+                paths.toGeoJson(parts.getLast().origin(), stood),
+                paths.sightings(),
+                Hole.among(oldest, positions.build().toArray()));
     }
 }
