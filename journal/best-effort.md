@@ -9,7 +9,7 @@ Yet three vehicles in five were still being saved, and a follower is as likely t
 | --- | --- |
 | Leave out any shard that is late for the tick | Not built. Its paths must then be read whole, which makes it late again, so an overload would feed itself. An election would cost more than it did. |
 | Drop the whole region when a shard goes or returns | Not built. A cold region costs several ticks at a city's size, just when lists are wanted. |
-| **Leave out a shard that has had no leader for 1.2 s, and drop only its paths** | Built. A request already says what is held of each shard, so a return is one shard's first read. |
+| **Leave out a shard that has had no leader for 1.2 s, and keep the others' paths** | Built. A request already says what is held of each shard, so a return is one shard's first read. |
 
 A region that lacks a shard says so in each probe's answer and on each stored part. Regions need not agree: a result is exact if none that it drew on lacked anything.
 `no_path` needs all of them whole. Whether the log itself is whole, after a restore or a new generation, is asked only by the query's own region, once the tick is fixed.
@@ -23,15 +23,20 @@ The other 39 were in the lost shards. With the wrong guess mended, a second run 
 
 ## The rider whose own shard is absent
 
-It gets an empty `incomplete` result with `rider_silent_ticks` null. Three ways to do more were reasoned out, and none was built.
+At first it got an empty list until the shard's next generation, about 30 s later, although its region had held its path a moment before.
 
-| Option | Why not |
+| Option | Verdict |
 | --- | --- |
-| Keep its last path, as if it had fallen silent | The rider then stands while its follower drives on. At 10 m/s the follower's mean distance grows by 75 m in half a minute, and parked cars take its place. That is also the exact answer for a silent rider, so it would be no lie, but it soon says less than the last list that the client has. And it needs a second way to read: the dead servers' regions had part of those paths, and a replica serves and keys only sealed ticks. |
+| **Keep the shard's paths where they are, as vehicles that have fallen silent** | Built: `Orphans`. The shard saves nothing meanwhile, so within one region this is the exact answer over what it had sealed. |
+| Keep only the riders' paths | A follower in the same shard would vanish from the list. Kept, it stands still where its rider does. |
+| Read the last paths from a replica, so that they can move between regions | It would also serve the riders of dead servers' regions. But it needs a second way to read, since a replica keys only sealed ticks, and may not be able to prove its disk. |
 | Use the positions that gateways refuse | A refused attempt must never affect a result. |
-| Read replicas that cannot prove their disks | They seal nothing and take nothing, so they have only that same last path. |
 
-Its list returns with the shard's next generation, which has the rider from its first tick.
+Only the first was built. Such paths cannot move, so their holder answers for their riders whoever owns their keys, and another rider's probe may miss them. They go after a window, or with the load that has their shard again.
+So a region that holds one always lacks a shard, and the old rule keeps it out of every exact result. Two regions can hold one vehicle with different scores for a tick, so a merge that is not whole drops the worse entry.
+
+The list fades: at 10 m/s a follower in another shard gains 75 m of mean distance in half a minute. `rider_silent_ticks` says so. It counts from the last tick that was read, so it can be too high, but never too low.
+A rider whose region died with its shard still gets no list.
 
 ## Silence
 
