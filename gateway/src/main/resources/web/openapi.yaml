@@ -352,6 +352,26 @@ paths:
           description: The tick is closed.
           content: {application/json: {schema: {type: object, required: [tick], properties: {tick: {$ref: '#/components/schemas/Whole'}}}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/founding:
+    post:
+      operationId: agreeToFound
+      summary: Make this server agree to found its cluster. It is founded once all its first servers agree, and none has a history.
+      security: [{}, token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [cluster, at_ms]
+              properties:
+                cluster: {type: string, description: The cluster's id.}
+                at_ms: {type: integer, format: int64, description: "Unix milliseconds. Before then the answer is 503, and from a server that started later it is 400."}
+      responses:
+        '200':
+          description: It agrees until its process ends.
+          content: {application/json: {schema: {type: object, required: [server], properties: {server: {type: integer}}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/members:
     post:
       operationId: addMember

@@ -94,9 +94,10 @@ final class InitCommand implements Callable<Integer> {
         members.forEach(member -> System.out.printf("server %d  %s%n", member.id(), folder.url(member)));
         System.out.printf("""
                 Copy config.json, %sca.pem, tokens.json, server-ID.pem and server-ID.key from %s to each
-                server, but not ca.key. Create the empty file DATA/new-cluster on each, this once. Then start each with:
+                server, but not ca.key. Start each, and then found the cluster:
                   tailwatch server --config FOLDER/config.json --id ID --graph GRAPH --data DATA
-                """, restore.isNamed() ? Restorer.FILE + ", " : "", out);
+                  tailwatch found --cluster %s
+                """, restore.isNamed() ? Restorer.FILE + ", " : "", out, out);
         return 0;
     }
 

@@ -38,6 +38,7 @@ public final class Main {
             StressCommand.class,
             FaultsCommand.class,
             InitCommand.class,
+            FoundCommand.class,
             SetZonesCommand.class,
             AddServerCommand.class,
             RetireServerCommand.class,

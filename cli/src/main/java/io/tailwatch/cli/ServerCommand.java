@@ -21,7 +21,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "server",
-        description = "Runs one server of a cluster until interrupted.",
+        description = {"Runs one server of a cluster until interrupted.", Environment.HELP},
+        defaultValueProvider = Environment.class,
         footer = "  tailwatch server --config marrow/config.json --id 0 --graph city --data /var/lib/tailwatch")
 final class ServerCommand implements Callable<Integer> {
     private static final Duration LAST_LINES = Duration.ofSeconds(1);

@@ -29,6 +29,10 @@ record Run(int exitCode, String out, String err) {
 
     /** Starts a command as a process of its own, whose output has its errors too. */
     static Process start(Path folder, String command, String... jvmOptions) throws IOException {
+        return prepare(folder, command, jvmOptions).start();
+    }
+
+    static ProcessBuilder prepare(Path folder, String command, String... jvmOptions) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Stream<String> jvm = Stream.of(
                         Stream.of(java, "-cp", System.getProperty("java.class.path")),
@@ -36,8 +40,7 @@ record Run(int exitCode, String out, String err) {
                         Stream.of(Main.class.getName()))
                 .flatMap(part -> part);
         return new ProcessBuilder(Stream.concat(jvm, words(folder, command)).toList())
-                .redirectErrorStream(true)
-                .start();
+                .redirectErrorStream(true);
     }
 
     private static Stream<String> words(Path folder, String command) {

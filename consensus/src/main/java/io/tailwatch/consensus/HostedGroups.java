@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -27,6 +28,16 @@ public interface HostedGroups extends Groups {
      * @param foundersByGroup the only runs that may begin each group empty; none for generation 0
      */
     default void host(Map<Integer, List<Run>> foundersByGroup) {}
+
+    /**
+     * Makes this server agree to found the cluster, if it was running at that time.
+     *
+     * @return false if the time is yet to come
+     * @throws io.tailwatch.model.BadInputException if it started later
+     */
+    default boolean agreeToFound(Instant at) {
+        throw new UnsupportedOperationException("these groups need no founding");
+    }
 
     /** The id of that server's present {@link Run}, if it is up and could begin a group. Never waits. */
     default OptionalLong runOf(int server) {

@@ -1,5 +1,8 @@
 package io.tailwatch.consensus.disk;
 
+import io.tailwatch.model.BadInputException;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,30 +24,56 @@ public final class Founder {
     /** A founding that fails on a full disk must be able to try again. */
     private boolean wroteRecord;
 
+    /** Only in memory, so that the order ends with the process that it was for. */
+    private volatile boolean ordered;
+
     public Founder(FoundingRecord record, Path dataDir) {
         this.record = record;
         order = dataDir.resolve("new-cluster");
     }
 
+    /**
+     * Takes an order that is for the processes which were running at its time. The founding comes after that time, and a disk
+     * that is emptied later has a later process. So one order founds once, however often it is given.
+     *
+     * @return false if its time is yet to come
+     */
+    public boolean takeOrder(Instant at) {
+        Instant started = Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
+        if (started.isAfter(at)) {
+            throw new BadInputException(
+                    ("this server started at %s, and the order is for those that were running at %s. If the cluster was founded"
+                                    + " then, its servers have lost their disks. Only if it is new, give a later time")
+                            .formatted(started, at));
+        }
+        if (at.isAfter(Instant.now())) {
+            return false;
+        }
+        ordered = true;
+        return true;
+    }
+
+    private boolean hasOrder() {
+        return ordered || Files.exists(order);
+    }
+
     /** Why this server, which has no history, does not agree to found the cluster. */
     public Optional<String> objection() {
-        if (wroteRecord || Files.exists(order)) {
+        if (wroteRecord || hasOrder()) {
             return Optional.empty();
         }
         if (record.saysFounded()) {
             return Optional.of("a server that holds the cluster's data: this disk is empty, and " + record.folder()
-                    + " shows that the cluster was founded. If all its data is gone for good, create " + order
-                    + " on each founder to begin again");
+                    + " shows that the cluster was founded. If all its data is gone for good, `tailwatch found` begins again");
         }
         return record.canBeKept()
                 ? Optional.empty()
-                : Optional.of("a server that holds the cluster's data, or an order: if the cluster is new, create "
-                        + order + " on each founder");
+                : Optional.of("a server that holds the cluster's data, or an order: if the cluster is new, run `tailwatch found`");
     }
 
     /** Comes before the first step of a founding. */
     public void beginFounding() throws IOException {
-        if (!Files.exists(order)) {
+        if (!hasOrder()) {
             record.write();
             wroteRecord = true;
         }

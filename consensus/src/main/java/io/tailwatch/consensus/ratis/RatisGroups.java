@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.ratis;
 
+import java.time.Instant;
 import io.tailwatch.consensus.Advice;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
@@ -74,6 +75,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private final Set<Integer> foundAtStart;
     private final Runs runs;
     private final Feeding feeding = new Feeding();
+    private final Founder founder;
     private final DiskCheck diskCheck;
     private final LeaderDirectory directory;
     private final TargetPlacement placement;
@@ -135,8 +137,8 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         runs = new Runs(network.self(), liveness);
         List<ReplicaFolder> folders =
                 IntStream.range(0, local.groups()).mapToObj(this::folderOf).toList();
-        diskCheck = new DiskCheck(
-                local, new Founder(new FoundingRecord(configFolder, config.clusterId()), dataDir), folders);
+        founder = new Founder(new FoundingRecord(configFolder, config.clusterId()), dataDir);
+        diskCheck = new DiskCheck(local, founder, folders);
         placement = new TargetPlacement(config, liveness, tuning.replaceAfter());
     }
 
@@ -178,6 +180,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         chores.execute(this::enter);
         repeat(chores, "save checkpoints", local.tuning().checkpointEvery().toMillis(), this::checkpoint);
         repeat(chores, "delete a forgotten generation", RECORD_MILLIS, this::deleteForgotten);
+    }
+
+    @Override
+    public boolean agreeToFound(Instant at) {
+        return founder.takeOrder(at);
     }
 
     @Override

@@ -135,7 +135,7 @@ class FoundedOnceTest {
             cluster.startAll();
             await(
                     "a complaint or a leader",
-                    () -> cluster.reports(0, "new-cluster")
+                    () -> cluster.reports(0, "tailwatch found")
                             || cluster.findLeader(SHARD).isPresent());
             assertThat(cluster.findLeader(SHARD)).isEmpty();
 
@@ -246,7 +246,7 @@ class FoundedOnceTest {
         DurableFiles.deleteTree(cluster.disk(0));
         DurableFiles.deleteTree(cluster.disk(1));
         cluster.startAll();
-        await("both refusals", () -> cluster.reports(0, "new-cluster") && cluster.reports(1, "new-cluster"));
+        await("both refusals", () -> cluster.reports(0, "tailwatch found") && cluster.reports(1, "tailwatch found"));
     }
 
     private static Path order(TestCluster cluster, int server) {

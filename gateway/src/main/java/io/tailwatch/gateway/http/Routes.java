@@ -143,6 +143,7 @@ final class Routes {
         api.get("/v1/vehicles/:id/path", "coordinates")
                 .handler(access.withQueryTokenOr(Right.VEHICLES, json(audit.of(granted.ifListed(positions::path)))));
         api.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
+        api.post("/v1/founding").handler(access.with(Right.ADMIN, json(audit.of(operator::agreeToFound))));
         api.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));
         api.delete("/v1/members/:id").handler(access.with(Right.ADMIN, json(audit.of(operator::retireMember))));
         api.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));

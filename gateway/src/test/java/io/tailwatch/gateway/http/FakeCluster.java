@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http;
 
+import java.time.Instant;
 import io.tailwatch.gateway.http.request.Admin;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
@@ -255,6 +256,11 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     @Override
     public CompletableFuture<Long> answer(Switch.Claim claim) {
         return CompletableFuture.completedFuture(claim.confirms() == null ? 40 : claim.confirms());
+    }
+
+    @Override
+    public boolean agreeToFound(Instant at) {
+        return at.toEpochMilli() <= nowMillis();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.operator;
 
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.gateway.http.access.Access;
@@ -23,6 +24,7 @@ import java.util.function.BooleanSupplier;
 
 /** Health, status, metrics, the manual clock and the cluster's members. */
 public final class OperatorRoutes {
+    private static final int MAX_ORDER_BYTES = 1024;
     private static final int MAX_MEMBER_BYTES = 4096;
     private static final int MAX_HOST_LENGTH = 253;
     private static final int MAX_ZONES_BYTES = 128 << 10;
@@ -79,6 +81,21 @@ public final class OperatorRoutes {
         Refusal.requireMajority(parts.liveness());
         new Ownership(parts).require();
         return parts.book().close(tick).thenApply(_ -> Map.of("tick", tick));
+    }
+
+    public CompletableFuture<?> agreeToFound(RoutingContext request) {
+        return bodies.read(request, MAX_ORDER_BYTES, (json, _) -> {
+            JsonNode order = QueryJson.tree(json);
+            // A standby has the same tokens.
+            if (!order.path("cluster").asText().equals(parts.config().clusterId())) {
+                throw new Refusal(400, "cluster must be this cluster's id, " + parts.config().clusterId());
+            }
+            Instant at = Instant.ofEpochMilli(Numbers.whole("at_ms", Numbers.text(order.path("at_ms")), 0, Long.MAX_VALUE));
+            if (!parts.admin().agreeToFound(at)) {
+                throw new Refusal(503, "it is not " + at + " yet on this server");
+            }
+            return CompletableFuture.completedFuture(Map.of("server", parts.self().id()));
+        });
     }
 
     public CompletableFuture<?> addMember(RoutingContext request) {

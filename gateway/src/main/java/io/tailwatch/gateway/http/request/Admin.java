@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.request;
 
+import java.time.Instant;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.transport.Member;
 import java.util.Map;
@@ -10,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
  * QueryBook.ChangeException} is answered with the matching HTTP status.
  */
 public interface Admin {
+    /** Makes this server agree to found the cluster, if it was running at that time. False if the time is yet to come. */
+    boolean agreeToFound(Instant at);
+
     CompletableFuture<Void> addMember(Member member);
 
     CompletableFuture<Void> retireMember(int id);

@@ -1,0 +1,23 @@
+package io.tailwatch.cli;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+
+/** Takes an option that is not given from its environment variable. An empty one counts as absent. */
+final class Environment implements IDefaultValueProvider {
+    static final String HELP = "An option that is not given is read from TAILWATCH_ and its name in capitals.";
+
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+        // An image may well set TAILWATCH_VERSION for its own use.
+        if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+            return null;
+        }
+        String name = option.longestName().substring("--".length()).replace('-', '_');
+        String value = System.getenv("TAILWATCH_" + name.toUpperCase(Locale.ROOT));
+        return value == null || value.isEmpty() ? null : value;
+    }
+}

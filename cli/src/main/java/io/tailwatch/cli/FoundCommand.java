@@ -1,0 +1,76 @@
+package io.tailwatch.cli;
+
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.tools.Founders;
+import java.io.Console;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "found",
+        description = {
+            "Orders the servers of init to found their cluster, and waits until they have.",
+            "It leaves a cluster that has been founded alone, and exits with 0.",
+            Environment.HELP
+        },
+        defaultValueProvider = Environment.class,
+        footer = {"  tailwatch found --cluster marrow", "  tailwatch found --cluster marrow --at 2027-01-15T08:00Z"})
+final class FoundCommand implements Callable<Integer> {
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIR",
+            required = true,
+            description = "A folder with the cluster's config.json, ca.pem and tokens.json.")
+    private Path cluster;
+
+    @Option(
+            names = "--at",
+            paramLabel = "TIME",
+            description = "When to found it, in ISO 8601 with a zone. A server that started later refuses, so a job with a"
+                    + " fixed time never founds it twice. Without this, the command asks at the terminal.")
+    private @Nullable String at;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Instant named = at == null ? null : parse(at);
+        ClusterFolder folder = new ClusterFolder(cluster);
+        try (var founders = new Founders(folder, Credentials.clientOptions(folder))) {
+            Founders.State state = founders.await();
+            if (state.history() != null) {
+                System.out.printf("The cluster was founded before, with history %s.%n", state.history());
+            } else {
+                String history = founders.order(named == null ? confirmed(state.now()) : named);
+                System.out.printf("Founded the cluster, with history %s.%n", history);
+            }
+        }
+        return 0;
+    }
+
+    private static Instant parse(String time) {
+        try {
+            return OffsetDateTime.parse(time).toInstant();
+        } catch (DateTimeParseException e) {
+            throw new BadInputException("--at must be like 2027-01-15T08:00Z, not " + BadInputException.quote(time), e);
+        }
+    }
+
+    /** Only a person may mean the present, since a job would mean it again after the disks were lost. */
+    private static Instant confirmed(Instant now) {
+        Console terminal = System.console();
+        String question = "Every server has an empty disk. Is this a new cluster, with no data elsewhere? Type yes: ";
+        if (terminal == null || !"yes".equals(terminal.readLine(question))) {
+            throw new BadInputException("nothing was founded. If the cluster is new, add --at "
+                    + now.plusSeconds(1).truncatedTo(ChronoUnit.SECONDS));
+        }
+        return now;
+    }
+}
