@@ -35,8 +35,9 @@ final class FoundCommand implements Callable<Integer> {
     @Option(
             names = "--at",
             paramLabel = "TIME",
-            description = "When to found it, in ISO 8601 with a zone. A server that started later refuses, so a job with a"
-                    + " fixed time never founds it twice. Without this, the command asks at the terminal.")
+            description =
+                    "When to found it, in ISO 8601 with a zone. A server that started later refuses, so a job with a"
+                            + " fixed time never founds it twice. Without this, the command asks at the terminal.")
     private @Nullable String at;
 
     @Override

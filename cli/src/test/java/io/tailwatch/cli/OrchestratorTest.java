@@ -40,7 +40,8 @@ class OrchestratorTest {
 
     private Process start(String command, Map<String, String> variables) throws IOException {
         ProcessBuilder process = Run.prepare(folder, command, "-Xmx512m", "-XX:TieredStopAtLevel=1");
-        variables.forEach((name, value) -> process.environment().put("TAILWATCH_" + name, value.replace("@", folder.toString())));
+        variables.forEach(
+                (name, value) -> process.environment().put("TAILWATCH_" + name, value.replace("@", folder.toString())));
         running.add(process.start());
         return running.getLast();
     }
@@ -50,7 +51,19 @@ class OrchestratorTest {
         for (int id = 0; id < SERVERS; id++) {
             start(
                     id == 0 ? "server" : "server --id " + id,
-                    Map.of("CONFIG", "@/secrets/config.json", "ID", "0", "GRAPH", "@/g", "DATA", "@/" + disks + id, "LISTEN", "", "VERSION", "0.5.0"));
+                    Map.of(
+                            "CONFIG",
+                            "@/secrets/config.json",
+                            "ID",
+                            "0",
+                            "GRAPH",
+                            "@/g",
+                            "DATA",
+                            "@/" + disks + id,
+                            "LISTEN",
+                            "",
+                            "VERSION",
+                            "0.5.0"));
         }
     }
 
@@ -58,19 +71,33 @@ class OrchestratorTest {
     void oneOrderFoundsOnce() throws Exception {
         int port = Ports.freeRun(2 * SERVERS, 0, 0);
         Run.succeeding(folder, "graph generate --intersections 100 --out @/g");
-        Run.succeeding(folder, "init --clock manual --shards 1 --out @/c --hosts 127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 2));
+        Run.succeeding(
+                folder,
+                "init --clock manual --shards 1 --out @/c --hosts 127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 2));
         ClusterFolder secrets = new ClusterFolder(Files.createDirectory(folder.resolve("secrets")));
-        for (String name : List.of("config.json", "ca.pem", "tokens.json", "server-0.pem", "server-0.key", "server-1.pem", "server-1.key")) {
-            Files.createSymbolicLink(secrets.path().resolve(name), folder.resolve("c").resolve(name));
+        for (String name : List.of(
+                "config.json",
+                "ca.pem",
+                "tokens.json",
+                "server-0.pem",
+                "server-0.key",
+                "server-1.pem",
+                "server-1.key")) {
+            Files.createSymbolicLink(
+                    secrets.path().resolve(name), folder.resolve("c").resolve(name));
         }
         try (var client = new TailwatchClient(Credentials.clientOptions(secrets));
-                var impatient = new TailwatchClient(Credentials.clientOptions(secrets).withGiveUpAfter(Duration.ofSeconds(3)))) {
+                var impatient = new TailwatchClient(
+                        Credentials.clientOptions(secrets).withGiveUpAfter(Duration.ofSeconds(3)))) {
             restartServersOn("first");
             assertThat(Run.of(folder, FOUND).err()).contains("nothing was founded", "add --at 2");
             // Such an order would also be for processes that are yet to start.
-            var early = Map.of("cluster", secrets.config().clusterId(), "at_ms", System.currentTimeMillis() + 3_600_000);
-            assertThatThrownBy(() -> impatient.request("POST", "/v1/founding", early)).hasMessageContaining("yet on this server");
-            assertThatThrownBy(() -> client.request("POST", "/v1/founding", Map.of("cluster", "another", "at_ms", System.currentTimeMillis())))
+            var early =
+                    Map.of("cluster", secrets.config().clusterId(), "at_ms", System.currentTimeMillis() + 3_600_000);
+            assertThatThrownBy(() -> impatient.request("POST", "/v1/founding", early))
+                    .hasMessageContaining("yet on this server");
+            assertThatThrownBy(() -> client.request(
+                            "POST", "/v1/founding", Map.of("cluster", "another", "at_ms", System.currentTimeMillis())))
                     .hasMessageContaining("this cluster's id");
 
             Instant at = Instant.now().plusSeconds(2);

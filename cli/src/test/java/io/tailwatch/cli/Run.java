@@ -39,8 +39,7 @@ record Run(int exitCode, String out, String err) {
                         Stream.of(jvmOptions),
                         Stream.of(Main.class.getName()))
                 .flatMap(part -> part);
-        return new ProcessBuilder(Stream.concat(jvm, words(folder, command)).toList())
-                .redirectErrorStream(true);
+        return new ProcessBuilder(Stream.concat(jvm, words(folder, command)).toList()).redirectErrorStream(true);
     }
 
     private static Stream<String> words(Path folder, String command) {

@@ -32,6 +32,9 @@ final class OutageBenchmark {
     private static final int WATCHED_TICKS = 20;
     private static final Schedule SCHEDULE = new Schedule(false, 1000, 2000);
 
+    private static final List<String> JVM_OPTIONS =
+            List.of("-Xmx1g", "-XX:+UseParallelGC", "-Dorg.slf4j.simpleLogger.defaultLogLevel=info");
+
     private enum Outage {
         SINK_PAUSED,
         WORKER_FROZEN,
@@ -51,7 +54,7 @@ final class OutageBenchmark {
         Fleet fleet = new Fleet(folder, DEVICES);
         var settings = new ClusterSettings(
                 3, null, null, null, null, SCHEDULE.tickMillis(), SCHEDULE.closeDelayMillis(), null, null);
-        try (Kafka kafka = new Kafka(folder, List.of("-Xmx1g", "-XX:+UseParallelGC"));
+        try (Kafka kafka = new Kafka(folder, JVM_OPTIONS);
                 LocalCluster cluster = LocalCluster.start(fleet.graph, folder.resolve("cluster"), settings, 0);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             kafka.createTopic("positions", 4);

@@ -1,14 +1,15 @@
 package io.tailwatch.kafka;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Outcome;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -33,6 +34,7 @@ final class Backlog implements AutoCloseable {
     private final Tally tally;
     private final Field time;
     private final Map<TopicPartition, Long> askedNanos = new HashMap<>();
+    private final Map<TopicPartition, Chase> chases = new HashMap<>();
 
     Backlog(Settings settings, SinkTaskContext context, Tally tally) {
         admin = Admin.create(settings.kafka());
@@ -46,7 +48,7 @@ final class Backlog implements AutoCloseable {
     }
 
     /** Given the records just read, skips ahead in each partition whose last is from before that time. */
-    void skipTo(long millis, Collection<SinkRecord> records) throws InterruptedException {
+    void skipTo(long millis, Duration tick, Collection<SinkRecord> records) throws InterruptedException {
         if (records.stream().noneMatch(record -> isBefore(millis, record))) {
             return;
         }
@@ -54,22 +56,34 @@ final class Backlog implements AutoCloseable {
         records.forEach(record -> last.put(partitionOf(record), record));
         long now = System.nanoTime();
         last.entrySet()
-                .removeIf(entry -> !isBefore(millis, entry.getValue())
-                        || statesATimeFrom(millis, entry.getValue())
+                .removeIf(entry -> !isBefore(millis - leadOf(entry.getValue()), entry.getValue())
                         || now - askedNanos.getOrDefault(entry.getKey(), now - PERIOD.toNanos()) < PERIOD.toNanos());
         if (last.isEmpty()) {
             return;
         }
         try {
             // The ends first: a record that comes between the two questions must not be skipped.
-            Map<TopicPartition, Long> ends = offsets(last.keySet(), OffsetSpec.latest());
-            Map<TopicPartition, Long> firsts = offsets(last.keySet(), OffsetSpec.forTimestamp(millis));
+            Map<TopicPartition, Long> ends = offsets(last, record -> OffsetSpec.latest());
+            Map<TopicPartition, Long> firsts =
+                    offsets(last, record -> OffsetSpec.forTimestamp(millis - leadOf(record)));
             last.forEach((partition, record) -> {
-                long first = firsts.getOrDefault(partition, -1L);
-                skip(
-                        partition,
-                        record.originalKafkaOffset() + 1,
-                        first < 0 ? ends.getOrDefault(partition, -1L) : first);
+                long from = record.originalKafkaOffset() + 1;
+                long end = ends.getOrDefault(partition, -1L);
+                long found = firsts.getOrDefault(partition, -1L);
+                long first = found < 0 ? end : found;
+                if (first - from >= LEAST_SKIPPED) {
+                    boolean lost = chases.computeIfAbsent(partition, key -> new Chase())
+                            .isLostAt(
+                                    now,
+                                    tick,
+                                    tally.of("saved") + tally.of("carried"),
+                                    tally.of(Outcome.LATE.reason()));
+                    skip(
+                            partition,
+                            from,
+                            lost ? Math.max(first, end) : first,
+                            lost ? "as this task is too slow to catch up" : "which are too old to be saved");
+                }
             });
         } catch (ExecutionException | TimeoutException e) {
             LOG.warn("Cannot find the present in {}, so their backlog is read: {}", last.keySet(), e.toString());
@@ -82,27 +96,27 @@ final class Backlog implements AutoCloseable {
         return timestamp != null && timestamp < millis;
     }
 
-    /** Then its timestamp is from a producer whose clock is behind, and the records after it may be timely too. */
-    private boolean statesATimeFrom(long millis, SinkRecord record) {
+    /** How far its own time is ahead of Kafka's timestamp, as when its producer's clock is behind. */
+    private long leadOf(SinkRecord record) {
+        Long timestamp = record.timestamp();
         try {
-            return time.unixMillis(Field.Source.of(record)) >= millis;
+            return timestamp == null ? 0 : Math.max(0, time.unixMillis(Field.Source.of(record)) - timestamp);
         } catch (BadInputException e) {
-            return false;
+            return 0;
         }
     }
 
-    private void skip(TopicPartition partition, long from, long to) {
-        if (to - from >= LEAST_SKIPPED) {
-            LOG.warn("Skipping offsets {} to {} of {}, which are too old to be saved", from, to - 1, partition);
-            context.offset(partition, to);
-            tally.count("skipped", to - from);
-        }
+    private void skip(TopicPartition partition, long from, long to, String why) {
+        LOG.warn("Skipping offsets {} to {} of {}, {}", from, to - 1, partition, why);
+        context.offset(partition, to);
+        tally.count("skipped", to - from);
     }
 
-    private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which)
+    private Map<TopicPartition, Long> offsets(
+            Map<TopicPartition, SinkRecord> last, Function<SinkRecord, OffsetSpec> which)
             throws ExecutionException, InterruptedException, TimeoutException {
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        admin.listOffsets(partitions.stream().collect(Collectors.toMap(partition -> partition, partition -> which)))
+        admin.listOffsets(last.values().stream().collect(Collectors.toMap(Backlog::partitionOf, which)))
                 .all()
                 .get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                 .forEach((partition, found) -> offsets.put(partition, found.offset()));

@@ -77,7 +77,10 @@ final class PositionsIntake implements AutoCloseable {
                 send();
             }
             if (backlog != null) {
-                backlog.skipTo(oldestOfUse(reading.schedule(), now), records);
+                backlog.skipTo(
+                        oldestOfUse(reading.schedule(), now),
+                        Duration.ofMillis(reading.schedule().tickMillis()),
+                        records);
             }
         }
         setPaused(reading == null || shipments.size() >= MAX_UNSETTLED);
@@ -85,9 +88,9 @@ final class PositionsIntake implements AutoCloseable {
         broken = false;
     }
 
-    /** No record that was written before this can be saved, though its own time be two ticks ahead. */
+    /** No position from before this can be saved. */
     private long oldestOfUse(Schedule schedule, long now) {
-        return Math.min((schedule.lastClosedAt(now) - 1) * schedule.tickMillis(), now - carryMillis);
+        return Math.min((schedule.lastClosedAt(now) + 1) * schedule.tickMillis(), now - carryMillis);
     }
 
     private void read(SinkRecord record, ClusterTime.Reading reading, long now) {

@@ -55,6 +55,11 @@ public final class Tally implements AutoCloseable {
         byOutcome.computeIfAbsent(outcome, this::register).count.addAndGet(records);
     }
 
+    long of(String outcome) {
+        Records records = byOutcome.get(outcome);
+        return records == null ? 0 : records.getCount();
+    }
+
     /** Connect commits the record's offset only once its dead letter is written. */
     void refuse(SinkRecord record, String reason, String detail) {
         count(reason, 1);

@@ -47,7 +47,10 @@ public final class Founders implements AutoCloseable {
             List<JsonNode> statuses = statuses();
             Optional<String> history = historyOf(statuses);
             if (history.isPresent() || statuses.size() == servers.size()) {
-                long now = statuses.stream().mapToLong(status -> status.path("now_ms").asLong()).max().orElseThrow();
+                long now = statuses.stream()
+                        .mapToLong(status -> status.path("now_ms").asLong())
+                        .max()
+                        .orElseThrow();
                 return new State(history.orElse(null), Instant.ofEpochMilli(now));
             }
         }
@@ -73,7 +76,10 @@ public final class Founders implements AutoCloseable {
     }
 
     private static Optional<String> historyOf(List<JsonNode> statuses) {
-        return statuses.stream().filter(status -> status.hasNonNull("history")).map(status -> status.path("history").asText()).findFirst();
+        return statuses.stream()
+                .filter(status -> status.hasNonNull("history"))
+                .map(status -> status.path("history").asText())
+                .findFirst();
     }
 
     private List<JsonNode> statuses() throws InterruptedException {
@@ -81,7 +87,8 @@ public final class Founders implements AutoCloseable {
         for (JsonNode status : statuses) {
             String other = status.path("cluster_id").asText();
             if (!other.equals(clusterId)) {
-                throw new BadInputException("a server of cluster %s answers at an address of cluster %s".formatted(other, clusterId));
+                throw new BadInputException(
+                        "a server of cluster %s answers at an address of cluster %s".formatted(other, clusterId));
             }
         }
         return statuses;

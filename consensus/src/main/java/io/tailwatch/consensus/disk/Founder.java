@@ -1,12 +1,12 @@
 package io.tailwatch.consensus.disk;
 
 import io.tailwatch.model.BadInputException;
-import java.lang.management.ManagementFactory;
-import java.time.Instant;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +39,8 @@ public final class Founder {
      * @return false if its time is yet to come
      */
     public boolean takeOrder(Instant at) {
-        Instant started = Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
+        Instant started =
+                Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
         if (started.isAfter(at)) {
             throw new BadInputException(
                     ("this server started at %s, and the order is for those that were running at %s. If the cluster was founded"
@@ -63,12 +64,14 @@ public final class Founder {
             return Optional.empty();
         }
         if (record.saysFounded()) {
-            return Optional.of("a server that holds the cluster's data: this disk is empty, and " + record.folder()
-                    + " shows that the cluster was founded. If all its data is gone for good, `tailwatch found` begins again");
+            return Optional.of(
+                    "a server that holds the cluster's data: this disk is empty, and " + record.folder()
+                            + " shows that the cluster was founded. If all its data is gone for good, `tailwatch found` begins again");
         }
         return record.canBeKept()
                 ? Optional.empty()
-                : Optional.of("a server that holds the cluster's data, or an order: if the cluster is new, run `tailwatch found`");
+                : Optional.of(
+                        "a server that holds the cluster's data, or an order: if the cluster is new, run `tailwatch found`");
     }
 
     /** Comes before the first step of a founding. */

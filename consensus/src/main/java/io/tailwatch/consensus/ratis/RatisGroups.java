@@ -1,6 +1,5 @@
 package io.tailwatch.consensus.ratis;
 
-import java.time.Instant;
 import io.tailwatch.consensus.Advice;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HostedGroups;
@@ -31,6 +30,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

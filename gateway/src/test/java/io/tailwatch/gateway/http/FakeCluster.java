@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http;
 
-import java.time.Instant;
 import io.tailwatch.gateway.http.request.Admin;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
@@ -19,6 +18,7 @@ import io.tailwatch.region.results.TickResults;
 import io.tailwatch.roads.Point;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

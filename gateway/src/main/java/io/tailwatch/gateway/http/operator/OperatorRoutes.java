@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http.operator;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.gateway.http.access.Access;
@@ -17,6 +16,7 @@ import io.tailwatch.transport.Zones;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -88,13 +88,17 @@ public final class OperatorRoutes {
             JsonNode order = QueryJson.tree(json);
             // A standby has the same tokens.
             if (!order.path("cluster").asText().equals(parts.config().clusterId())) {
-                throw new Refusal(400, "cluster must be this cluster's id, " + parts.config().clusterId());
+                throw new Refusal(
+                        400,
+                        "cluster must be this cluster's id, " + parts.config().clusterId());
             }
-            Instant at = Instant.ofEpochMilli(Numbers.whole("at_ms", Numbers.text(order.path("at_ms")), 0, Long.MAX_VALUE));
+            Instant at =
+                    Instant.ofEpochMilli(Numbers.whole("at_ms", Numbers.text(order.path("at_ms")), 0, Long.MAX_VALUE));
             if (!parts.admin().agreeToFound(at)) {
                 throw new Refusal(503, "it is not " + at + " yet on this server");
             }
-            return CompletableFuture.completedFuture(Map.of("server", parts.self().id()));
+            return CompletableFuture.completedFuture(
+                    Map.of("server", parts.self().id()));
         });
     }
 

@@ -1,8 +1,8 @@
 package io.tailwatch.gateway.http.request;
 
-import java.time.Instant;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.transport.Member;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
