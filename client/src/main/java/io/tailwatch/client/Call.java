@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
  */
 record Call(String method, String path, String contentType, byte[] body, long tick) {
     static final String JSON = "application/json";
+    static final Call STATUS = of("GET", "/v1/status");
 
     static Call of(String method, String path) {
         return new Call(method, path, JSON, new byte[0], OwnedTicks.PRESENT);

@@ -6,7 +6,6 @@ import java.time.Duration;
 
 /** Finds a cluster's newest fixed tick. A server that is cut off or catching up gives an old tick in its status. */
 final class FixedTick {
-    private static final Call STATUS = Call.of("GET", "/v1/status");
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
     private FixedTick() {}
@@ -15,13 +14,13 @@ final class FixedTick {
     static long of(Router cluster) throws InterruptedException {
         Backoff backoff = cluster.newBackoff();
         do {
-            JsonNode status = Json.read(cluster.lastReply(STATUS, backoff).bodyOfRead(), JsonNode.class);
+            JsonNode status = Json.read(cluster.lastReply(Call.STATUS, backoff).bodyOfRead(), JsonNode.class);
             if (status.path("clock").asText().equals("manual")) {
                 Reply ready = cluster.lastReply(Call.of("GET", "/readyz"), backoff);
                 Reply reply = ready.isSuccess()
                         ? cluster.http.send(
                                 ready.server(),
-                                STATUS,
+                                Call.STATUS,
                                 backoff.atMost(STATUS_TIMEOUT).left())
                         : ready;
                 if (!reply.isWorthRepeating()) {

@@ -1,6 +1,6 @@
 package io.tailwatch.client;
 
-import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -65,9 +65,9 @@ final class Http implements AutoCloseable {
         try {
             HttpResponse<byte[]> response = client.send(request, head -> new TimedBody(time.left()));
             String notOwner =
-                    response.headers().firstValue(Reply.NOT_OWNER_HEADER).orElse("");
+                    response.headers().firstValue(ApiNames.NOT_OWNER_HEADER).orElse("");
             String tenure =
-                    response.headers().firstValue(LogDescription.TENURE_HEADER).orElse("");
+                    response.headers().firstValue(ApiNames.TENURE_HEADER).orElse("");
             return Reply.of(server, response.statusCode(), response.body(), notOwner, tenure);
         } catch (IOException e) {
             return Reply.failed(server, e);

@@ -3,6 +3,7 @@ package io.tailwatch.client;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.EOFException;
@@ -66,7 +67,7 @@ public final class PositionExport implements AutoCloseable {
                 router.learnOfOwner(endpoint, nextTick, reply);
                 if (open.status() == 200) {
                     PositionBatch whole = readTick(open.body());
-                    source = open.text("Tailwatch-Cluster") + " " + open.text("Tailwatch-History");
+                    source = open.text(ApiNames.CLUSTER_HEADER) + " " + open.text(ApiNames.HISTORY_HEADER);
                     return Optional.of(whole);
                 }
             } catch (SocketTimeoutException silence) {

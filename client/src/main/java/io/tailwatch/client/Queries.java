@@ -3,6 +3,7 @@ package io.tailwatch.client;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.WireQuery;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -29,7 +30,7 @@ final class Queries {
 
     List<StandingQuery> add(List<Query> queries) throws InterruptedException {
         Call call = Call.json(
-                "POST", "/v1/queries", queries.stream().map(StatedQuery::of).toList());
+                "POST", "/v1/queries", queries.stream().map(WireQuery::stated).toList());
         Life[] lives = Json.read(new QueryChange(router).make(call), Life[].class);
         return IntStream.range(0, queries.size())
                 .mapToObj(i -> new StandingQuery(

@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 
 /**
@@ -8,7 +9,6 @@ import io.tailwatch.model.wire.Json;
  * that comes after a later change.
  */
 final class QueryChange {
-    static final String UNCHANGED_SINCE = "unchanged_since";
 
     private record Version(long version) {}
 
@@ -72,6 +72,6 @@ final class QueryChange {
     }
 
     private Reply send(Call call) throws InterruptedException {
-        return router.lastReply(call.with(UNCHANGED_SINCE, version), backoff);
+        return router.lastReply(call.with(ApiNames.UNCHANGED_SINCE, version), backoff);
     }
 }

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param tenure the name of the cluster's tenure if it took over by force, else empty
  */
 record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String notOwner, String tenure) {
-    static final String NOT_OWNER_HEADER = "Tailwatch-Not-Owner";
 
     /** Stands for a server whose certificate is not trusted, which no retry there will mend. */
     private static final int UNTRUSTED = 495;

@@ -2,6 +2,7 @@ package io.tailwatch.client;
 
 import io.tailwatch.model.Query;
 import io.tailwatch.model.ShardTick;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.ShardTickCodec;
 import java.io.IOException;
@@ -88,10 +89,10 @@ public final class ShardStream implements AutoCloseable {
             if (connection.status() != 200) {
                 return Reply.of(server, connection.status(), connection.body().readAllBytes());
             }
-            if (!connection.text("Tailwatch-Cluster").equals(cluster.cluster())
-                    || !connection.text("Tailwatch-History").equals(cluster.history())
+            if (!connection.text(ApiNames.CLUSTER_HEADER).equals(cluster.cluster())
+                    || !connection.text(ApiNames.HISTORY_HEADER).equals(cluster.history())
                     || !connection
-                            .text(LogDescription.TENURE_HEADER)
+                            .text(ApiNames.TENURE_HEADER)
                             .equals(cluster.tenure().name())) {
                 return LogReader.ofAnotherCluster(server);
             }

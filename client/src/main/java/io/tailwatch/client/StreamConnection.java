@@ -1,6 +1,6 @@
 package io.tailwatch.client;
 
-import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.ApiNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -88,7 +88,7 @@ final class StreamConnection implements AutoCloseable {
     /** What the head comes to. The body of a 200 is left to be read. */
     Reply reply(URI server) throws IOException {
         byte[] refusal = status == HttpURLConnection.HTTP_OK ? new byte[0] : body().readAllBytes();
-        return Reply.of(server, status, refusal, text(Reply.NOT_OWNER_HEADER), text(LogDescription.TENURE_HEADER));
+        return Reply.of(server, status, refusal, text(ApiNames.NOT_OWNER_HEADER), text(ApiNames.TENURE_HEADER));
     }
 
     InputStream body() throws IOException {

@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.wire.ApiNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -278,7 +279,7 @@ public final class Subscription implements AutoCloseable {
         Reply reply = connection.reply(leg.endpoint.url);
         router.learnOfOwner(leg.endpoint, leg.request.firstTick(), reply);
         if (query != null && leg.request.addedVersion() == null && (reply.isSuccess() || status == 404)) {
-            Long version = connection.number("Tailwatch-Added-Version");
+            Long version = connection.number(ApiNames.ADDED_VERSION_HEADER);
             if (status == 200) {
                 query.identify(version);
             }
@@ -286,7 +287,7 @@ public final class Subscription implements AutoCloseable {
                 return Reply.comeAgain(leg.endpoint.url, "the query was identified after this request");
             }
         }
-        Long firstTick = connection.number("Tailwatch-First-Tick");
+        Long firstTick = connection.number(ApiNames.FIRST_TICK_HEADER);
         if (status == 200 && firstTick != null && !beginsAt(firstTick)) {
             return Reply.comeAgain(leg.endpoint.url, "the first tick was settled after this request");
         }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -160,7 +161,7 @@ public final class TailwatchClient implements AutoCloseable {
         if (method.equals("GET")) {
             return read(call);
         }
-        if (!CHANGES_QUERIES.matcher(path).matches() || path.contains(QueryChange.UNCHANGED_SINCE)) {
+        if (!CHANGES_QUERIES.matcher(path).matches() || path.contains(ApiNames.UNCHANGED_SINCE)) {
             return Json.read(router.settle(call), JsonNode.class);
         }
         QueryChange change = new QueryChange(router);
@@ -193,7 +194,7 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** The cluster as any server sees it. */
     public JsonNode status() throws InterruptedException {
-        return read(Call.of("GET", "/v1/status"));
+        return read(Call.STATUS);
     }
 
     /** The newest tick whose queries are fixed. Unlike a {@link #status()}, it is not that of a server that is behind. */
@@ -203,7 +204,7 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** The cluster as this server sees it, with its own costs. Asks once. */
     public JsonNode status(URI server) throws InterruptedException {
-        Reply reply = router.http.send(server, Call.of("GET", "/v1/status"), STATUS_TIMEOUT);
+        Reply reply = router.http.send(server, Call.STATUS, STATUS_TIMEOUT);
         return Json.read(reply.bodyOfRead(), JsonNode.class);
     }
 

@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * results would lack. A server's status tells which of two owners is the later. Thread-safe.
  */
 final class Takeovers {
-    private static final Call STATUS = Call.of("GET", "/v1/status");
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final long NONE = -1;
@@ -46,7 +45,7 @@ final class Takeovers {
     }
 
     private void ask(Endpoint endpoint) throws InterruptedException {
-        while (!settles(endpoint, router.http.send(endpoint.url, STATUS, TIMEOUT))) {
+        while (!settles(endpoint, router.http.send(endpoint.url, Call.STATUS, TIMEOUT))) {
             Thread.sleep(PAUSE.toMillis());
         }
     }

@@ -1,6 +1,5 @@
 package io.tailwatch.client;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Query;
@@ -9,6 +8,7 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -147,9 +146,7 @@ final class FakeCluster implements AutoCloseable {
     }
 
     private static Answer shown(StandingQuery life) {
-        var stated = Json.MAPPER.convertValue(StatedQuery.of(life.query()), ObjectNode.class);
-        stated.put("first_tick", life.firstTick()).put("added_version", life.addedVersion());
-        return new Answer(200, life.lastTick() == Query.FOREVER ? stated : stated.put("last_tick", life.lastTick()));
+        return new Answer(200, WireQuery.shown(life));
     }
 
     private synchronized Answer change(HttpExchange exchange, byte[] body) {
@@ -157,15 +154,7 @@ final class FakeCluster implements AutoCloseable {
         long since = parameter(exchange, "unchanged_since", version);
         long after = tick;
         if (exchange.getRequestMethod().equals("POST")) {
-            StatedQuery stated = Json.read(body, StatedQuery[].class)[0];
-            Query query = new Query(
-                    stated.query(),
-                    stated.rider(),
-                    stated.k(),
-                    stated.feed(),
-                    stated.exclude(),
-                    Objects.requireNonNullElse(stated.fromTick(), Query.AT_ONCE),
-                    Objects.requireNonNullElse(stated.untilTick(), Query.FOREVER));
+            Query query = Json.read(body, WireQuery[].class)[0].toQuery();
             Optional<StandingQuery> same =
                     newest(life -> life.query().equals(query) && life.lastTick() == query.untilTick());
             if (same.isPresent()) {

@@ -1,12 +1,13 @@
 package io.tailwatch.control;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.wire.LargeIds;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.transport.ClusterConfig;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,47 +76,15 @@ public final class QueryFile {
     /** Any line but the header. What a line of another kind would have is null. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Line(
-            @Nullable Long query,
-            @Nullable String queryText,
-            @Nullable Long rider,
-            @Nullable String riderText,
-            @Nullable Integer k,
-            @Nullable String measure,
-            @Nullable String feed,
-            @Nullable List<Long> exclude,
-            @Nullable List<String> excludeText,
-            @Nullable Long fromTick,
-            @Nullable Long untilTick,
-            @Nullable Long firstTick,
-            @Nullable Long lastTick,
-            @Nullable Long addedVersion,
+            @JsonUnwrapped WireQuery life,
             @Nullable Boolean deleted,
             @Nullable Long changed,
             @Nullable Long version,
             @Nullable Long tick,
             @Nullable Long end) {
         static Line of(Life life) {
-            Query query = life.query();
-            return new Line(
-                    query.id(),
-                    LargeIds.text(query.id()),
-                    query.rider(),
-                    LargeIds.text(query.rider()),
-                    query.k(),
-                    query.measure().stated(),
-                    query.feed(),
-                    query.exclude(),
-                    LargeIds.texts(query.exclude()),
-                    query.fromTick() == Query.AT_ONCE ? null : query.fromTick(),
-                    query.untilTick() == Query.FOREVER ? null : query.untilTick(),
-                    life.firstTick(),
-                    life.lastTick() == Query.FOREVER ? null : life.lastTick(),
-                    life.addedVersion(),
-                    life.deleted(),
-                    null,
-                    null,
-                    null,
-                    null);
+            var standing = new StandingQuery(life.query(), life.firstTick(), life.lastTick(), life.addedVersion());
+            return new Line(WireQuery.shown(standing), life.deleted(), null, null, null, null);
         }
     }
 

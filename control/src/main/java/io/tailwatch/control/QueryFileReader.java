@@ -12,6 +12,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.WireQuery;
 import java.io.CharConversionException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -74,14 +75,14 @@ public final class QueryFileReader implements Closeable {
     /** All lives of the next id, oldest first. Empty after the last id. */
     public List<Life> nextLives() throws IOException {
         List<Life> lives = new ArrayList<>(1);
-        Long id = next.query();
+        Long id = next.life().query();
         if (id == null) {
             return lives;
         }
         require(id > lastId, "ids must be 0 or more, and in rising order");
         require(++ids <= QueryTable.MAX_IDS, "no cluster holds over " + QueryTable.MAX_IDS + " query ids");
         lastId = id;
-        for (long taken = -1; id.equals(next.query()); advance()) {
+        for (long taken = -1; id.equals(next.life().query()); advance()) {
             Life life = lifeOf(id, next);
             if (life.firstTick() <= life.lastTick()) {
                 require(life.firstTick() > taken, "two queries with one id cover the same tick");
@@ -103,7 +104,7 @@ public final class QueryFileReader implements Closeable {
                 within("version", next.version(), 0, header.version()),
                 within("tick", next.tick(), -1, Query.FOREVER));
         advance();
-        require(next.query() == null, "a query follows the changes");
+        require(next.life().query() == null, "a query follows the changes");
         return Optional.of(change);
     }
 
@@ -152,27 +153,28 @@ public final class QueryFileReader implements Closeable {
     }
 
     private Life lifeOf(long id, Line line) {
-        String feed = Objects.requireNonNullElse(line.feed(), "");
+        WireQuery life = line.life();
+        String feed = Objects.requireNonNullElse(life.feed(), "");
         require(
                 !feed.isEmpty() && feed.getBytes(StandardCharsets.UTF_8).length <= Query.MAX_FEED_BYTES,
                 "feed is missing or too long");
-        List<Long> exclude = Objects.requireNonNullElse(line.exclude(), List.of());
+        List<Long> exclude = Objects.requireNonNullElse(life.exclude(), List.of());
         require(exclude.size() <= Query.MAX_EXCLUDED, "exclude is too long");
         exclude.forEach(vehicle -> within("exclude", vehicle, 0, Long.MAX_VALUE));
         var query = new Query(
                 id,
-                within("rider", line.rider(), 0, Long.MAX_VALUE),
-                (int) within("k", line.k(), 1, Query.MAX_K),
+                within("rider", life.rider(), 0, Long.MAX_VALUE),
+                (int) within("k", life.k(), 1, Query.MAX_K),
                 feed,
                 exclude,
-                tickOr("from_tick", line.fromTick(), Query.AT_ONCE),
-                tickOr("until_tick", line.untilTick(), Query.FOREVER),
-                Measure.named(line.measure()).orElseThrow(() -> damaged("measure must be " + Measure.CHOICES)));
+                tickOr("from_tick", life.fromTick(), Query.AT_ONCE),
+                tickOr("until_tick", life.untilTick(), Query.FOREVER),
+                Measure.named(life.measure()).orElseThrow(() -> damaged("measure must be " + Measure.CHOICES)));
         return new Life(
                 query,
-                within("added_version", line.addedVersion(), 0, header.version()),
-                within("first_tick", line.firstTick(), 0, Query.FOREVER),
-                tickOr("last_tick", line.lastTick(), Query.FOREVER),
+                within("added_version", life.addedVersion(), 0, header.version()),
+                within("first_tick", life.firstTick(), 0, Query.FOREVER),
+                tickOr("last_tick", life.lastTick(), Query.FOREVER),
                 Objects.requireNonNullElse(line.deleted(), false));
     }
 

@@ -4,8 +4,8 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryFile.Life;
 import io.tailwatch.log.lease.Tenure;
-import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
@@ -102,7 +102,7 @@ public final class Restorer {
         long firstTick = schedule.manual() ? backup.fixedThrough() + 1 : schedule.tickAt(nowMillis);
         long knownFrom = schedule.manual()
                 ? firstTick
-                : Math.max(firstTick, schedule.tickAt(stoppedMillis) + TickClock.MAX_TICKS_AHEAD + 1);
+                : Math.max(firstTick, schedule.tickAt(stoppedMillis) + Schedule.MAX_TICKS_AHEAD + 1);
         // The backup's age, if the clocks are right. Whatever they are, a later restore of the same backup gets more.
         long age = Math.floorMod(
                 nowMillis * Command.Leap.VERSIONS_PER_MILLISECOND + backup.lead() - backup.version(), MARGIN);

@@ -1,4 +1,4 @@
-/** The search for the paths that keep closest to a rider's trail. docs/matching.md has the argument. */
+/** The search for the paths that keep closest to a rider's trail. */
 @NullMarked
 package io.tailwatch.engine.trail;
 

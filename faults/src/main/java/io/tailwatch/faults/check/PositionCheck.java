@@ -62,8 +62,6 @@ final class PositionCheck {
         }
     }
 
-    private static final int MAX_TICKS_AHEAD = 2;
-
     private final Evidence evidence;
     private final RoadGraph graph;
     private final Findings findings;
@@ -137,11 +135,11 @@ final class PositionCheck {
         long latest = schedule.tickAt(exchange.repliedMs() + Findings.SLACK_MS);
         return switch (outcome) {
             case INVALID -> !valid;
-            case EARLY -> valid && tick > earliest + MAX_TICKS_AHEAD;
+            case EARLY -> valid && tick > earliest + Schedule.MAX_TICKS_AHEAD;
             case EXPIRED ->
                 (valid && latest - tick > 2L * evidence.setup().window()) || cannotTell(tick, valid, exchange);
             case LATE -> valid && exchange.repliedMs() + Findings.SLACK_MS >= schedule.closeMillis(tick);
-            case ACCEPTED, CONFLICT, UNKNOWN, UNAVAILABLE -> valid && tick <= latest + MAX_TICKS_AHEAD;
+            case ACCEPTED, CONFLICT, UNKNOWN, UNAVAILABLE -> valid && tick <= latest + Schedule.MAX_TICKS_AHEAD;
         };
     }
 
@@ -230,7 +228,7 @@ final class PositionCheck {
                         .anyMatch(wait -> wait.shards().contains(ShardHash.shardOf(vehicle, wait.ofShards()))
                                 && unknown.repliedMs() + Findings.SLACK_MS >= wait.fromMs()
                                 && expired.repliedMs() > wait.fromMs()
-                                && tick <= schedule.tickAt(wait.toMs()) + MAX_TICKS_AHEAD);
+                                && tick <= schedule.tickAt(wait.toMs()) + Schedule.MAX_TICKS_AHEAD);
     }
 
     private void checkAccepted(long tick, Position position, Story story) {

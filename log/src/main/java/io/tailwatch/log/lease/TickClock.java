@@ -13,8 +13,6 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class TickClock {
     public static final long NEVER = Long.MAX_VALUE;
 
-    public static final int MAX_TICKS_AHEAD = 2;
-
     private final Schedule schedule;
     private final Liveness liveness;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -110,7 +108,7 @@ public final class TickClock {
     /** Whether the tick is further ahead than the wall clock would allow, whose current tick is up to two after the closed one. */
     public boolean isFarAhead(long tick) {
         long closed = closedByClient.get();
-        return manual() && tick - MAX_TICKS_AHEAD - 2 > (closed < 0 ? firstNamed - 1 : closed);
+        return manual() && tick - Schedule.MAX_TICKS_AHEAD - 2 > (closed < 0 ? firstNamed - 1 : closed);
     }
 
     /** Until the manual clock's first close, any number of ticks before its current one are open too. */
@@ -119,6 +117,6 @@ public final class TickClock {
     }
 
     public boolean isEarly(long tick) {
-        return !manual() && tick > schedule.tickAt(liveness.nowMillis()) + MAX_TICKS_AHEAD;
+        return !manual() && tick > schedule.tickAt(liveness.nowMillis()) + Schedule.MAX_TICKS_AHEAD;
     }
 }

@@ -8,6 +8,7 @@ import io.tailwatch.log.shards.ByGroup;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Rounds;
 import io.tailwatch.log.shards.Shards;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.runtime.Futures;
@@ -66,7 +67,7 @@ public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int win
         long first = Math.max(0, clock.closed() - window + 1);
         long last = clock.manual()
                 ? first
-                : clock.schedule().tickAt(parts.liveness().nowMillis()) + TickClock.MAX_TICKS_AHEAD;
+                : clock.schedule().tickAt(parts.liveness().nowMillis()) + Schedule.MAX_TICKS_AHEAD;
         // Past the lease, a generation that this view does not show may have taken positions.
         if (!clock.manual() && !clock.lease().lets(shards.groupAt(shard, last), last)) {
             return CompletableFuture.failedFuture(new NotSentException("the vehicle's shard has no lease"));

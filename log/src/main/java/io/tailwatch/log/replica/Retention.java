@@ -12,9 +12,6 @@ public final class Retention {
     /** The promised minute after an outage, and some to spare. */
     static final long OUTCOME_MILLIS = 65_000;
 
-    /** A shorter window keeps its ticks as long as this one, so that an archive may be away for 200 ticks. */
-    private static final int LEAST_WINDOW = 60;
-
     private final Schedule schedule;
     private final int window;
     private final int sealsRemembered;
@@ -55,7 +52,7 @@ public final class Retention {
      */
     private static int ticksOfWindows(Schedule schedule, int window) {
         int forTrails = 3 * window - (schedule.manual() ? 0 : Schedule.RECOMPUTABLE_TICKS);
-        return Math.max(forTrails, 2 * Math.max(window, LEAST_WINDOW));
+        return Math.max(forTrails, 2 * Math.max(window, Schedule.LEAST_WINDOW));
     }
 
     long keepFrom() {

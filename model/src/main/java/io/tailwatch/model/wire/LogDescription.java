@@ -31,9 +31,6 @@ public record LogDescription(
         Tenure tenure,
         List<URI> servers,
         List<@Nullable URI> leaders) {
-    /** The header in which a shard's stream gives {@link Tenure#name}. */
-    public static final String TENURE_HEADER = "Tailwatch-Tenure";
-
     /**
      * Which ticks are the cluster's own.
      *

@@ -17,6 +17,7 @@ import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.transport.ClusterConfig;
@@ -87,7 +88,7 @@ public record SimulatedGateway(
     public CompletableFuture<?> delete(long id, OptionalLong unchangedSince) {
         return ownership()
                 .change(() -> change(unchangedSince, since -> book.end(id, OptionalLong.empty(), since)))
-                .thenApply(QueryJson.Shown::of);
+                .thenApply(WireQuery::shown);
     }
 
     public CompletableFuture<Void> close(long tick) {

@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -28,7 +29,7 @@ record Frame(byte kind, long tick, byte[] contents) {
     private static final int ENVELOPE_BYTES = 2 * Integer.BYTES;
     private static final int HEAD_BYTES = 1 + Long.BYTES;
 
-    static Frame ofQueries(long tick, Collection<ListedQuery> queries) {
+    static Frame ofQueries(long tick, Collection<WireQuery> queries) {
         return new Frame(QUERIES, tick, Deflation.ofText(Json.write(queries)));
     }
 
@@ -36,8 +37,8 @@ record Frame(byte kind, long tick, byte[] contents) {
         return kind != QUERIES;
     }
 
-    List<ListedQuery> queries() throws IOException {
-        return List.of(Json.read(Deflation.undo(contents), ListedQuery[].class));
+    List<WireQuery> queries() throws IOException {
+        return List.of(Json.read(Deflation.undo(contents), WireQuery[].class));
     }
 
     /** Gives the bytes written. */

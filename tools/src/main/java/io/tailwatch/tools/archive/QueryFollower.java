@@ -5,6 +5,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,8 +23,7 @@ final class QueryFollower {
 
     private record Source(String clusterId, String history) {}
 
-    private record Page(
-            List<ListedQuery> queries, @Nullable Long nextAfter, long fixedThrough, long forgottenThrough) {}
+    private record Page(List<WireQuery> queries, @Nullable Long nextAfter, long fixedThrough, long forgottenThrough) {}
 
     private final ArchiveFolder folder;
     private final Contact contact;

@@ -1,12 +1,14 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * What a folder says of one id in some ticks. Each file speaks for its own ticks only, so a query whose end was missed, or
@@ -30,8 +32,8 @@ record QueryRecord(TickRanges covered, List<Listing> listings) {
                 long[] through = {-1};
                 Series.read(file.getValue(), Long.MAX_VALUE, frame -> {
                     through[0] = frame.tick();
-                    for (ListedQuery listed : frame.hasPositions() ? List.<ListedQuery>of() : frame.queries()) {
-                        if (listed.query() == id) {
+                    for (WireQuery listed : frame.hasPositions() ? List.<WireQuery>of() : frame.queries()) {
+                        if (Objects.equals(listed.query(), id)) {
                             byFirstTick.put(listed.standing().firstTick(), listed.standing());
                         }
                     }

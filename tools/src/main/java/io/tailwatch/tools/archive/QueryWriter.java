@@ -1,5 +1,7 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,17 +13,18 @@ final class QueryWriter {
     private record Key(long query, long firstTick) {}
 
     final SeriesWriter files;
-    private final Map<Key, ListedQuery> queries = new LinkedHashMap<>();
-    private final List<ListedQuery> unwritten = new ArrayList<>();
+    private final Map<Key, WireQuery> queries = new LinkedHashMap<>();
+    private final List<WireQuery> unwritten = new ArrayList<>();
 
     QueryWriter(ArchiveFolder folder) {
         files = new SeriesWriter(folder, Series.QUERIES);
     }
 
-    void note(List<ListedQuery> changed) {
-        for (ListedQuery query : changed) {
-            if (!query.equals(
-                    queries.put(new Key(query.query(), query.standing().firstTick()), query))) {
+    void note(List<WireQuery> changed) {
+        for (WireQuery shown : changed) {
+            StandingQuery standing = shown.standing();
+            WireQuery query = WireQuery.archived(standing);
+            if (!query.equals(queries.put(new Key(standing.query().id(), standing.firstTick()), query))) {
                 unwritten.add(query);
             }
         }

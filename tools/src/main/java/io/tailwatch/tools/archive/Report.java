@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.model.Schedule;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -10,9 +11,7 @@ final class Report {
     private static final int TICKS_BETWEEN_REPORTS = 60;
     private static final int MOST_CAUSES = 10;
 
-    /** The log keeps two windows of at least this many ticks, and over {@link #SPARE_TICKS} more. */
-    private static final int LEAST_WINDOW = 60;
-
+    /** The log keeps over this many ticks beyond its two windows. */
     private static final int SPARE_TICKS = 80;
 
     private final Consumer<String> out;
@@ -43,7 +42,7 @@ final class Report {
         newestTick = Math.max(newestTick, tick);
         if (!hasBegun || !causesOfWaiting.isEmpty()) {
             say("Archiving from tick %d. If stopped, it loses nothing for %d ticks"
-                    .formatted(tick, 2 * Math.max(window, LEAST_WINDOW) + SPARE_TICKS));
+                    .formatted(tick, 2 * Math.max(window, Schedule.LEAST_WINDOW) + SPARE_TICKS));
             hasBegun = true;
             causesOfWaiting.clear();
             reportedTick = tick;

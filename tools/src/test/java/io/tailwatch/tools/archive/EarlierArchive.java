@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -26,7 +27,7 @@ final class EarlierArchive {
         return new ArchiveFolder(path);
     }
 
-    static void write(ArchiveFolder folder, long from, long until, ListedQuery... queries) throws IOException {
+    static void write(ArchiveFolder folder, long from, long until, WireQuery... queries) throws IOException {
         for (long first = from; first <= until; first += Series.TICKS_A_FILE) {
             try (FileChannel file = FileChannel.open(
                     folder.file(Series.WHOLE_TICKS, first), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {

@@ -11,6 +11,7 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.simulator.oracle.Oracle;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -50,7 +51,7 @@ class IncidentTest {
         archive = EarlierArchive.begin(folder.resolve("archive"), 1, town, WINDOW, "", 0);
     }
 
-    private void write(int from, int until, ListedQuery... queries) throws IOException {
+    private void write(int from, int until, WireQuery... queries) throws IOException {
         EarlierArchive.write(archive, from, until, queries);
     }
 
@@ -117,7 +118,8 @@ class IncidentTest {
 
     @Test
     void aTrailQueryKeepsItsMeasureAndNeedsThreeWindows() throws IOException {
-        ListedQuery listed = new ListedQuery(7, 5, 3, "trail", "app", List.of(0L), null, null, 0L, null);
+        WireQuery listed =
+                new WireQuery(7L, null, 5L, null, 3, "trail", "app", List.of(0L), null, null, null, 0L, null, null);
         write(100, 299, listed);
         int first = 100 + 3 * WINDOW - 2;
         assertThatThrownBy(() -> incident(first - 1, 299)).hasMessageContaining("missing tick 99,");

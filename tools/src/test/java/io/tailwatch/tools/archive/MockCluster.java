@@ -3,10 +3,12 @@ package io.tailwatch.tools.archive;
 import com.sun.net.httpserver.HttpExchange;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.model.wire.ShardTickCodec;
+import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -34,7 +36,7 @@ final class MockCluster {
     volatile long oldestTick;
     volatile boolean listsQueries = true;
     volatile long forgottenThrough = -1;
-    volatile List<ListedQuery> queries = List.of();
+    volatile List<WireQuery> queries = List.of();
     volatile LongFunction<PositionBatch> positions;
 
     /** By shard and tick. */
@@ -118,7 +120,7 @@ final class MockCluster {
         exchange.getResponseHeaders().add("Content-Type", PositionBatchCodec.MEDIA_TYPE);
         exchange.getResponseHeaders().add("Tailwatch-Cluster", id);
         exchange.getResponseHeaders().add("Tailwatch-History", history);
-        exchange.getResponseHeaders().add(LogDescription.TENURE_HEADER, tenureName);
+        exchange.getResponseHeaders().add(ApiNames.TENURE_HEADER, tenureName);
         exchange.sendResponseHeaders(200, 0);
         OutputStream out = exchange.getResponseBody();
         for (long tick = Long.parseLong(range[0]); tick <= until && !hasHandedOver(tick); ) {

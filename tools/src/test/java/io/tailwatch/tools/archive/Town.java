@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.oracle.Oracle;
@@ -32,8 +33,9 @@ record Town(RoadGraph graph, Path folder, String fingerprint) {
         return batch.build();
     }
 
-    static ListedQuery query(long rider, long firstTick, Long lastTick) {
-        return new ListedQuery(7, rider, 3, null, "app", List.of(0L), null, null, firstTick, lastTick);
+    static WireQuery query(long rider, long firstTick, Long lastTick) {
+        return new WireQuery(
+                7L, null, rider, null, 3, null, "app", List.of(0L), null, null, null, firstTick, lastTick, null);
     }
 
     /** The oracle's results, as text. */

@@ -1,7 +1,7 @@
 package io.tailwatch.gateway.http.access;
 
 import io.tailwatch.gateway.http.request.GatewayParts;
-import io.tailwatch.gateway.http.request.NamedQuery;
+import io.tailwatch.model.wire.ApiNames;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
@@ -35,9 +35,9 @@ public record OtherOrigins(GatewayParts parts) {
                             "Access-Control-Expose-Headers",
                             String.join(
                                     ", ",
-                                    NamedQuery.ADDED_VERSION_HEADER,
-                                    NamedQuery.RIDER_HEADER,
-                                    NamedQuery.FIRST_TICK_HEADER));
+                                    ApiNames.ADDED_VERSION_HEADER,
+                                    ApiNames.RIDER_HEADER,
+                                    ApiNames.FIRST_TICK_HEADER));
         }
         if (sent(request) && request.request().method().equals(HttpMethod.OPTIONS)) {
             request.response()

@@ -10,6 +10,7 @@ import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.log.replica.Retention;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.ShardTickCodec;
 import io.tailwatch.transport.ClusterConfig;
@@ -113,7 +114,7 @@ public final class LogRoutes {
         @Override
         void check() {
             if (!response.headWritten()) {
-                response.putHeader(LogDescription.TENURE_HEADER, tenureName);
+                response.putHeader(ApiNames.TENURE_HEADER, tenureName);
                 write(new byte[0], this::readNext);
             } else if (tick > lastTick()) {
                 response.end();

@@ -45,7 +45,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves positions and shows a vehicle's saved path. */
 public final class PositionRoutes {
-    private static final int MAX_TICKS_AHEAD = 2;
     private static final int MAX_JSON_BYTES = 32 << 20;
     private static final int MAX_BINARY_BYTES =
             PositionBatchCodec.HEADER_BYTES + PositionBatch.MAX_SIZE * PositionBatchCodec.RECORD_BYTES;
@@ -232,7 +231,7 @@ public final class PositionRoutes {
             return CompletableFuture.completedFuture(outcomes);
         }
         // Only the log calls a position early, once it has made sure of the time.
-        if (!schedule.manual() && tick <= currentTick() + MAX_TICKS_AHEAD) {
+        if (!schedule.manual() && tick <= currentTick() + Schedule.MAX_TICKS_AHEAD) {
             delays.record(parts.liveness().nowMillis() - (tick + 1) * schedule.tickMillis(), positions.size());
         }
         if (schedule.manual()) {

@@ -6,6 +6,7 @@ import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.connections.Connections;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.transport.Failures;
 import io.vertx.core.Context;
 import io.vertx.ext.web.RoutingContext;
@@ -22,7 +23,6 @@ import java.util.stream.Stream;
  * version. A client that repeats a change without hanging up is covered if the delay was a pause of this process.
  */
 public final class ChangeOrder {
-    private static final String UNCHANGED_SINCE = "unchanged_since";
 
     /** Each attempt that is overtaken lost to another client's change of the same query. */
     private static final int MAX_ATTEMPTS = 20;
@@ -38,13 +38,14 @@ public final class ChangeOrder {
         this.book = book;
         this.request = request;
         eventLoop = request.vertx().getOrCreateContext();
-        String text = request.request().getParam(UNCHANGED_SINCE);
-        named = text == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(UNCHANGED_SINCE, text));
+        String text = request.request().getParam(ApiNames.UNCHANGED_SINCE);
+        named = text == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(ApiNames.UNCHANGED_SINCE, text));
         beforePause = book.versionBeforePause();
     }
 
     public static String[] parameters(String... others) {
-        return Stream.concat(Stream.of(UNCHANGED_SINCE), Stream.of(others)).toArray(String[]::new);
+        return Stream.concat(Stream.of(ApiNames.UNCHANGED_SINCE), Stream.of(others))
+                .toArray(String[]::new);
     }
 
     <T> CompletableFuture<T> make(LongFunction<CompletableFuture<T>> change) {

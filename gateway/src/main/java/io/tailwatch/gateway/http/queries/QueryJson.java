@@ -10,10 +10,9 @@ import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LargeIds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Queries as the API states them. */
+/** The small replies of the queries' routes, and the checks of what they read. */
 public final class QueryJson {
 
     /** The answer to adding a query. */
@@ -29,43 +28,6 @@ public final class QueryJson {
     }
 
     record Version(long version) {}
-
-    /** A standing query. A tick that was not given, or is not known yet, is left out. */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    public record Shown(
-            long query,
-            @Nullable String queryText,
-            long rider,
-            @Nullable String riderText,
-            int k,
-            @Nullable String measure,
-            String feed,
-            List<Long> exclude,
-            @Nullable List<String> excludeText,
-            @Nullable Long fromTick,
-            @Nullable Long untilTick,
-            long firstTick,
-            @Nullable Long lastTick,
-            long addedVersion) {
-        public static Shown of(StandingQuery standing) {
-            Query query = standing.query();
-            return new Shown(
-                    query.id(),
-                    LargeIds.text(query.id()),
-                    query.rider(),
-                    LargeIds.text(query.rider()),
-                    query.k(),
-                    query.measure().stated(),
-                    query.feed(),
-                    query.exclude(),
-                    LargeIds.texts(query.exclude()),
-                    query.fromTick() == Query.AT_ONCE ? null : query.fromTick(),
-                    query.untilTick() == Query.FOREVER ? null : query.untilTick(),
-                    standing.firstTick(),
-                    standing.lastTick() == Query.FOREVER ? null : standing.lastTick(),
-                    standing.addedVersion());
-        }
-    }
 
     private QueryJson() {}
 

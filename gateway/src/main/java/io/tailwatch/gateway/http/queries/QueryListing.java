@@ -8,9 +8,9 @@ import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Source;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
-import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LargeIds;
+import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.runtime.Priority;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
@@ -22,48 +22,15 @@ import org.jspecify.annotations.Nullable;
 public final class QueryListing {
     private static final int DEFAULT_LIMIT = 1000;
 
-    /** A query as it was stated, and its identity. It can be posted again. */
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    private record Stated(
-            long query,
-            @Nullable String queryText,
-            long rider,
-            @Nullable String riderText,
-            int k,
-            @Nullable String measure,
-            String feed,
-            List<Long> exclude,
-            @Nullable List<String> excludeText,
-            @Nullable Long fromTick,
-            @Nullable Long untilTick,
-            long addedVersion) {
-        static Stated of(StandingQuery standing) {
-            QueryJson.Shown shown = QueryJson.Shown.of(standing);
-            return new Stated(
-                    shown.query(),
-                    shown.queryText(),
-                    shown.rider(),
-                    shown.riderText(),
-                    shown.k(),
-                    shown.measure(),
-                    shown.feed(),
-                    shown.exclude(),
-                    shown.excludeText(),
-                    shown.fromTick(),
-                    shown.untilTick(),
-                    shown.addedVersion());
-        }
-    }
-
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record StandingPage(
-            List<Stated> queries,
+            List<WireQuery> queries,
             @Nullable Long nextAfter,
             @Nullable String nextAfterText) {}
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record HistoryPage(
-            List<QueryJson.Shown> queries,
+            List<WireQuery> queries,
             @Nullable Long nextAfter,
             @Nullable String nextAfterText,
             long fixedThrough,
@@ -91,7 +58,9 @@ public final class QueryListing {
                         _ -> {
                             QueryBook.Page page = book.standing(after, limit);
                             return Json.write(new StandingPage(
-                                    page.queries().stream().map(Stated::of).toList(),
+                                    page.queries().stream()
+                                            .map(WireQuery::listed)
+                                            .toList(),
                                     nextAfter(page),
                                     LargeIds.text(nextAfter(page))));
                         },
@@ -116,7 +85,7 @@ public final class QueryListing {
                             QueryBook.Page page = book.begunOrEndedSince(from, after, limit);
                             return Json.write(new HistoryPage(
                                     page.queries().stream()
-                                            .map(QueryJson.Shown::of)
+                                            .map(WireQuery::shown)
                                             .toList(),
                                     nextAfter(page),
                                     LargeIds.text(nextAfter(page)),

@@ -12,6 +12,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.runtime.Priority;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
@@ -58,7 +59,7 @@ public final class QueryRoutes {
 
     public CompletableFuture<?> get(RoutingContext request) {
         NamedQuery named = NamedQuery.of(request);
-        return sync().thenApply(_ -> QueryJson.Shown.of(named.newest(book)));
+        return sync().thenApply(_ -> WireQuery.shown(named.newest(book)));
     }
 
     public CompletableFuture<?> delete(RoutingContext request) {
@@ -67,7 +68,7 @@ public final class QueryRoutes {
         ChangeOrder order = new ChangeOrder(book, request);
         return ownership
                 .change(() -> order.make(since -> book.end(named.id(), named.addedVersion(), since)))
-                .thenApply(QueryJson.Shown::of);
+                .thenApply(WireQuery::shown);
     }
 
     public CompletableFuture<?> deleteFeed(RoutingContext request) {
@@ -89,7 +90,7 @@ public final class QueryRoutes {
         int limit = (int) Numbers.whole("limit", limitText, 1, Query.MAX_PER_REQUEST);
         return sync().thenApplyAsync(
                         _ -> Json.write(book.standingIn(feed, limit).stream()
-                                .map(QueryJson.Shown::of)
+                                .map(WireQuery::shown)
                                 .toList()),
                         bodies.executor(true));
     }

@@ -16,14 +16,6 @@ import java.util.function.Predicate;
 public record NamedQuery(long id, OptionalLong addedVersion) {
     public static final String PARAMETER = "added_version";
 
-    /** Whose results a query's stream has. A subscriber that moves to another cluster knows the query's copy by its rider. */
-    public static final String ADDED_VERSION_HEADER = "Tailwatch-Added-Version";
-
-    public static final String RIDER_HEADER = "Tailwatch-Rider";
-
-    /** Where a stream that named no tick begins. A binary one has no ids to say so. */
-    public static final String FIRST_TICK_HEADER = "Tailwatch-First-Tick";
-
     public static long id(RoutingContext request) {
         return Numbers.id("the query id", request.pathParam("id"));
     }

@@ -4,7 +4,7 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Outcome;
-import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.roads.Point;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;
@@ -24,7 +24,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
     public void announceForce(HttpServerResponse response) {
         Tenure tenure = book.tenure();
         if (tenure.wasForced()) {
-            response.putHeader(LogDescription.TENURE_HEADER, tenure.shown().name());
+            response.putHeader(ApiNames.TENURE_HEADER, tenure.shown().name());
         }
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class Refusal extends RuntimeException {
 
     /** @param closes whether this cluster is of so little use that a pool had better connect anew */
     static Refusal notOwner(String cluster, String message, boolean closes) {
-        Map<String, String> headers = new HashMap<>(Map.of("Tailwatch-Not-Owner", cluster));
+        Map<String, String> headers = new HashMap<>(Map.of(ApiNames.NOT_OWNER_HEADER, cluster));
         if (closes) {
             headers.put("Connection", "close");
         }

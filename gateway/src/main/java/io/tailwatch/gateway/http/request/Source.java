@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.request;
 
+import io.tailwatch.model.wire.ApiNames;
 import io.vertx.core.http.HttpServerResponse;
 
 /** Whose positions and queries a reply has. One address can lead to another cluster, or to one that was restored. */
@@ -9,6 +10,6 @@ public record Source(String clusterId, String history) {
     }
 
     public void nameIn(HttpServerResponse response) {
-        response.putHeader("Tailwatch-Cluster", clusterId).putHeader("Tailwatch-History", history);
+        response.putHeader(ApiNames.CLUSTER_HEADER, clusterId).putHeader(ApiNames.HISTORY_HEADER, history);
     }
 }

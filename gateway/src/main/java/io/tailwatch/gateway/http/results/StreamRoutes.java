@@ -19,6 +19,7 @@ import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.gateway.streams.Subject;
 import io.tailwatch.gateway.streams.Subscription;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.ApiNames;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -161,10 +162,9 @@ public final class StreamRoutes {
             return;
         }
         if (subscription.subject() instanceof Subject.Single single) {
-            response.putHeader(NamedQuery.ADDED_VERSION_HEADER, Long.toString(single.addedVersion()))
+            response.putHeader(ApiNames.ADDED_VERSION_HEADER, Long.toString(single.addedVersion()))
                     .putHeader(
-                            NamedQuery.RIDER_HEADER,
-                            Long.toString(single.query().rider()));
+                            ApiNames.RIDER_HEADER, Long.toString(single.query().rider()));
         }
         String opening = EventSources.sent(request) ? EventSources.RECONNECT_SOON : "";
         OptionalLong next = parts.streams().nextTick();
@@ -181,7 +181,7 @@ public final class StreamRoutes {
             long first = Math.max(next.getAsLong(), subject.firstTick());
             subscription = new Subscription(
                     subject, subscription.format(), OptionalLong.of(first), subscription.keepAliveMillis());
-            response.putHeader(NamedQuery.FIRST_TICK_HEADER, Long.toString(first));
+            response.putHeader(ApiNames.FIRST_TICK_HEADER, Long.toString(first));
             opening += subscription.format().isBinary()
                     ? ""
                     : LastEventId.before(first, subject).block();

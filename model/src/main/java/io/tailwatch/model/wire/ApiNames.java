@@ -1,0 +1,24 @@
+package io.tailwatch.model.wire;
+
+/** The HTTP API's own headers, and a parameter, for servers and clients alike. */
+public final class ApiNames {
+    public static final String CLUSTER_HEADER = "Tailwatch-Cluster";
+    public static final String HISTORY_HEADER = "Tailwatch-History";
+
+    /** Gives {@link LogDescription.Tenure#name}. */
+    public static final String TENURE_HEADER = "Tailwatch-Tenure";
+
+    public static final String NOT_OWNER_HEADER = "Tailwatch-Not-Owner";
+
+    /** With {@link #RIDER_HEADER}, whose results a query's stream has. */
+    public static final String ADDED_VERSION_HEADER = "Tailwatch-Added-Version";
+
+    public static final String RIDER_HEADER = "Tailwatch-Rider";
+
+    /** Where a stream that named no tick begins. A binary one has no ids to say so. */
+    public static final String FIRST_TICK_HEADER = "Tailwatch-First-Tick";
+
+    public static final String UNCHANGED_SINCE = "unchanged_since";
+
+    private ApiNames() {}
+}
