@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.access;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.tailwatch.log.Overload;
 import io.tailwatch.model.Outcome;
 import java.util.List;
@@ -25,6 +26,7 @@ public record Conflicts(long answered, long withheld, List<Long> vehicles) {
                         .mapToObj(i -> vehicles[i])));
     }
 
+    @JsonIgnore
     public boolean isEmpty() {
         return answered + withheld == 0;
     }
