@@ -395,6 +395,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [status-names-vehicles](bug-status-names-vehicles.md) | The status gave any token some vehicles and their exact places | Yes |
 | [stop-leaves-a-shard-without-majority](bug-stop-leaves-a-shard-without-majority.md) | A stopping server left at once although its shard's other replica was down | Yes |
 | [stream-held-up-in-seed-90209](bug-stream-held-up-in-seed-90209.md) | One server's slow start excused the control leader's slow disk | Yes |
+| [stream-taken-for-idle](bug-stream-taken-for-idle.md) | At the limit of connections, an open stream could be closed as idle | Yes |
 | [subscription-from-now-failed-in-a-move](bug-subscription-from-now-failed-in-a-move.md) | A subscription from now failed if it got its first tick while it moved | Yes |
 | [subscription-skipped-the-ticks-before-a-copy](bug-subscription-skipped-the-ticks-before-a-copy.md) | After a move, a subscription skipped the ticks before its query was copied | Yes |
 | [taken-id-settled-a-failed-addition](bug-taken-id-settled-a-failed-addition.md) | In a move, a 409 from the new cluster settled a failed addition for good | Yes |

@@ -100,9 +100,10 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         while (mayAdmit > 0 && !arrivals.isEmpty()) {
             mayAdmit--;
             Channel connection = arrivals.take();
+            // Before its event loop has it, which may read its request at once.
+            idle.add(connection);
             listener.fireChannelRead(connection);
             // Only now has it the event loop on which a listener runs.
-            idle.add(connection);
             connection.closeFuture().addListener(_ -> {
                 idle.remove(connection);
                 open.decrementAndGet();

@@ -4,9 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.tailwatch.gateway.http.EventStream;
 import io.tailwatch.gateway.http.TestGateway;
+import io.tailwatch.gateway.http.request.RequestMemory;
 import io.tailwatch.model.Schedule;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -15,8 +21,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +70,24 @@ class CrowdTest {
                 socket.close();
             }
         }
+    }
+
+    @Test
+    void aStreamThatOpensBeforeTheListenerGoesOnIsNotIdle() {
+        AtomicLong nanos = new AtomicLong();
+        IdleConnections idle = new IdleConnections(nanos::get);
+        var quickEventLoop = new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext listener, Object accepted) {
+                ((EmbeddedChannel) accepted)
+                        .writeInbound(new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+            }
+        };
+        new EmbeddedChannel(new ConnectionLimit(10, 1, false, idle), quickEventLoop)
+                .writeInbound(new EmbeddedChannel(new OneAtATime(RequestMemory.ofThisProcess(), idle)));
+
+        nanos.set(Duration.ofMinutes(1).toNanos());
+        assertThat(idle.takeLongestIdle(1)).isEmpty();
     }
 
     private static Channel from(String address) {
