@@ -13,6 +13,9 @@ import java.util.Set;
 public final class SetLiveness implements Liveness {
     public final Set<Integer> down = new HashSet<>();
     public boolean majority = true;
+    /** The server whose announcements are heard. */
+    public int speaker;
+
 
     private final List<Member> members;
     private final Map<String, byte[]> announced = new HashMap<>();
@@ -53,6 +56,6 @@ public final class SetLiveness implements Liveness {
 
     @Override
     public Optional<byte[]> announced(int server, String subject) {
-        return Optional.ofNullable(server == 0 ? announced.get(subject) : null);
+        return Optional.ofNullable(server == speaker ? announced.get(subject) : null);
     }
 }

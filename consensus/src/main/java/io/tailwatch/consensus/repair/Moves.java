@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.repair;
 
+import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HandoverTime;
 import io.tailwatch.consensus.placement.LeaderDirectory;
@@ -154,6 +155,9 @@ public final class Moves {
         List<Integer> voters = leader.voters();
         List<Integer> ready = ready(leader, voters);
         Optional<Step> seat = changeSeat(voters, ready);
+        if (seat.isEmpty() && joining.stream().anyMatch(server -> roomOn(server) == DiskRoom.SHORT)) {
+            return Optional.of(new Step.GiveUpFeeding());
+        }
         if (seat.isPresent() || state != State.IDLE) {
             return seat;
         }
@@ -197,6 +201,8 @@ public final class Moves {
             List<Integer> wanted, List<Integer> voters, List<Integer> ready, OptionalInt successor) {
         Optional<Integer> missing = wanted.stream()
                 .filter(server -> !voters.contains(server) && liveness.isUp(server))
+                // Equal disks fill together, and moving replicas between them would use up every reserve.
+                .filter(server -> roomOn(server) == DiskRoom.ENOUGH)
                 // Feeding a sick server is slow, and holds up this server's other groups.
                 .filter(server -> ready.size() < wanted.size()
                         || !Drain.of(liveness, server).cause().isSickness())
@@ -249,6 +255,11 @@ public final class Moves {
                         && living.stream().allMatch(voter -> ready.contains(voter) && liveness.isUp(voter))
                 ? voters.stream().filter(voter -> !living.contains(voter)).findFirst()
                 : Optional.empty();
+    }
+
+    /** The control group fits in a disk's reserve. */
+    private DiskRoom roomOn(int server) {
+        return group == Groups.CONTROL ? DiskRoom.ENOUGH : DiskRoom.of(liveness, server);
     }
 
     private static List<Integer> with(List<Integer> voters, int server) {

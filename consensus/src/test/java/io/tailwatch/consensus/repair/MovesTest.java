@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.repair;
 
+import io.tailwatch.transport.DiskRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.SetLiveness;
@@ -106,6 +107,25 @@ class MovesTest {
         assertThat(led.tend(2_200)).contains(toTwo);
         led.moves.notBegun(2_200);
         assertThat(led.tend(2_201)).contains(toTwo);
+    }
+
+    @Test
+    void aReplicaIsFedOnlyToADiskThatHasRoomForIt() {
+        Led led = new Led(FIVE);
+        led.voters = List.of(0, 1);
+        led.liveness.down.addAll(List.of(2, 3));
+        led.liveness.speaker = 4;
+        for (DiskRoom room : List.of(DiskRoom.SHORT, DiskRoom.TIGHT)) {
+            room.announce(led.liveness);
+            assertThat(led.tend(30_000)).isEmpty();
+        }
+
+        DiskRoom.ENOUGH.announce(led.liveness);
+        assertThat(led.tend(30_000)).contains(new Step.Feed(List.of(0, 1, 4)));
+        DiskRoom.TIGHT.announce(led.liveness);
+        assertThat(led.tend(31_000)).isEmpty();
+        DiskRoom.SHORT.announce(led.liveness);
+        assertThat(led.tend(32_000)).contains(new Step.GiveUpFeeding());
     }
 
     @Test

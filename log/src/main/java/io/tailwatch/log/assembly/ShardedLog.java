@@ -164,7 +164,7 @@ public final class ShardedLog implements PositionLog {
             reader.tend();
             standby.tend();
         });
-        parts.platform().newDiskLoop("disk-watch").every(DISK_CHECKS, disks::check);
+        parts.platform().newDiskLoop("disk-watch").every(DISK_CHECKS, () -> disks.check(scratches.values().stream().mapToLong(Scratch::heldBytes).summaryStatistics()));
         parts.loop().execute(this::tendSeals);
     }
 
@@ -324,7 +324,7 @@ public final class ShardedLog implements PositionLog {
     /** What an operator should know about shards that are away or renewed, and about the disk. */
     public List<String> problems() {
         return Stream.of(
-                        heap.problems(),
+                        heap.problems(), disks.problems(),
                         new ShardProblems(shards, config.window()).lines(),
                         scratches.values().stream().flatMap(Scratch::problems))
                 .flatMap(lines -> lines)

@@ -1,5 +1,10 @@
 package io.tailwatch.log.leader;
 
+import java.util.stream.Stream;
+import java.util.LongSummaryStatistics;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.log.shards.Shards;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,24 +17,25 @@ import java.util.function.Supplier;
 public final class DiskWatch {
     /** Free and total bytes of the disk that holds the log. */
     public record Disk(long free, long total) {
-        long reserve() {
-            return Math.min(DISK_RESERVE_BYTES, total / 10);
-        }
-
         public static Disk of(Path folder) {
             return new Disk(folder.toFile().getUsableSpace(), folder.toFile().getTotalSpace());
         }
     }
 
-    private static final String SUBJECT = "room";
     private static final int REPLICAS = 3;
 
-    /** Several seconds of the heaviest load, and then seals for days. A small disk keeps a tenth instead. */
-    private static final long DISK_RESERVE_BYTES = 256 << 20;
+    /** Seals and checkpoints for days. */
+    private static final long LEAST_RESERVE_BYTES = 256 << 20;
+
+    /** The reserve also has this part of what the replicas take, which is what they write in about ten seconds. */
+    private static final int RESERVE_DIVISOR = 24;
+
+    /** A replica's log is larger than its scratch files, and is purged later. */
+    private static final double REPLICA_BYTES_A_SCRATCH_BYTE = 2.5;
 
     private final Shards shards;
     private final Supplier<Disk> disk;
-    private volatile boolean isShort;
+    private volatile DiskRoom room = DiskRoom.ENOUGH;
 
     public DiskWatch(Shards shards, Supplier<Disk> disk) {
         this.shards = shards;
@@ -37,18 +43,32 @@ public final class DiskWatch {
     }
 
     public boolean isShort() {
-        return isShort;
+        return room == DiskRoom.SHORT;
     }
 
-    /** Called from one thread, several times a second. */
-    public void check() {
+    /** Called from one thread, several times a second, with the bytes in each replica's scratch files. */
+    public void check(LongSummaryStatistics scratchBytes) {
         Disk space = disk.get();
+        double taken = REPLICA_BYTES_A_SCRATCH_BYTE * (double) scratchBytes.getSum();
+        double oneMore = REPLICA_BYTES_A_SCRATCH_BYTE * (double) Math.max(0, scratchBytes.getMax());
+        long reserve = Math.min(LEAST_RESERVE_BYTES + (long) (taken / RESERVE_DIVISOR), space.total() / 10);
         // Recovery needs twice the reserve, so that the state does not flap at the line.
-        boolean now = space.free() < (isShort ? 2 : 1) * space.reserve();
-        if (now != isShort) {
-            isShort = now;
-            shards.liveness().announce(SUBJECT, new byte[] {(byte) (now ? 1 : 0)});
+        DiskRoom now = space.free() < (isShort() ? 2 : 1) * reserve
+                ? DiskRoom.SHORT
+                : space.free() < reserve + (long) oneMore ? DiskRoom.TIGHT : DiskRoom.ENOUGH;
+        if (now != room) {
+            room = now;
+            now.announce(shards.liveness());
         }
+    }
+
+    /** A disk that is short already is reported with its drain. */
+    public Stream<String> problems() {
+        Liveness liveness = shards.liveness();
+        return liveness.members().stream()
+                .map(Member::id)
+                .filter(server -> liveness.isUp(server) && DiskRoom.of(liveness, server) == DiskRoom.TIGHT)
+                .map(server -> "server " + server + " has too little free disk to take over a replica: enlarge it");
     }
 
     /** A short disk that the shard can do without is left to fill, and its replica then stops like a dead server's. */
@@ -59,9 +79,6 @@ public final class DiskWatch {
     }
 
     private boolean saysItIsShort(int server) {
-        return shards.liveness()
-                .announced(server, SUBJECT)
-                .filter(said -> said[0] == 1)
-                .isPresent();
+        return DiskRoom.of(shards.liveness(), server) == DiskRoom.SHORT;
     }
 }

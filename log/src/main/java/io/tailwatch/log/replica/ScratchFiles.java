@@ -133,6 +133,11 @@ public final class ScratchFiles implements Scratch {
         return Optional.ofNullable(damage);
     }
 
+    @Override
+    public synchronized long heldBytes() {
+        return heldBytes;
+    }
+
     private DamagedException noteDamage() {
         var found = new DamagedException("a scratch file does not hold what was written to it; check the disk");
         damage = found;

@@ -1,5 +1,6 @@
 package io.tailwatch.log.assembly;
 
+import org.jspecify.annotations.Nullable;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.log.VehicleRoom;
@@ -169,6 +170,7 @@ public final class SimulatedLog {
         final ShardedLog log;
         public final TickClock clock;
         long freeBytes = LogCluster.DISK_BYTES;
+        long scratchBytes;
         public long clockError;
         boolean clockHasLeapt;
 
@@ -196,7 +198,11 @@ public final class SimulatedLog {
                     clock,
                     new VehicleRoom(() -> shardVehicles, riders::contains, () -> refusedVehicles++),
                     new ShardedLog.Storage(
-                            () -> new DiskWatch.Disk(freeBytes, LogCluster.DISK_BYTES), _ -> Scratch.NONE));
+                            () -> new DiskWatch.Disk(freeBytes, LogCluster.DISK_BYTES), _ -> new Scratch() {
+ @Override public @Nullable Copy copy(byte[] bytes) { return null; }
+
+ @Override public long heldBytes() { return scratchBytes; }
+ }));
             IntStream.range(0, config.shards())
                     .filter(shard -> shard % count == id || (shard + 1) % count == id)
                     .forEach(shard -> machines.put(shard, log.newMachine(Groups.of(shard, 0))));

@@ -39,6 +39,11 @@ public interface Scratch {
     @Nullable
     Copy copy(byte[] bytes);
 
+    /** What its copies take of the disk. */
+    default long heldBytes() {
+        return 0;
+    }
+
     /** What a read of any copy has found wrong. */
     default Optional<DamagedException> damage() {
         return Optional.empty();
