@@ -1,5 +1,6 @@
 package io.tailwatch.server;
 
+import io.tailwatch.server.memory.HeapGrowth;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.Advice;
@@ -99,6 +100,7 @@ public final class Server implements AutoCloseable {
             FirstTouch.growHeap(config, roads.graph());
             coresAreFree.complete(null);
         }
+        HeapGrowth.follow(platform);
         AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
         CompletableFuture<Long> warmUp =
                 WarmUp.start(roads, new Window(config.window()), platform, coresAreFree, busy::get);

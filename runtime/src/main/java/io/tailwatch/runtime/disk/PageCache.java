@@ -18,6 +18,7 @@ public final class PageCache {
     private static final int READ_ONLY = 0;
     private static final int DONT_NEED = 4;
     private static final int READ_AS_HUGE = 14;
+    private static final int POPULATE_WRITABLE = 23;
     private static final int COLLAPSE_CACHED = 25;
     private static final @Nullable MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
     private static final @Nullable MethodHandle CLOSE = function("close", JAVA_INT);
@@ -33,12 +34,21 @@ public final class PageCache {
      * which kind a file has depends on how it was last written or read.
      */
     public static void useHugePages(MemorySegment mapping) {
+        advise(mapping.address(), mapping.byteSize(), READ_AS_HUGE);
+        advise(mapping.address(), mapping.byteSize(), COLLAPSE_CACHED);
+    }
+
+    /** Has Linux give this part of the process's memory its pages, as a write would. It changes no byte, and any range is safe. */
+    public static void populate(long address, long bytes) {
+        advise(address, bytes, POPULATE_WRITABLE);
+    }
+
+    private static void advise(long address, long bytes, int advice) {
         if (ADVISE_MAPPING == null || !"Linux".equals(System.getProperty("os.name"))) {
             return;
         }
         try {
-            int _ = (int) ADVISE_MAPPING.invokeExact(mapping, mapping.byteSize(), READ_AS_HUGE);
-            int _ = (int) ADVISE_MAPPING.invokeExact(mapping, mapping.byteSize(), COLLAPSE_CACHED);
+            int _ = (int) ADVISE_MAPPING.invokeExact(MemorySegment.ofAddress(address), bytes, advice);
         } catch (Throwable impossible) {
             throw new IllegalStateException(impossible);
         }

@@ -6,14 +6,11 @@ import java.util.Arrays;
 
 /**
  * A collection that is first to touch a page pauses many times longer. So a new server starts by growing its heap to what
- * a city's traffic on its map would need, and touching it.
+ * a city's traffic on its map would need, and touching it. {@link HeapGrowth} sees to the rest.
  */
 public final class FirstTouch {
     private static final int VEHICLES_PER_NODE = 4;
     private static final int NODES_PER_QUERY = 10;
-    /** Of the account's figure, which also has room for a lost server. */
-    private static final double USUAL_SHARE = 0.6;
-
     private static final long YOUNG_BYTES = 256L << 20;
 
     /** Just under one of the collector's regions, so that it is never copied. */
@@ -27,7 +24,7 @@ public final class FirstTouch {
                 + (footprint.bytesPerQuery() + MemoryAccount.USUAL_K * footprint.bytesPerK())
                         * graph.nodeCount()
                         / NODES_PER_QUERY;
-        growHeap((long) (USUAL_SHARE * (double) load) + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES));
+        growHeap(load + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES));
     }
 
     /** Touches that much of the heap, or two thirds of it, and leaves it free. */

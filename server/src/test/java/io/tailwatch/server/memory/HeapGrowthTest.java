@@ -1,0 +1,46 @@
+package io.tailwatch.server.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.runtime.ThreadPlatform;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class HeapGrowthTest {
+    /** Makes the collector add far more than is ever used, and ends once all of that is resident. */
+    static final class Grower {
+        private static final byte[] KEPT = new byte[20 << 20];
+
+        private Grower() {}
+
+        public static void main(String[] none) throws IOException, InterruptedException {
+            HeapGrowth.follow(new ThreadPlatform(1));
+            System.gc();
+            for (int look = 0; look < 600 && residentBytes() < 15L * KEPT.length; look++) {
+                Thread.sleep(50);
+            }
+            System.exit(residentBytes() < 15L * KEPT.length ? 1 : 0);
+        }
+
+        private static long residentBytes() throws IOException {
+            return Long.parseLong(Files.readString(Path.of("/proc/self/status")).replaceFirst("(?s).*RssAnon:\\s*(\\d+).*", "$1")) << 10;
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void whatTheCollectorAddsBecomesResidentUnused() throws IOException, InterruptedException {
+        Process grower = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED", "-XX:+UseG1GC", "-Xms64m", "-Xmx400m", "-Xmn16m",
+                        "-XX:MinHeapFreeRatio=95", "-XX:MaxHeapFreeRatio=100",
+                        "-cp", System.getProperty("java.class.path"), Grower.class.getName())
+                .start();
+
+        assertThat(grower.waitFor()).isZero();
+    }
+}
