@@ -39,6 +39,7 @@ public final class Trails {
     private final List<TrailIndex> indexes = new ArrayList<>();
 
     private long searchedTick;
+    private long outlineBytes;
 
     public Trails(RoadIndex roads, PathStore paths, MemoryBudget budget) {
         this.roads = roads;
@@ -55,6 +56,17 @@ public final class Trails {
 
     /** Call it at the end of every load, with the slots that it added. */
     public void loaded(IntArrayList added, Workers workers) {
+        updateIndexes(added, workers);
+        chargeOutlines();
+    }
+
+    private void chargeOutlines() {
+        long bytes = indexes.isEmpty() ? 0 : (long) MOST_BYTES_PER_PATH * paths.pathCount();
+        budget.take(bytes - outlineBytes);
+        outlineBytes = bytes;
+    }
+
+    private void updateIndexes(IntArrayList added, Workers workers) {
         if (!indexes.isEmpty() && Math.abs(paths.tick() - searchedTick) > IDLE_TICKS) {
             indexes.forEach(TrailIndex::end);
             indexes.clear();
@@ -74,6 +86,7 @@ public final class Trails {
     private void addIndex(Workers workers) {
         indexes.forEach(TrailIndex::dropFirstLayer);
         indexes.add(new TrailIndex(paths, roads.plane(), workers));
+        chargeOutlines();
     }
 
     /**

@@ -1,5 +1,8 @@
 package io.tailwatch.engine.trail;
 
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Workers;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -106,6 +109,28 @@ class TrailTest {
             points[tick] = point;
         }
         return points;
+    }
+
+    @Test
+    void outlinesComeOutOfTheBudgetOnlyWhileTrailsAreSearched() {
+        PathStore paths = new PathStore(12);
+        MemoryBudget budget = new MemoryBudget(0);
+        Trails trails = new Trails(CITY, paths, budget);
+        paths.moveTo(0, Workers.INLINE);
+        for (int vehicle = 0; vehicle < 100; vehicle++) {
+            var _ = paths.add(new VehiclePath(vehicle, new long[12], 0));
+        }
+        trails.loaded(paths.endLoad(), Workers.INLINE);
+        assertThat(budget.used()).isZero();
+
+        var _ = trails.index();
+        assertThat(budget.used()).isEqualTo(100L * Trails.MOST_BYTES_PER_PATH);
+
+        for (int tick = 1; tick < 70; tick++) {
+            paths.moveTo(tick, Workers.INLINE);
+            trails.loaded(paths.endLoad(), Workers.INLINE);
+        }
+        assertThat(budget.used()).isZero();
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.tailwatch.server.memory;
 
+import io.tailwatch.engine.trail.Trails;
 import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
@@ -146,21 +147,21 @@ public final class MemoryAccount {
                 new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
         double withReserve = Math.min(
-                (Math.max(0, forVehicles) + (double) unusedBytes) / (double) footprint.bytesPerVehicle(),
+                fitting(Math.max(0, forVehicles) + (double) unusedBytes, footprint.bytesPerVehicle(), footprint.outlineBytesPerVehicle(), heap),
                 (double) footprint.mostPathsInReplies() / footprint.regionShare());
         long vehicleLimit = (long) (withReserve / (1 + VehicleRoom.RESERVE)) / config.shards() * config.shards();
         long regionPaths = (long) (Math.max(0, withReserve - (double) departed) * footprint.regionShare());
         double leftHere = pool(heapBytes, footprint)
                 - (double) queryLimit.bytesOf(queries)
                 - (double) (vehicles * footprint.logBytesPerVehicle());
-        int pathBytes = Footprint.bytesPerPath(config.window());
+        int pathBytes = PredictingEngine.mostBytesPerPath(config.window());
         // What was admitted under a larger heap comes out of the region's room.
         double excess = Math.max(0, (double) vehicles - withReserve) * (double) footprint.logBytesPerVehicle();
         long surePaths = Math.max(0, regionPaths - (long) (excess / pathBytes));
         return new Limits(
                 vehicleLimit / config.shards(),
                 regionPaths,
-                Math.max(surePaths, Math.min(footprint.mostPathsInReplies(), (long) (leftHere / pathBytes))),
+                Math.max(surePaths, Math.min(footprint.mostPathsInReplies(), (long) fitting(leftHere, pathBytes, Trails.MOST_BYTES_PER_PATH, heapBytes))),
                 (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
                         + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
                 queryLimit,
@@ -171,6 +172,11 @@ public final class MemoryAccount {
                         queryLimit.roomFor(USUAL_K, queries),
                         heap),
                 refusing);
+    }
+
+    /** How many fit the room. Their outlines take from it only what the searches' share of the heap could not hold. */
+    private static double fitting(double room, long bytes, long outlineBytes, long heap) {
+        return Math.min(room / (double) bytes, (room + PredictingEngine.HEAP_SHARE * (double) heap) / (double) (bytes + outlineBytes));
     }
 
     /** A heap that is too small even for the buffers' bounds can still serve a small fleet, which never fills them. */

@@ -18,7 +18,7 @@ class FullRegionTest {
     private static final int VEHICLES = 600;
 
     /** A vehicle is charged more on the manual clock, and the whole fleet must still be admitted. */
-    private static final long HEAP_ON_THE_MANUAL_CLOCK = 2_150_000;
+    private static final long HEAP_ON_THE_MANUAL_CLOCK = 2_000_000;
 
     private static SteppedCores cluster(Schedule schedule) {
         SteppedCores cores =

@@ -51,7 +51,9 @@ class MemoryAccountTest {
 
     @Test
     void theCityFitsThreeSmallMachinesWithItsTurnoverButThreeCitiesDoNot() {
-        MemoryAccount account = account(0, SMALL_MACHINE, 0, CITY_QUERIES);
+        MemoryAccount account = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES);
+        assertThat(account.headroom().roomForVehicles()).isBetween(400_000L, 4_000_000L);
+
         account.update(2_600_000 / SHARDS, 2_200_000 / SHARDS, CITY_QUERIES, Set.of());
         Headroom headroom = account.headroom();
 
@@ -116,11 +118,15 @@ class MemoryAccountTest {
         assertThat(footprint.bytesPerQuery() - footprint.bytesPerVehicle()).isGreaterThan(2L * probe.size());
     }
 
-    @Test
-    void aVehicleIsChargedForItsOutlineBeforeAnyTrailQueryComes() {
-        Footprint alone = Footprint.of(network.members.subList(0, 1), foundedByThree, CITY_EDGES);
-        assertThat(alone.bytesPerVehicle() - alone.logBytesPerVehicle())
-                .isEqualTo(PredictingEngine.mostBytesPerPath(alone.window()) + Trails.MOST_BYTES_PER_PATH);
+    @ParameterizedTest
+    @CsvSource({"2", "60", "600"})
+    void theOutlinesOfAFullRegionFitBeforeAnyTrailQueryComes(int window) {
+        var config = new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, SHARDS, window, Schedule.WALL, "cost");
+        var account = new MemoryAccount(network.ends.getFirst(), config, CITY_EDGES, SMALL_MACHINE);
+        long each = PredictingEngine.mostBytesPerPath(window) + Trails.MOST_BYTES_PER_PATH;
+
+        assertThat(account.mostRegionPaths() * each + Footprint.of(network.members, config, CITY_EDGES).fixedBytes())
+                .isBetween(SMALL_MACHINE / 2, SMALL_MACHINE * 3 / 4);
     }
 
     @Test
