@@ -31,6 +31,16 @@ public final class RoadGraph {
         }
     }
 
+    /** A thread's arrays for placing {@link #FETCH} positions. */
+    private static final class Lookup {
+        final int[] slots = new int[FETCH];
+        final int[] left = new int[FETCH];
+        final long[] fetched = new long[FETCH];
+        final long[] found = new long[FETCH];
+    }
+
+    private static final ThreadLocal<Lookup> LOOKUPS = ThreadLocal.withInitial(Lookup::new);
+
     public static final int TWO_WAY = 0;
 
     private static final int HEADER_BYTES = 16;
@@ -198,44 +208,76 @@ public final class RoadGraph {
     /** Gives each {@link #point}. */
     public long[] points(int[] ids, int[] offsetsDm) {
         long[] points = new long[ids.length];
-        int[] slots = new int[FETCH];
-        int[] displaced = new int[FETCH];
-        for (int from = 0; from < ids.length; from += FETCH) {
-            int count = Math.min(FETCH, ids.length - from);
-            findEdges(ids, from, count, points, slots, displaced);
-            for (int i = from; i < from + count; i++) {
-                int edge = (int) points[i] >> lengthBits;
-                int offset = offsetsDm[i];
-                boolean isOn = (edge | offset) >= 0
-                        && (offset <= ((int) points[i] & lengthMask()) * LENGTH_UNIT_DM || offset <= lengthDm(edge));
-                points[i] = isOn ? Point.of(edge, offset) : Point.NONE;
-            }
-        }
+        placeAll(ids, offsetsDm, ids.length, points, 0);
         return points;
+    }
+
+    /** The same for the first {@code count}, into the array from index {@code at} on. */
+    public void placeAll(int[] ids, int[] offsetsDm, int count, long[] points, int at) {
+        Lookup lookup = LOOKUPS.get();
+        for (int from = 0; from < count; from += FETCH) {
+            int length = Math.min(FETCH, count - from);
+            findEdges(ids, from, length, lookup);
+            int unsure = placeByRoundedLengths(offsetsDm, from, length, lookup);
+            checkLengths(unsure, lookup);
+            System.arraycopy(lookup.found, 0, points, at + from, length);
+        }
+    }
+
+    /** Turns the slots that were found into points. Lists those that may be past their edge's end, and counts them. */
+    private int placeByRoundedLengths(int[] offsetsDm, int from, int count, Lookup lookup) {
+        int unsure = 0;
+        for (int i = 0; i < count; i++) {
+            int slot = (int) lookup.found[i];
+            int offset = offsetsDm[from + i];
+            int invalid = (slot | offset) >> 31;
+            lookup.found[i] = Point.of(slot >> lengthBits, offset) | invalid;
+            lookup.left[unsure] = i;
+            unsure += (((slot & lengthMask()) * LENGTH_UNIT_DM - offset) & ~invalid) >>> 31;
+        }
+        return unsure;
+    }
+
+    private void checkLengths(int count, Lookup lookup) {
+        for (int i = 0; i < count; i++) {
+            long point = lookup.found[lookup.left[i]];
+            lookup.found[lookup.left[i]] = point | (lengthDm(Point.edge(point)) - Point.offset(point)) >> 31;
+        }
     }
 
     /**
      * Gives each id what its slot holds. The cost is cache misses, so each step reads the next slot of all the ids that are
      * left, in a loop with no branch, in which the misses overlap.
      */
-    private void findEdges(int[] ids, int from, int count, long[] found, int[] slots, int[] left) {
+    private void findEdges(int[] ids, int from, int count, Lookup lookup) {
         for (int i = 0; i < count; i++) {
-            slots[i] = firstSlotOf(ids[from + i]);
-            left[i] = from + i;
+            lookup.slots[i] = firstSlotOf(ids[from + i]);
+            lookup.left[i] = i;
         }
-        for (int remaining = count; remaining > 0; ) {
-            for (int i = 0; i < remaining; i++) {
-                found[left[i]] = idSlots.get(slots[i]);
-            }
-            int kept = 0;
-            for (int i = 0; i < remaining; i++) {
-                int at = left[i];
-                slots[kept] = slots[i] + 1 == idSlots.capacity() ? 0 : slots[i] + 1;
-                left[kept] = at;
-                kept += Integer.signum(idIn(found[at]) ^ ids[at]) & Long.signum(~found[at]) & 1;
-            }
-            remaining = kept;
+        for (int remaining = count; remaining > 0; remaining = keepDisplaced(ids, from, remaining, lookup)) {
+            fetch(lookup.slots, remaining, lookup.fetched);
         }
+    }
+
+    private void fetch(int[] slots, int count, long[] fetched) {
+        LongBuffer table = idSlots;
+        for (int i = 0; i < count; i++) {
+            fetched[i] = table.get(slots[i]);
+        }
+    }
+
+    private int keepDisplaced(int[] ids, int from, int count, Lookup lookup) {
+        int last = idSlots.capacity() - 1;
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            int at = lookup.left[i];
+            long slot = lookup.fetched[i];
+            lookup.found[at] = slot;
+            lookup.slots[kept] = lookup.slots[i] == last ? 0 : lookup.slots[i] + 1;
+            lookup.left[kept] = at;
+            kept += Integer.signum(idIn(slot) ^ ids[from + at]) & Long.signum(~slot) & 1;
+        }
+        return kept;
     }
 
     public int from(int edge) {

@@ -78,11 +78,30 @@ final class BitColumn {
     }
 
     private static void read(byte[] bytes, int from, long min, int width, long[] values, int to, int count) {
+        if (width > ONE_LOAD_BITS) {
+            readWide(bytes, from, min, width, values, to, count);
+            return;
+        }
+        long mask = (1L << width) - 1;
+        int i = 0;
+        if (2 * width <= ONE_LOAD_BITS) {
+            for (int bit = 0; i < count - 1; i += 2, bit += 2 * width) {
+                long both = (long) LONGS.get(bytes, from + (bit >>> 3)) >>> (bit & 7);
+                values[to + i] = min + (both & mask);
+                values[to + i + 1] = min + (both >>> width & mask);
+            }
+        }
+        for (int bit = i * width; i < count; i++, bit += width) {
+            values[to + i] = min + ((long) LONGS.get(bytes, from + (bit >>> 3)) >>> (bit & 7) & mask);
+        }
+    }
+
+    private static void readWide(byte[] bytes, int from, long min, int width, long[] values, int to, int count) {
         long mask = (1L << width) - 1;
         for (int i = 0, bit = 0; i < count; i++, bit += width) {
             int at = from + (bit >>> 3);
             // Two shifts, since Java takes a shift by 64 as one by 0.
-            long high = width <= ONE_LOAD_BITS ? 0 : ((long) LONGS.get(bytes, at + Long.BYTES) << 1) << ~(bit & 7);
+            long high = ((long) LONGS.get(bytes, at + Long.BYTES) << 1) << ~(bit & 7);
             values[to + i] = min + ((((long) LONGS.get(bytes, at) >>> (bit & 7)) | high) & mask);
         }
     }

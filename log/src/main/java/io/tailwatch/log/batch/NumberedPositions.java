@@ -40,7 +40,7 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
             return new NumberedPositions(PackedPositions.pack(tick, space.vehicles, space.points, count), origins);
         }
         NumberSort.toGaps(space.numbers, count, vehicles.given(), space.values, origins);
-        var out = new ByteWriter(64 + 6 * count + Long.BYTES * vehicles.idCount());
+        ByteWriter out = space.writer();
         out.unsigned(SORTED).unsigned(vehicles.given()).unsigned(vehicles.digest());
         BitColumn.write(out, space.numbers, count, space.bytes);
         out.unsigned(vehicles.idCount());
@@ -49,7 +49,7 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
         }
         gather(space.points, origins, space.numbers);
         PackedPositions.packPoints(out, space.numbers, count);
-        return new NumberedPositions(new PackedPositions(tick, count, out.array(), 0, out.size()), origins);
+        return new NumberedPositions(new PackedPositions(tick, count, out.array(), 0, out.size()).copy(), origins);
     }
 
     private static void gather(long[] values, int[] origins, long[] into) {

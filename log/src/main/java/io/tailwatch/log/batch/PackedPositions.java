@@ -21,7 +21,7 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
     /** Packs the first {@code count} positions, of which there is at least one. */
     public static PackedPositions pack(long tick, long[] vehicles, long[] points, int count) {
         Workspace space = Workspace.ofThisThread(count);
-        var out = new ByteWriter(64 + 25 * count / 2);
+        ByteWriter out = space.writer();
         long[] values = space.values;
         boolean rising = true;
         values[0] = 0;
@@ -35,7 +35,7 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
         }
         BitColumn.write(out, rising ? values : vehicles, count, space.bytes);
         packPoints(out, points, count);
-        return new PackedPositions(tick, count, out.array(), 0, out.size());
+        return new PackedPositions(tick, count, out.array(), 0, out.size()).copy();
     }
 
     static void packPoints(ByteWriter out, long[] points, int count) {

@@ -1,11 +1,12 @@
 package io.tailwatch.log.batch;
 
+import io.tailwatch.model.wire.ByteWriter;
 /**
  * The arrays in which a thread packs and unpacks positions. They stay in its cache, and new ones for each batch were a
  * third of all that a server allocated.
  */
 final class Workspace {
-    /** The largest batch takes 6 MB, and only a few threads for each replica see any. */
+    /** The largest batch takes 7 MB, and only a few threads for each replica see any. */
     private static final ThreadLocal<Workspace> KEPT = ThreadLocal.withInitial(() -> new Workspace(0));
 
     final long[] vehicles;
@@ -13,6 +14,7 @@ final class Workspace {
     final long[] points;
     final long[] values;
     final byte[] bytes;
+    private final ByteWriter packed = new ByteWriter(0);
 
     private Workspace(int positions) {
         vehicles = new long[positions];
@@ -20,6 +22,12 @@ final class Workspace {
         points = new long[positions];
         values = new long[positions];
         bytes = new byte[Long.BYTES * (positions + 1)];
+    }
+
+    /** Empty. What is written lasts until the next call. */
+    ByteWriter writer() {
+        packed.truncate(0);
+        return packed;
     }
 
     static Workspace ofThisThread(int positions) {
