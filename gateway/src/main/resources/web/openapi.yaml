@@ -43,6 +43,8 @@ paths:
       responses:
         '200':
           description: Every position that is not listed is saved.
+          headers:
+            Tailwatch-Closes-In: {description: 'On the wall clock, the milliseconds from its arrival until its tick closes.', schema: {type: integer}}
           content: {application/json: {schema: {$ref: '#/components/schemas/Receipt'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/log:

@@ -68,7 +68,8 @@ final class Http implements AutoCloseable {
                     response.headers().firstValue(ApiNames.NOT_OWNER_HEADER).orElse("");
             String tenure =
                     response.headers().firstValue(ApiNames.TENURE_HEADER).orElse("");
-            return Reply.of(server, response.statusCode(), response.body(), notOwner, tenure);
+            return Reply.of(server, response.statusCode(), response.body(), notOwner, tenure)
+                    .closingIn(response.headers().firstValueAsLong(PositionBatchCodec.CLOSES_IN_HEADER));
         } catch (IOException e) {
             return Reply.failed(server, e);
         }

@@ -27,6 +27,9 @@ final class Outbox {
      */
     private static final Duration LINGER = Duration.ofMillis(20);
 
+    /** With time to spare it waits once so many are under way, since a request costs a server as much as 2,000 positions. */
+    private static final int BUSY_REQUESTS = 8;
+
     /** A tenth of the heap, and at least 400 MB, which is seven seconds of a city. */
     private static final int MAX_POSITIONS =
             (int) Math.min(1 << 28, Math.max(1 << 24, Runtime.getRuntime().maxMemory() / 256));
@@ -71,6 +74,7 @@ final class Outbox {
      */
     private final Semaphore turns = new Semaphore(OLD_POSITIONS_AT_ONCE, true);
 
+    private final Closes closes = new Closes();
     private final AtomicLong oldPositions = new AtomicLong();
 
     /** The newest tick for which a position has been refused as late. */
@@ -120,6 +124,16 @@ final class Outbox {
         boarding.remove(bundle.tick(), bundle);
     }
 
+    /** Never just before the close, when the wait would make the positions late. */
+    private boolean shouldLinger(long tick) {
+        int underWay = REQUEST_PERMITS - permits.free();
+        return switch (closes.distance(tick, System.nanoTime())) {
+            case UNKNOWN -> underWay >= REQUEST_PERMITS / 2;
+            case NEAR -> false;
+            case FAR -> underWay >= BUSY_REQUESTS;
+        };
+    }
+
     private interface Stage {
         /** Returns whether to try again, as an old request. */
         boolean run() throws InterruptedException;
@@ -164,7 +178,7 @@ final class Outbox {
         }
 
         boolean whileYoung() throws InterruptedException {
-            if (permits.free() <= REQUEST_PERMITS / 2) {
+            if (shouldLinger(bundle.tick())) {
                 Thread.sleep(LINGER.toMillis());
             }
             boolean hasPermit = (router.hasLongHadNoReply() && permits.overdraw(REQUEST_PERMITS)) || takePermit();
@@ -234,7 +248,10 @@ final class Outbox {
             try {
                 Delivery open = delivery();
                 int unsettled = open.unsettled();
+                long sentNanos = System.nanoTime();
                 reply = router.ask(open.call(router.options.json()), backoff);
+                reply.closesInMillis()
+                        .ifPresent(millis -> closes.learn(open.tick(), sentNanos, Duration.ofMillis(millis)));
                 open.learn(reply);
                 room.release(unsettled - open.unsettled());
                 if (open.foundLate()) {

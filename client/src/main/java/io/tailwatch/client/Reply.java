@@ -6,6 +6,7 @@ import java.net.http.HttpConnectTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
+import java.util.OptionalLong;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param hidesOutcome whether the request may have taken effect without this reply saying so
  * @param notOwner the id of the server's cluster if it refused because the tick is another's, else empty
  * @param tenure the name of the cluster's tenure if it took over by force, else empty
+ * @param closesInMillis how long before their tick's close positions arrived
  */
-record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String notOwner, String tenure) {
+record Reply(
+        URI server,
+        int status,
+        byte[] body,
+        boolean hidesOutcome,
+        String notOwner,
+        String tenure,
+        OptionalLong closesInMillis) {
 
     /** Stands for a server whose certificate is not trusted, which no retry there will mend. */
     private static final int UNTRUSTED = 495;
@@ -31,7 +40,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     }
 
     static Reply of(URI server, int status, byte[] body, String notOwner, String tenure) {
-        return new Reply(server, status, body, status >= 500 && status != 503, notOwner, tenure);
+        return new Reply(server, status, body, status >= 500 && status != 503, notOwner, tenure, OptionalLong.empty());
     }
 
     static Reply failed(URI server, Exception cause) {
@@ -65,7 +74,8 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     }
 
     static Reply problem(URI server, int status, String text, boolean hidesOutcome) {
-        return new Reply(server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome, "", "");
+        return new Reply(
+                server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome, "", "", OptionalLong.empty());
     }
 
     private static boolean isCausedBy(@Nullable Throwable cause, Class<? extends Throwable> kind) {
@@ -87,7 +97,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
 
     /** The same failure, as one of this server alone. */
     Reply blamingServer() {
-        return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome, notOwner, tenure);
+        return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome, notOwner, tenure, closesInMillis);
     }
 
     boolean isOvertaken() {
@@ -106,8 +116,12 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
         return status == ClientException.NO_REPLY || (status >= 500 && !isOfNoOwner());
     }
 
+    Reply closingIn(OptionalLong millis) {
+        return new Reply(server, status, body, hidesOutcome, notOwner, tenure, millis);
+    }
+
     Reply hidingOutcome() {
-        return new Reply(server, status, body, true, notOwner, tenure);
+        return new Reply(server, status, body, true, notOwner, tenure, closesInMillis);
     }
 
     byte[] bodyOfChange() {
@@ -119,7 +133,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
 
     /** A read has no effect to hide. */
     byte[] bodyOfRead() {
-        return new Reply(server, status, body, false, notOwner, tenure).bodyOfChange();
+        return new Reply(server, status, body, false, notOwner, tenure, closesInMillis).bodyOfChange();
     }
 
     ClientException asException() {

@@ -16,7 +16,6 @@ public final class SetLiveness implements Liveness {
     /** The server whose announcements are heard. */
     public int speaker;
 
-
     private final List<Member> members;
     private final Map<String, byte[]> announced = new HashMap<>();
 

@@ -1,6 +1,5 @@
 package io.tailwatch.server;
 
-import io.tailwatch.server.memory.HeapGrowth;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.Advice;
@@ -21,6 +20,7 @@ import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.ThreadPlatform;
 import io.tailwatch.server.memory.FirstTouch;
+import io.tailwatch.server.memory.HeapGrowth;
 import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.server.standby.Follower;
 import io.tailwatch.server.standby.StandbyFile;

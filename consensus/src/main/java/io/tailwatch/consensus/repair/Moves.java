@@ -1,12 +1,12 @@
 package io.tailwatch.consensus.repair;
 
-import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HandoverTime;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.Placement;
 import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;

@@ -1,6 +1,5 @@
 package io.tailwatch.consensus.repair;
 
-import io.tailwatch.transport.DiskRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.SetLiveness;
@@ -10,6 +9,7 @@ import io.tailwatch.consensus.repair.Moves.State;
 import io.tailwatch.consensus.repair.Moves.Step;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.transport.links.LocalNetworks;
 import java.time.Duration;
 import java.util.EnumSet;

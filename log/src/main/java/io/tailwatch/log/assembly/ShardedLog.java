@@ -164,7 +164,13 @@ public final class ShardedLog implements PositionLog {
             reader.tend();
             standby.tend();
         });
-        parts.platform().newDiskLoop("disk-watch").every(DISK_CHECKS, () -> disks.check(scratches.values().stream().mapToLong(Scratch::heldBytes).summaryStatistics()));
+        parts.platform()
+                .newDiskLoop("disk-watch")
+                .every(
+                        DISK_CHECKS,
+                        () -> disks.check(scratches.values().stream()
+                                .mapToLong(Scratch::heldBytes)
+                                .summaryStatistics()));
         parts.loop().execute(this::tendSeals);
     }
 
@@ -324,7 +330,8 @@ public final class ShardedLog implements PositionLog {
     /** What an operator should know about shards that are away or renewed, and about the disk. */
     public List<String> problems() {
         return Stream.of(
-                        heap.problems(), disks.problems(),
+                        heap.problems(),
+                        disks.problems(),
                         new ShardProblems(shards, config.window()).lines(),
                         scratches.values().stream().flatMap(Scratch::problems))
                 .flatMap(lines -> lines)

@@ -1,6 +1,7 @@
 package io.tailwatch.log.batch;
 
 import io.tailwatch.model.wire.ByteWriter;
+
 /**
  * The arrays in which a thread packs and unpacks positions. They stay in its cache, and new ones for each batch were a
  * third of all that a server allocated.

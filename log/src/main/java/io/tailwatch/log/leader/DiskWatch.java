@@ -1,14 +1,14 @@
 package io.tailwatch.log.leader;
 
-import java.util.stream.Stream;
-import java.util.LongSummaryStatistics;
-import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.log.shards.Shards;
+import io.tailwatch.transport.DiskRoom;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Watches the room on this server's disk, and tells the others when it runs short. A shard that cannot get by without the

@@ -1,6 +1,5 @@
 package io.tailwatch.log.assembly;
 
-import org.jspecify.annotations.Nullable;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.log.VehicleRoom;
@@ -43,6 +42,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The log's real write path on every server of a cluster, over a simulated network and consensus. */
 public final class SimulatedLog {
@@ -199,10 +199,16 @@ public final class SimulatedLog {
                     new VehicleRoom(() -> shardVehicles, riders::contains, () -> refusedVehicles++),
                     new ShardedLog.Storage(
                             () -> new DiskWatch.Disk(freeBytes, LogCluster.DISK_BYTES), _ -> new Scratch() {
- @Override public @Nullable Copy copy(byte[] bytes) { return null; }
+                                @Override
+                                public @Nullable Copy copy(byte[] bytes) {
+                                    return null;
+                                }
 
- @Override public long heldBytes() { return scratchBytes; }
- }));
+                                @Override
+                                public long heldBytes() {
+                                    return scratchBytes;
+                                }
+                            }));
             IntStream.range(0, config.shards())
                     .filter(shard -> shard % count == id || (shard + 1) % count == id)
                     .forEach(shard -> machines.put(shard, log.newMachine(Groups.of(shard, 0))));

@@ -4,6 +4,8 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Optional;
@@ -14,11 +16,17 @@ import java.util.Optional;
  */
 public final class PositionBatchCodec {
     public static final String MEDIA_TYPE = "application/octet-stream";
+
+    /** In the reply to a batch of any form: the milliseconds from its arrival until its tick's close. */
+    public static final String CLOSES_IN_HEADER = "Tailwatch-Closes-In";
+
     public static final int HEADER_BYTES = 12;
     public static final int RECORD_BYTES = 16;
 
     /** The most records that fit in one array. */
     private static final long MAX_RECORDS = (Integer.MAX_VALUE - 2 * HEADER_BYTES) / RECORD_BYTES;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private PositionBatchCodec() {}
 
@@ -65,25 +73,41 @@ public final class PositionBatchCodec {
         return littleEndian(bytes);
     }
 
-    static PositionBatch records(long tick, long count, ByteBuffer in) {
-        if (in.remaining() != count * RECORD_BYTES) {
+    /** The tick in a header, which must be that of the bytes that follow it. */
+    public static long checkHeader(byte[] bytes, int following) {
+        ByteBuffer header = header(bytes);
+        long tick = header.getLong();
+        checkLength(tick, Integer.toUnsignedLong(header.getInt()), following);
+        return tick;
+    }
+
+    private static void checkLength(long tick, long count, int bytes) {
+        if (bytes != count * RECORD_BYTES) {
             throw new BadInputException("the batch for tick %d is %s: its %d positions take %d bytes, but %d follow"
                     .formatted(
                             tick,
-                            in.remaining() < count * RECORD_BYTES ? "cut off" : "too long",
+                            bytes < count * RECORD_BYTES ? "cut off" : "too long",
                             count,
                             count * RECORD_BYTES,
-                            in.remaining()));
+                            bytes));
         }
-        long[] vehicles = new long[(int) count];
-        int[] edgeIds = new int[vehicles.length];
-        int[] offsetsDm = new int[vehicles.length];
-        for (int i = 0; i < vehicles.length; i++) {
-            vehicles[i] = in.getLong();
-            edgeIds[i] = in.getInt();
-            offsetsDm[i] = in.getInt();
+    }
+
+    /** Reads so many records, from this index of the bytes, into the start of a batch's arrays. */
+    public static void readRecords(byte[] bytes, int from, int count, PositionBatch into) {
+        for (int i = 0; i < count; i++) {
+            long place = (long) LONGS.get(bytes, from + i * RECORD_BYTES + Long.BYTES);
+            into.vehicles()[i] = (long) LONGS.get(bytes, from + i * RECORD_BYTES);
+            into.edgeIds()[i] = (int) place;
+            into.offsetsDm()[i] = (int) (place >>> Integer.SIZE);
         }
-        return new PositionBatch(tick, vehicles, edgeIds, offsetsDm);
+    }
+
+    static PositionBatch records(long tick, long count, ByteBuffer in) {
+        checkLength(tick, count, in.remaining());
+        var batch = new PositionBatch(tick, new long[(int) count], new int[(int) count], new int[(int) count]);
+        readRecords(in.array(), in.arrayOffset() + in.position(), batch.size(), batch);
+        return batch;
     }
 
     private static ByteBuffer littleEndian(byte[] bytes) {

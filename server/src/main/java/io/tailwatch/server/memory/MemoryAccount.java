@@ -1,9 +1,9 @@
 package io.tailwatch.server.memory;
 
-import io.tailwatch.engine.trail.Trails;
 import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
+import io.tailwatch.engine.trail.Trails;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.ByteReader;
@@ -147,7 +147,11 @@ public final class MemoryAccount {
                 new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
         double withReserve = Math.min(
-                fitting(Math.max(0, forVehicles) + (double) unusedBytes, footprint.bytesPerVehicle(), footprint.outlineBytesPerVehicle(), heap),
+                fitting(
+                        Math.max(0, forVehicles) + (double) unusedBytes,
+                        footprint.bytesPerVehicle(),
+                        footprint.outlineBytesPerVehicle(),
+                        heap),
                 (double) footprint.mostPathsInReplies() / footprint.regionShare());
         long vehicleLimit = (long) (withReserve / (1 + VehicleRoom.RESERVE)) / config.shards() * config.shards();
         long regionPaths = (long) (Math.max(0, withReserve - (double) departed) * footprint.regionShare());
@@ -161,7 +165,8 @@ public final class MemoryAccount {
         return new Limits(
                 vehicleLimit / config.shards(),
                 regionPaths,
-                Math.max(surePaths, Math.min(footprint.mostPathsInReplies(), (long) fitting(leftHere, pathBytes, Trails.MOST_BYTES_PER_PATH, heapBytes))),
+                Math.max(surePaths, Math.min(footprint.mostPathsInReplies(), (long)
+                        fitting(leftHere, pathBytes, Trails.MOST_BYTES_PER_PATH, heapBytes))),
                 (long) (PredictingEngine.HEAP_SHARE * (double) heapBytes)
                         + Math.min(footprint.keptBytes(queries), queryLimit.maxBytes()),
                 queryLimit,
@@ -176,7 +181,9 @@ public final class MemoryAccount {
 
     /** How many fit the room. Their outlines take from it only what the searches' share of the heap could not hold. */
     private static double fitting(double room, long bytes, long outlineBytes, long heap) {
-        return Math.min(room / (double) bytes, (room + PredictingEngine.HEAP_SHARE * (double) heap) / (double) (bytes + outlineBytes));
+        return Math.min(
+                room / (double) bytes,
+                (room + PredictingEngine.HEAP_SHARE * (double) heap) / (double) (bytes + outlineBytes));
     }
 
     /** A heap that is too small even for the buffers' bounds can still serve a small fleet, which never fills them. */

@@ -27,7 +27,9 @@ class HeapGrowthTest {
         }
 
         private static long residentBytes() throws IOException {
-            return Long.parseLong(Files.readString(Path.of("/proc/self/status")).replaceFirst("(?s).*RssAnon:\\s*(\\d+).*", "$1")) << 10;
+            return Long.parseLong(Files.readString(Path.of("/proc/self/status"))
+                            .replaceFirst("(?s).*RssAnon:\\s*(\\d+).*", "$1"))
+                    << 10;
         }
     }
 
@@ -36,9 +38,16 @@ class HeapGrowthTest {
     void whatTheCollectorAddsBecomesResidentUnused() throws IOException, InterruptedException {
         Process grower = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "--enable-native-access=ALL-UNNAMED", "-XX:+UseG1GC", "-Xms64m", "-Xmx400m", "-Xmn16m",
-                        "-XX:MinHeapFreeRatio=95", "-XX:MaxHeapFreeRatio=100",
-                        "-cp", System.getProperty("java.class.path"), Grower.class.getName())
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-XX:+UseG1GC",
+                        "-Xms64m",
+                        "-Xmx400m",
+                        "-Xmn16m",
+                        "-XX:MinHeapFreeRatio=95",
+                        "-XX:MaxHeapFreeRatio=100",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Grower.class.getName())
                 .start();
 
         assertThat(grower.waitFor()).isZero();

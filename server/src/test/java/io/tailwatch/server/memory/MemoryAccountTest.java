@@ -121,11 +121,13 @@ class MemoryAccountTest {
     @ParameterizedTest
     @CsvSource({"2", "60", "600"})
     void theOutlinesOfAFullRegionFitBeforeAnyTrailQueryComes(int window) {
-        var config = new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, SHARDS, window, Schedule.WALL, "cost");
+        var config =
+                new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, SHARDS, window, Schedule.WALL, "cost");
         var account = new MemoryAccount(network.ends.getFirst(), config, CITY_EDGES, SMALL_MACHINE);
         long each = PredictingEngine.mostBytesPerPath(window) + Trails.MOST_BYTES_PER_PATH;
 
-        assertThat(account.mostRegionPaths() * each + Footprint.of(network.members, config, CITY_EDGES).fixedBytes())
+        assertThat(account.mostRegionPaths() * each
+                        + Footprint.of(network.members, config, CITY_EDGES).fixedBytes())
                 .isBetween(SMALL_MACHINE / 2, SMALL_MACHINE * 3 / 4);
     }
 

@@ -2,6 +2,7 @@ package io.tailwatch.gateway.http.positions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
@@ -43,9 +44,9 @@ public final class BodyBenchmark {
 
     private void run() {
         var snapper = CompletableFuture.completedFuture(new Snapper(graph));
-        Function<byte[], CheckedPositions> json =
-                body -> PositionsJson.read(body, graph, Schedule.WALL, snapper).join();
-        time("binary", this::binary, body -> CheckedPositions.of(PositionBatchCodec.decode(body), graph));
+        Function<byte[], CheckedPositions> json = body ->
+                PositionsJson.read(Body.of(body), graph, Schedule.WALL, snapper).join();
+        time("binary", this::binary, body -> CheckedPositions.ofBinary(Body.of(body), graph));
         time("edges in JSON", () -> json(this::onEdge), json);
         time("coordinates", () -> json(this::near), json);
         time("with bearings", () -> json(point -> near(point) + ",\"bearing\":" + random.nextInt(360)), json);

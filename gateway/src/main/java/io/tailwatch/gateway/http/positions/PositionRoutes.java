@@ -11,6 +11,7 @@ import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.access.Conflicts;
 import io.tailwatch.gateway.http.request.Bodies;
+import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Ownership;
@@ -51,7 +52,7 @@ public final class PositionRoutes {
 
     // Below these sizes a body takes well under a millisecond, and is handled on its event loop.
     private static final int SMALL_JSON_BYTES = 4 << 10;
-    private static final int SMALL_BINARY_BYTES = 64 << 10;
+    private static final int SMALL_BINARY_BYTES = 320 << 10;
     private static final int SMALL_REPLY_POSITIONS = 4096;
 
     /** An invalid position's detail, and its place in the reply. It may have been two bytes of the body. */
@@ -128,7 +129,7 @@ public final class PositionRoutes {
     private CompletableFuture<byte[]> post(
             RoutingContext request, Floods.Pass pass, boolean binary, boolean brief, long startNanos) {
         CompletableFuture<byte[]> reply =
-                bodies.read(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, (bytes, share) -> {
+                bodies.readInPieces(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, (bytes, share) -> {
                     Refusal.requireMajority(parts.liveness());
                     // After a power cut senders repeat all that they hold, and reading it would take the cores from the
                     // replay.
@@ -136,8 +137,8 @@ public final class PositionRoutes {
                         throw new PositionLog.OverloadedException(
                                 "the servers are still starting, and no shard has a leader yet");
                     }
-                    pass.unpackedTo(bytes.length);
-                    boolean big = bytes.length > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
+                    pass.unpackedTo(bytes.available());
+                    boolean big = bytes.available() > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
                     return CompletableFuture.completedFuture(bytes)
                             .thenComposeAsync(
                                     body -> read(body, binary)
@@ -161,10 +162,10 @@ public final class PositionRoutes {
                         saved.stream().map(one -> describe(one, coordinates)).toList()));
     }
 
-    private CompletableFuture<CheckedPositions> read(byte[] body, boolean binary) {
+    private CompletableFuture<CheckedPositions> read(Body body, boolean binary) {
         RoadGraph graph = parts.roads().graph();
         return binary
-                ? CompletableFuture.completedFuture(CheckedPositions.of(PositionBatchCodec.decode(body), graph))
+                ? CompletableFuture.completedFuture(CheckedPositions.ofBinary(body, graph))
                 : PositionsJson.read(body, graph, parts.config().schedule(), snapper);
     }
 
@@ -193,6 +194,7 @@ public final class PositionRoutes {
                 && !share.add((long) INVALID_BYTES * positions.details().size())) {
             throw RequestMemory.full();
         }
+        tellOfClose(request, positions.tick());
         return ownership
                 .save(
                         positions.tick(),
@@ -203,12 +205,29 @@ public final class PositionRoutes {
                         pass.settle(0, isSendersFault(refused.limit(), positions.tick()) ? 1 : 0);
                     }
                 })
-                .thenApplyAsync(
-                        outcomes -> {
-                            acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
-                            return receipt(request, positions, outcomes, brief, pass);
-                        },
-                        bodies.executor(positions.size() > SMALL_REPLY_POSITIONS, Priority.SAVING));
+                .thenCompose(outcomes -> {
+                    acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
+                    return CompletableFuture.supplyAsync(
+                            () -> receipt(request, positions, outcomes, brief, pass),
+                            bodies.executor(
+                                    outcomes.length > SMALL_REPLY_POSITIONS && !areAllAccepted(outcomes),
+                                    Priority.SAVING));
+                });
+    }
+
+    private static boolean areAllAccepted(byte[] outcomes) {
+        return outcomes[0] == Outcome.ACCEPTED.code()
+                && Arrays.equals(outcomes, 0, outcomes.length - 1, outcomes, 1, outcomes.length);
+    }
+
+    /** So that a sender which gathers positions knows when to hurry, without a clock. */
+    private void tellOfClose(RoutingContext request, long tick) {
+        Schedule schedule = parts.config().schedule();
+        long now = parts.liveness().nowMillis();
+        if (!schedule.manual() && tick <= schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD) {
+            request.response()
+                    .putHeader(PositionBatchCodec.CLOSES_IN_HEADER, Long.toString(schedule.closeMillis(tick) - now));
+        }
     }
 
     /** By the token's name, so that a new secret renews no ration. */

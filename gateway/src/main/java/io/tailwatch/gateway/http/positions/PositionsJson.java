@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
+import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.model.PositionBatch;
@@ -84,7 +85,7 @@ final class PositionsJson {
 
     /** Only a body with coordinates waits for the snapper. */
     static CompletableFuture<CheckedPositions> read(
-            byte[] json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper) {
+            Body json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper) {
         try (JsonParser in = READER.createParser(json)) {
             var body = new PositionsJson(in, graph, schedule);
             PositionBatch batch = body.envelope();

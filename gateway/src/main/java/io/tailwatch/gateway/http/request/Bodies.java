@@ -25,8 +25,8 @@ public final class Bodies {
     private static final int REFUSED_BYTES_PER_MILLI = 1 << 10;
 
     /** What takes much more memory than the body's bytes is to be added to the share. */
-    public interface Answer<T> {
-        CompletableFuture<T> to(byte[] body, RequestMemory.Share share);
+    public interface Answer<B, T> {
+        CompletableFuture<T> to(B body, RequestMemory.Share share);
     }
 
     private final Platform platform;
@@ -40,12 +40,20 @@ public final class Bodies {
     }
 
     /** Reads the body and passes it on. Its bytes stay charged until the answer is known, even if the client leaves. */
-    public <T> CompletableFuture<T> read(RoutingContext context, int maxBytes, Answer<T> answer) {
+    public <T> CompletableFuture<T> read(RoutingContext context, int maxBytes, Answer<byte[], T> answer) {
+        return readInPieces(context, maxBytes, (body, share) -> answer.to(body.readAllBytes(), share));
+    }
+
+    /** The same without a copy of it all. */
+    public <T> CompletableFuture<T> readInPieces(RoutingContext context, int maxBytes, Answer<Body, T> answer) {
         Upload upload = new Upload(maxBytes);
         upload.start(context.request());
         String encoding = Objects.requireNonNullElse(context.request().getHeader("Content-Encoding"), "identity");
         boolean packed = !encoding.equalsIgnoreCase("identity");
-        return (packed ? upload.body.thenCompose(body -> upload.unpack(body, encoding)) : upload.body)
+        return (packed
+                        ? upload.body.thenCompose(body ->
+                                upload.unpack(body.readAllBytes(), encoding).thenApply(Body::of))
+                        : upload.body)
                 .thenCompose(body -> answer.to(body, upload.share))
                 .whenComplete((_, _) -> {
                     upload.share.release();
@@ -91,7 +99,7 @@ public final class Bodies {
     }
 
     private final class Upload {
-        final CompletableFuture<byte[]> body = new CompletableFuture<>();
+        final CompletableFuture<Body> body = new CompletableFuture<>();
         final RequestMemory.Share share = memory.open(() -> body.completeExceptionally(RequestMemory.full()));
         final Queue<Buffer> chunks = new ConcurrentLinkedQueue<>();
         private final int maxBytes;
@@ -152,12 +160,7 @@ public final class Bodies {
             if (body.isDone() || !share.settle()) {
                 return;
             }
-            byte[] whole = new byte[size];
-            int at = 0;
-            for (Buffer chunk : chunks) {
-                chunk.getBytes(whole, at);
-                at += chunk.length();
-            }
+            var whole = new Body(chunks);
             chunks.clear();
             body.complete(whole);
         }

@@ -13,6 +13,8 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
@@ -242,6 +244,21 @@ class PositionsApiTest {
                         "{'tick':13,'accepted':0,'rejected':[{'index':0,'reason':'early','detail':'the current tick is 10'},"
                                 + "{'index':1,'reason':'invalid','detail':'vehicle is missing'}]}");
         assertThat(api.cluster.saved.get(5L)).containsOnlyKeys(12L);
+    }
+
+    @Test
+    void aReplyTellsHowLongBeforeTheCloseItsRequestCame() throws IOException, InterruptedException {
+        api.cluster.now = 10_900;
+        HttpRequest request = HttpRequest.newBuilder(api.uri("/v1/positions"))
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        ("{'tick':10,'positions':[" + GOOD + "]}").replace('\'', '"')))
+                .build();
+
+        assertThat(api.client
+                        .send(request, HttpResponse.BodyHandlers.discarding())
+                        .headers()
+                        .firstValue("Tailwatch-Closes-In"))
+                .hasValue("600");
     }
 
     @Test

@@ -1,0 +1,40 @@
+package io.tailwatch.client;
+
+import java.time.Duration;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** When each recent tick's last request must leave, by what the replies to its earlier ones said. Thread-safe. */
+final class Closes {
+    enum Distance {
+        UNKNOWN,
+        NEAR,
+        /** Well before the close, or well after it. */
+        FAR
+    }
+
+    /** Well over a bundle's wait, since the quickest request sets the estimate. */
+    private static final long NEAR_NANOS = Duration.ofMillis(70).toNanos();
+
+    private static final int MOST_TICKS = 256;
+
+    private final TreeMap<Long, Long> lastNanosByTick = new TreeMap<>();
+
+    synchronized void learn(long tick, long sentNanos, Duration closesIn) {
+        lastNanosByTick.merge(
+                tick,
+                sentNanos + TimeUnit.NANOSECONDS.convert(closesIn),
+                (one, other) -> one - other > 0 ? one : other);
+        if (lastNanosByTick.size() > MOST_TICKS) {
+            lastNanosByTick.pollFirstEntry();
+        }
+    }
+
+    synchronized Distance distance(long tick, long nowNanos) {
+        Long last = lastNanosByTick.get(tick);
+        if (last == null) {
+            return Distance.UNKNOWN;
+        }
+        return Math.abs(last - nowNanos) < NEAR_NANOS ? Distance.NEAR : Distance.FAR;
+    }
+}

@@ -1,0 +1,25 @@
+package io.tailwatch.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.client.Closes.Distance;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ClosesTest {
+    private static final long MILLI = 1_000_000;
+
+    @Test
+    void theQuickestRequestTellsWhenATickCloses() {
+        var closes = new Closes();
+        closes.learn(7, 0, Duration.ofMillis(1000));
+        closes.learn(7, 100 * MILLI, Duration.ofMillis(1400));
+        closes.learn(7, 200 * MILLI, Duration.ofMillis(900));
+
+        assertThat(closes.distance(7, 1000 * MILLI)).isEqualTo(Distance.FAR);
+        assertThat(closes.distance(7, 1450 * MILLI)).isEqualTo(Distance.NEAR);
+        assertThat(closes.distance(7, 1510 * MILLI)).isEqualTo(Distance.NEAR);
+        assertThat(closes.distance(7, 1700 * MILLI)).isEqualTo(Distance.FAR);
+        assertThat(closes.distance(8, 1450 * MILLI)).isEqualTo(Distance.UNKNOWN);
+    }
+}
