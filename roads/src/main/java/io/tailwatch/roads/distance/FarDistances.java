@@ -55,7 +55,8 @@ final class FarDistances {
             spread(source);
         }
         long best = labels.meet(target, hubs);
-        for (int i = 0, count = expectFullHubs(target); i < count; i++) {
+        expectFullHubs(target);
+        for (int i = HubLabels.FIRST; labels.standsFor(target, i); i = labels.next(target, i)) {
             best = Math.min(best, between(source, labels.ofRank(labels.hub(target, i))) + labels.distance(target, i));
         }
         return best;
@@ -64,19 +65,17 @@ final class FarDistances {
     private void spread(long source) {
         spreadSource = source;
         hubs.clear();
-        for (int i = 0, count = expectFullHubs(source); i < count; i++) {
+        expectFullHubs(source);
+        for (int i = HubLabels.FIRST; labels.standsFor(source, i); i = labels.next(source, i)) {
             labels.spread(labels.ofRank(labels.hub(source, i)), labels.distance(source, i), hubs);
         }
         labels.spread(source, 0, hubs);
     }
 
-    /** Fetches the full labels that a label stands for, and returns their number. Their hubs come first in it. */
-    private int expectFullHubs(long label) {
-        int count = 0;
-        // A label that is not full ends with its own junction, which stops this loop.
-        for (; !HubLabels.isFull(label) && labels.hub(label, count) < labels.fullCount(); count++) {
-            expect(spreadSource, labels.ofRank(labels.hub(label, count)));
+    /** Fetches the full labels that a label stands for. */
+    private void expectFullHubs(long label) {
+        for (int i = HubLabels.FIRST; labels.standsFor(label, i); i = labels.next(label, i)) {
+            expect(spreadSource, labels.ofRank(labels.hub(label, i)));
         }
-        return count;
     }
 }

@@ -17,6 +17,9 @@ final class Hierarchy {
     /** The weight that keeps the hierarchy shallow, against the one that keeps it sparse. */
     private static final float DEPTH_WEIGHT = 0.3f;
 
+    /** The last of every so many junctions leave in a {@link CoverOrder}. They are most of any label's hubs. */
+    private static final int TOP_SHARE = 16;
+
     /** Once a junction has left, its arcs stay as they were, and all lead to later rounds. */
     private final long[][] arcs;
 
@@ -24,6 +27,10 @@ final class Hierarchy {
     private final boolean[] leaving;
     private final boolean[] left;
     private final int[] depths;
+
+    /** For the top junctions once they are ordered, from 1 for the least important. */
+    private final int[] heights;
+
     private final float[] costs;
     private final long[][][] shortcuts;
 
@@ -33,6 +40,7 @@ final class Hierarchy {
         leaving = new boolean[count];
         left = new boolean[count];
         depths = new int[count];
+        heights = new int[count];
         costs = new float[count];
         shortcuts = new long[count][][];
         Crew<Shortcuts> crew = new Crew<>(() -> new Shortcuts(arcs, leaving));
@@ -46,11 +54,35 @@ final class Hierarchy {
         });
         int[] remaining = IntStream.range(0, count).toArray();
         int[] changed = remaining;
-        while (remaining.length > 0) {
+        while (remaining.length > count / TOP_SHARE) {
             refreshCosts(changed, crew);
             changed = remove(chooseRound(remaining, crew), crew);
-            remaining =
-                    Arrays.stream(remaining).filter(junction -> !left[junction]).toArray();
+            remaining = stillIn(remaining);
+        }
+        orderTop(remaining);
+        while (remaining.length > 0) {
+            remove(chooseRound(remaining, crew), crew);
+            remaining = stillIn(remaining);
+        }
+    }
+
+    private int[] stillIn(int[] junctions) {
+        return Arrays.stream(junctions).filter(junction -> !left[junction]).toArray();
+    }
+
+    private void orderTop(int[] top) {
+        long[][] among = new long[top.length][];
+        Arrays.setAll(among, i -> {
+            long[] own = arcs[top[i]];
+            LongArrayList renamed = new LongArrayList(own.length);
+            for (int at = 0; at < own.length; at += Arcs.STRIDE) {
+                Arcs.add(renamed, Arrays.binarySearch(top, Arcs.head(own, at)), 1, Arcs.length(own, at));
+            }
+            return renamed.toLongArray();
+        });
+        int[] order = CoverOrder.of(among);
+        for (int i = 0; i < order.length; i++) {
+            heights[top[order[i]]] = order.length - i;
         }
     }
 
@@ -119,6 +151,9 @@ final class Hierarchy {
 
     /** Never equal for two junctions: ties fall to a one-to-one hash. Non-negative floats sort as their bits do. */
     private long importance(int junction) {
+        if (heights[junction] > 0) {
+            return heights[junction];
+        }
         return (long) Float.floatToRawIntBits(DEPTH_WEIGHT * depths[junction] + costs[junction]) << 32
                 | Integer.toUnsignedLong(HashCommon.murmurHash3(junction));
     }

@@ -21,11 +21,7 @@ final class Hubs {
     }
 
     long get(int rank) {
-        return rank < TOP ? getTop(rank) : others.get(rank);
-    }
-
-    long getTop(int rank) {
-        return top.get(rank);
+        return rank < TOP ? top.get(rank) : others.get(rank);
     }
 
     /** Whether this was an improvement. */

@@ -23,7 +23,8 @@ final class LabelWriter {
     private final Store store;
     private final int[] ranks;
     private HubLabels labels;
-    private long entriesWritten;
+    private long linesWritten;
+    private long longest;
 
     private LabelWriter(Hierarchy hierarchy, Tiles tiles, Store store) {
         this.tiles = tiles;
@@ -55,7 +56,7 @@ final class LabelWriter {
                 longestClimb[junction] =
                         Math.max(longestClimb[junction], Arcs.length(arcs, at) + longestClimb[Arcs.head(arcs, at)]);
             }
-            if (longestClimb[junction] > Integer.MAX_VALUE) {
+            if (longestClimb[junction] >= LabelLines.LIMIT) {
                 return true;
             }
         }
@@ -67,8 +68,8 @@ final class LabelWriter {
         for (int[] round : hierarchy.roundsFromTop()) {
             for (int first = 0; first < round.length; first += BATCH) {
                 int[] junctions = Arrays.copyOfRange(round, first, Math.min(first + BATCH, round.length));
-                if (ranks[junctions[0]] < labels.fullCount() && entriesWritten * Long.BYTES > fullBytes) {
-                    labels = new HubLabels(labels.directory(), labels.entries(), ranks[junctions[0]], labels.wide());
+                if (ranks[junctions[0]] < labels.fullCount() && linesWritten * LabelLines.BYTES > fullBytes) {
+                    labels = new HubLabels(labels.directory(), labels.lines(), ranks[junctions[0]], labels.wide());
                 }
                 Label[] batch = new Label[junctions.length];
                 crew.forEach(batch.length, (hubs, i) -> batch[i] = label(junctions[i], hubs));
@@ -77,18 +78,22 @@ final class LabelWriter {
                 }
             }
         }
-        labels.putHeader();
-        store.allocate(Section.LABELS, entriesWritten * Long.BYTES);
+        labels.putHeader(longest);
+        store.allocate(Section.LABELS, linesWritten * LabelLines.BYTES);
     }
 
     private void append(int junction, Label label) {
-        long end = entriesWritten + labels.room(label.hubs().length);
-        if (end * Long.BYTES > labels.entries().byteSize()) {
-            MemorySegment larger = store.allocate(Section.LABELS, (end + end / 2) * Long.BYTES);
+        int[] packed = LabelLines.pack(label.hubs(), label.distances());
+        long end = linesWritten + labels.room(packed.length);
+        if (end * LabelLines.BYTES > labels.lines().byteSize()) {
+            MemorySegment larger = store.allocate(Section.LABELS, (end + end / 2) * LabelLines.BYTES);
             labels = new HubLabels(labels.directory(), larger, labels.fullCount(), labels.wide());
         }
-        labels.put(ranks[junction], tiles.handle(junction), entriesWritten, label.hubs(), label.distances());
-        entriesWritten = end;
+        labels.put(ranks[junction], tiles.handle(junction), linesWritten, packed, label.distances());
+        linesWritten = end;
+        for (long distance : label.distances()) {
+            longest = Math.max(longest, distance);
+        }
     }
 
     private Label label(int junction, Hubs hubs) {
@@ -113,14 +118,7 @@ final class LabelWriter {
 
     private boolean covered(int hub, Hubs hubs) {
         long direct = hubs.get(hub);
-        long label = labels.ofRank(hub);
-        // The hub's nearest hubs come last, just before itself, and are the likeliest to cover it.
-        for (int i = HubLabels.size(label) - 2; i >= 0; i--) {
-            if (hubs.get(labels.hub(label, i)) + labels.distance(label, i) <= direct) {
-                return true;
-            }
-        }
-        return false;
+        return labels.meet(labels.ofRank(hub), hubs, hub, direct) <= direct;
     }
 
     /** Drops each hub with a full label that a nearer, kept one reaches as quickly, and so stands for. */
