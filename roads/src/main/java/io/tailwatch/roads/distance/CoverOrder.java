@@ -147,7 +147,8 @@ final class CoverOrder {
 
     /** Trees laid end to end, so that each place is followed by all those below it. */
     private static final class Sample {
-        // By place: the one above it or -1, how many places it and those below it take, and how many of them are uncovered.
+        // By place: the one above it or -1, how many places it and those below it take, and how many of them are
+        // uncovered.
         private final int[] parents;
         private final int[] extents;
         private final int[] ways;

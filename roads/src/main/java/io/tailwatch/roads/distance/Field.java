@@ -1,5 +1,7 @@
 package io.tailwatch.roads.distance;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+
 /** Exact distances from one path to many others, tick by tick, however far apart they are. One thread at a time. */
 public interface Field {
     /** The most points that one {@link #find} takes. */
@@ -13,7 +15,12 @@ public interface Field {
     void centreOn(long[] path, FieldMemory memory);
 
     /** For paths that lie one after another in the array, the sum of each one's distances tick by tick. */
-    void fromEachTick(long[] others, int count, long[] sums);
+    default void fromEachTick(long[] others, int count, long[] sums) {
+        fromEachTick(others, count, sums, IntArrays.EMPTY_ARRAY);
+    }
+
+    /** The same, and each point's own distance in its place, unless the array is empty. One that is too far for an int is the greatest int. */
+    void fromEachTick(long[] others, int count, long[] sums, int[] distances);
 
     /** Looks up points for the methods below, which name them by their index. They hold until the next call of a method above. */
     void find(long[] points, int count);

@@ -38,29 +38,12 @@ final class LabelWriter {
         }
         MemorySegment directory =
                 store.allocate(Section.LABEL_DIRECTORY, HubLabels.directoryBytes(tiles.handleLimit()));
-        labels = new HubLabels(
-                directory, store.allocate(Section.LABELS, 0), byRank.length, needsWideDistances(hierarchy, byRank));
+        labels = new HubLabels(directory, store.allocate(Section.LABELS, 0), byRank.length);
     }
 
     /** Labels are full until they have taken {@code fullBytes}. */
     static void write(Hierarchy hierarchy, Tiles tiles, long fullBytes, Store store) {
         new LabelWriter(hierarchy, tiles, store).writeAll(fullBytes);
-    }
-
-    /** Every distance in a label is the length of some walk up the hierarchy. */
-    private static boolean needsWideDistances(Hierarchy hierarchy, int[] byRank) {
-        long[] longestClimb = new long[byRank.length];
-        for (int junction : byRank) {
-            long[] arcs = hierarchy.upwardArcs(junction);
-            for (int at = 0; at < arcs.length; at += Arcs.STRIDE) {
-                longestClimb[junction] =
-                        Math.max(longestClimb[junction], Arcs.length(arcs, at) + longestClimb[Arcs.head(arcs, at)]);
-            }
-            if (longestClimb[junction] >= LabelLines.LIMIT) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void writeAll(long fullBytes) {
@@ -69,7 +52,7 @@ final class LabelWriter {
             for (int first = 0; first < round.length; first += BATCH) {
                 int[] junctions = Arrays.copyOfRange(round, first, Math.min(first + BATCH, round.length));
                 if (ranks[junctions[0]] < labels.fullCount() && linesWritten * LabelLines.BYTES > fullBytes) {
-                    labels = new HubLabels(labels.directory(), labels.lines(), ranks[junctions[0]], labels.wide());
+                    labels = new HubLabels(labels.directory(), labels.lines(), ranks[junctions[0]]);
                 }
                 Label[] batch = new Label[junctions.length];
                 crew.forEach(batch.length, (hubs, i) -> batch[i] = label(junctions[i], hubs));
@@ -84,10 +67,10 @@ final class LabelWriter {
 
     private void append(int junction, Label label) {
         int[] packed = LabelLines.pack(label.hubs(), label.distances());
-        long end = linesWritten + labels.room(packed.length);
+        long end = linesWritten + HubLabels.room(packed, label.distances());
         if (end * LabelLines.BYTES > labels.lines().byteSize()) {
             MemorySegment larger = store.allocate(Section.LABELS, (end + end / 2) * LabelLines.BYTES);
-            labels = new HubLabels(labels.directory(), larger, labels.fullCount(), labels.wide());
+            labels = new HubLabels(labels.directory(), larger, labels.fullCount());
         }
         labels.put(ranks[junction], tiles.handle(junction), linesWritten, packed, label.distances());
         linesWritten = end;

@@ -22,9 +22,12 @@ final class PairwiseField implements Field {
     }
 
     @Override
-    public void fromEachTick(long[] others, int count, long[] sums) {
+    public void fromEachTick(long[] others, int count, long[] sums, int[] each) {
         for (int i = 0; i < count; i++) {
             distances.between(path, 0, others, i * path.length, path.length, terms);
+            for (int tick = 0; tick < path.length && each.length > 0; tick++) {
+                each[i * path.length + tick] = (int) Math.min(terms[tick], Integer.MAX_VALUE);
+            }
             sums[i] = Arrays.stream(terms, 0, path.length).sum();
         }
         termsRead += (long) count * path.length;

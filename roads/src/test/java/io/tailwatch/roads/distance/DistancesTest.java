@@ -160,13 +160,23 @@ class DistancesTest {
                 }
                 long[] others = Arrays.copyOf(other, 20 * ticks);
                 System.arraycopy(lingering(index.graph(), random, ticks), 0, others, 19 * ticks, ticks);
+                // The second path flickers between a few of the first one's last edges.
+                for (int i = 0; i < ticks; i++) {
+                    int edge = Point.edge(other[Math.max(0, ticks - 1 - random.nextInt(20))]);
+                    others[ticks + i] = TestGraphs.point(index.graph(), random, edge);
+                }
                 long[] sums = new long[20];
-                field.fromEachTick(others, sums.length, sums);
-                for (int each : new int[] {0, 19}) {
-                    assertThat(sums[each])
-                            .isEqualTo(IntStream.range(0, ticks)
-                                    .mapToLong(i -> distances.between(path[i], others[each * ticks + i]))
-                                    .sum());
+                int[] terms = new int[others.length];
+                field.fromEachTick(others, sums.length, sums, terms);
+                for (int each : new int[] {0, 1, 19}) {
+                    long[] expected = IntStream.range(0, ticks)
+                            .mapToLong(i -> distances.between(path[i], others[each * ticks + i]))
+                            .toArray();
+                    assertThat(sums[each]).isEqualTo(Arrays.stream(expected).sum());
+                    assertThat(Arrays.copyOfRange(terms, each * ticks, (each + 1) * ticks))
+                            .isEqualTo(Arrays.stream(expected)
+                                    .mapToInt(term -> Math.clamp(term, 0, Integer.MAX_VALUE))
+                                    .toArray());
                 }
                 long[] points = round == 1 ? lingering(index.graph(), random, Field.BATCH) : other;
                 long[] found = new long[points.length];
