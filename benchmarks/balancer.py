@@ -69,7 +69,7 @@ class Balancer:
             threading.Thread(target=self.subscribe, args=(number, first_tick - 1), daemon=True).start()
 
     def subscribe(self, number: int, last: int) -> None:
-        """As an EventSource, but that gives up at a refusal."""
+        """It reconnects after the standard's 3 s, unless it is told otherwise."""
         path, retry_ms = f"/v1/queries/{FIRST_QUERY + number}/results?from={last + 1}", 3000
         headers: dict[str, str] = {}
         while True:

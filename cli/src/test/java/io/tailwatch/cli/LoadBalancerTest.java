@@ -170,6 +170,18 @@ class LoadBalancerTest {
                 .isEqualTo(status);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"POST /v1/positions", "PUT /v1/queries/7"})
+    void aServerThatHasJustRefusedIsUsedWhenNoOtherIsLeft(String request) throws IOException {
+        statuses.addAll(Collections.nCopies(HOSTS.size(), 503));
+        send("POST /v1/positions");
+        statuses.add(503);
+
+        assertThat(send(request)).isEqualTo(200);
+        statuses.add(HANG_UP);
+        assertThat(send(request)).isEqualTo(504);
+    }
+
     @Test
     void noLogHasAPhonesToken() throws IOException {
         statuses.add(HANG_UP);
