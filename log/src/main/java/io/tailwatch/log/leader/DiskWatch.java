@@ -1,5 +1,6 @@
 package io.tailwatch.log.leader;
 
+import io.tailwatch.consensus.placement.Placement;
 import io.tailwatch.log.shards.Shards;
 import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.transport.Liveness;
@@ -22,7 +23,6 @@ public final class DiskWatch {
         }
     }
 
-    private static final int REPLICAS = 3;
 
     /** Seals and checkpoints for days. */
     private static final long LEAST_RESERVE_BYTES = 256 << 20;
@@ -75,7 +75,7 @@ public final class DiskWatch {
     boolean mustRefuse(int group) {
         List<Integer> replicas = shards.replicas(group);
         long shortDisks = replicas.stream().filter(this::saysItIsShort).count();
-        return shortDisks > 0 && replicas.size() - shortDisks <= REPLICAS / 2;
+        return shortDisks > 0 && replicas.size() - shortDisks <= Placement.SHARD_REPLICAS / 2;
     }
 
     private boolean saysItIsShort(int server) {
