@@ -19,7 +19,9 @@ paths:
         - {name: until, in: query, description: The last tick., schema: {type: integer, format: int64, minimum: 0}}
       responses:
         '200':
-          description: Batches of positions.bin. Each tick ends with an empty one.
+          description: >
+            Batches of positions.bin. Each tick ends with an empty one. If either header has changed when you resume, earlier ticks
+            may differ too. A tick that has left the log, or that a successor never had whole, is 404.
           headers:
             Tailwatch-Cluster: {description: The cluster's id. Lists of all queries have it too., schema: {type: string}}
             Tailwatch-History: {description: 'Names the founding of the cluster, and never changes.', schema: {type: string}}
@@ -607,7 +609,7 @@ components:
       anyOf: [$ref: '#/components/schemas/Whole', {type: string, pattern: '^[0-9]+$'}]
     IdText: {type: string, pattern: '^[0-9]+$', description: 'The same id, if it is over 2^53, where JavaScript rounds numbers.'}
     AddedVersion:
-      description: With its id, a query's identity in one cluster. It is 0 for a query that was added before release 0.4.0.
+      description: With its id, a query's identity in one cluster. It is under 2^53, and 0 for a query that was added before release 0.4.0.
       type: integer
       format: int64
       minimum: 0
@@ -670,8 +672,8 @@ components:
         query_text: {type: string, description: 'The same id as query, or in its place.'}
         rider_text: {type: string, description: 'The same id as rider, or in its place.'}
         exclude_text: {type: array, maxItems: 16, items: {type: string}, description: 'The same ids as exclude, or in its place.'}
-        from_tick: {$ref: '#/components/schemas/Id'}
-        until_tick: {$ref: '#/components/schemas/Id'}
+        from_tick: {$ref: '#/components/schemas/Id', description: "By default now. Before a manual clock's first close, that is the first tick that positions named."}
+        until_tick: {$ref: '#/components/schemas/Id', description: 'It is 400 if it passed over 120 ticks ago, or in a PUT with a from_tick if it has passed at all.'}
         added_version: {$ref: '#/components/schemas/AddedVersion', description: Only in a listing. It is ignored in a request.}
     Added:
       type: object

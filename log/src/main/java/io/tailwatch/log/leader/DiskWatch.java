@@ -23,7 +23,6 @@ public final class DiskWatch {
         }
     }
 
-
     /** Seals and checkpoints for days. */
     private static final long LEAST_RESERVE_BYTES = 256 << 20;
 
