@@ -12,7 +12,7 @@ class ClosesTest {
     @Test
     void theQuickestRequestTellsWhenATickCloses() {
         var closes = new Closes();
-        closes.learn(7, 0, Duration.ofMillis(1000));
+        closes.learn(7, 0, Duration.ofSeconds(1));
         closes.learn(7, 100 * MILLI, Duration.ofMillis(1400));
         closes.learn(7, 200 * MILLI, Duration.ofMillis(900));
 
