@@ -10,6 +10,8 @@ final class Effort {
     static final int RIDER = 3500;
     static final int NODE = 140;
     static final int MEASURED_TICK = 17;
+    static final int FLOORED_TICK = 8;
+    static final int FLOOR = 50;
     static final int TERM = 90;
     static final int CENTRE = 250;
     static final int LABEL = 700;

@@ -14,10 +14,10 @@ import java.util.BitSet;
  */
 final class Planting {
     private static final int MOST_LATER_PAUSES = 3;
-    private static final int MOST_SHARED_TICKS = 6;
+    private static final int MOST_SHARED_TICKS = 3;
 
     /** Each tick of a planting's life takes a byte a path. */
-    private static final int LONGEST_LIFE = 30;
+    private static final int LONGEST_LIFE = 40;
 
     final Bunches bunches;
 
@@ -48,9 +48,9 @@ final class Planting {
         bunches.plant(slots, paths.tick() + laterPauses + life(paths) + sharedTicks, workers);
     }
 
-    /** Over half a window, a vehicle at a steady speed has on average a twelfth more slack than if its centre moved with it. */
+    /** Over two thirds of a window, a vehicle at a steady speed has on average a seventh more slack than if its centre moved with it. */
     private static int life(PathStore paths) {
-        return Math.clamp(paths.window() / 2, 2, LONGEST_LIFE);
+        return Math.clamp(paths.window() * 2 / 3, 2, LONGEST_LIFE);
     }
 
     private static int laterPauses(PathStore paths) {

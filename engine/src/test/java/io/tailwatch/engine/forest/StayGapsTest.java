@@ -31,11 +31,21 @@ class StayGapsTest {
             int[][] found = new int[2][];
             List<StayGaps> twins = List.of(new VectorStayGaps(), new ScalarStayGaps());
             for (int twin = 0; twin < 2; twin++) {
-                int[] floors = new int[2 * FAN_OUT];
+                int[] floors = new int[3 * FAN_OUT];
                 floors[FAN_OUT] = round % 3 == 0
-                        ? twins.get(twin).siftRows(rider, lows, 0, 1 + round / 6 % 2, rows.pairSize, bar, floors)
-                        : twins.get(twin).siftBoxes(rider, lows, highs, 0, bar, floors);
+                        ? twins.get(twin)
+                                .siftRows(rider, lows, 0, 1 + round / 6 % 2, rows.pairSize, bar, floors, 2 * FAN_OUT)
+                        : twins.get(twin).siftBoxes(rider, lows, highs, 0, bar, floors, 2 * FAN_OUT);
                 floors[FAN_OUT + 1] = twins.get(twin).widest(highs, 4, highs, 5);
+                floors[FAN_OUT + 2] = Long.hashCode(twins.get(twin).gaps(highs, 4, 9, highs, 10, round % 2, floors));
+                floors[FAN_OUT + 3] = twins.get(twin).firstBeyond(highs, 4, 16, 17, floors[5]);
+                int children = round % 5 == 0 ? 1 + round % FAN_OUT : FAN_OUT;
+                int at = Rows.FIRST_PAIR * FAN_OUT;
+                long box = twins.get(twin)
+                        .box(lows, highs, at, children, rows.pairSize * FAN_OUT, (bar & round << 20) >>> -children);
+                floors[FAN_OUT + 4] = (int) box;
+                floors[FAN_OUT + 5] = (int) (box >> Integer.SIZE);
+                floors[FAN_OUT + 6] = twins.get(twin).shared(highs, at, children);
                 found[twin] = floors;
             }
             assertThat(found[0]).isEqualTo(found[1]);

@@ -1,9 +1,11 @@
 package io.tailwatch.roads.city;
 
 import io.tailwatch.roads.Earth;
+import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -36,6 +38,11 @@ public final class Cities {
     private final int[] sizes;
     private final int[] centres;
 
+    /** By edge, one more than its city. There are at most 250, by {@link #LEAST_SHARE}. */
+    private final byte[] edgeCities;
+
+    private final long[][] gates;
+
     public Cities(RoadGraph graph) {
         this.graph = graph;
         cityOf = new int[graph.nodeCount()];
@@ -55,6 +62,27 @@ public final class Cities {
         centres = cores.stream().mapToInt(this::middleOf).toArray();
         sizes = new int[centres.length];
         Arrays.stream(cityOf).filter(city -> city != NONE).forEach(city -> sizes[city]++);
+        edgeCities = new byte[graph.edgeCount()];
+        gates = sortEdges();
+    }
+
+    /** Gives each edge its city, and returns the gates at the ends of those that have none. */
+    private long[][] sortEdges() {
+        LongArrayList[] found = new LongArrayList[1 + count()];
+        Arrays.setAll(found, _ -> new LongArrayList());
+        for (int edge = 0; edge < edgeCities.length; edge++) {
+            int from = 1 + cityOf[graph.from(edge)];
+            int to = 1 + cityOf[graph.to(edge)];
+            if (from == to) {
+                edgeCities[edge] = (byte) from;
+            } else {
+                found[from].add(Point.of(edge, 0));
+                found[to].add(Point.of(edge, graph.lengthDm(edge)));
+            }
+        }
+        return Arrays.stream(found, 1, found.length)
+                .map(LongArrayList::toLongArray)
+                .toArray(long[][]::new);
     }
 
     /** The dense cells and those round them, which takes in parks and ragged edges. */
@@ -142,8 +170,22 @@ public final class Cities {
 
     /** The city that holds both ends of the edge with this index, or {@link #NONE}. */
     public int ofEdge(int edge) {
-        int city = cityOf[graph.from(edge)];
-        return city == cityOf[graph.to(edge)] ? city : NONE;
+        return Byte.toUnsignedInt(edgeCities[edge]) - 1;
+    }
+
+    /** The city that holds the edges of all these points, or {@link #NONE}. */
+    public int ofAll(long[] points) {
+        int city = ofEdge(Point.edge(points[0]));
+        int differs = 0;
+        for (long point : points) {
+            differs |= city ^ ofEdge(Point.edge(point));
+        }
+        return differs == 0 ? city : NONE;
+    }
+
+    /** The points at which edges leave a city. Every way into it passes one. Do not change the array. */
+    public long[] gates(int city) {
+        return gates[city];
     }
 
     /** In nodes. */

@@ -6,6 +6,7 @@ import io.tailwatch.engine.Seats;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Question;
 import io.tailwatch.engine.store.Rider;
+import io.tailwatch.engine.store.SlotKeys;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Workers;
@@ -23,12 +24,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A floor that is a little too high seldom changes an answer, so each is held to the distances that it stands for. */
-class DozersTest {
+class LedgerTest {
     private static final int VEHICLES = 6000;
     private static final int WINDOW = 60;
 
     @Test
-    void noDozersFloorIsAboveItsSum() {
+    void everySumIsItsScoreOrForADozerAFloor() {
         RoadGraph graph = CityGenerator.generate(2000, 2);
         RoadIndex roads = RoadIndexes.build(graph);
         // Riders keep their ids.
@@ -65,26 +66,40 @@ class DozersTest {
                 cursors.add(new ForestCursor(new Question(10, rider, new long[] {slot}), -1));
             }
             for (int slot = 0; slot < cursors.size(); slot++) {
-                cursors.get(slot).question.rider.follow(slot, Rider.NO_POINTS, tick - 1);
-                search.run(cursors.get(slot), Scores.HIGHEST);
+                if (isSearched(slot, tick)) {
+                    cursors.get(slot).question.rider.follow(slot, Rider.NO_POINTS, tick - 1);
+                    search.run(cursors.get(slot), Scores.HIGHEST);
+                }
             }
             paths.fillRings(Workers.INLINE);
             forest.settle(false, Workers.INLINE);
             // A second search of one tick starts from what the first left.
             cursors.subList(0, 10).forEach(cursor -> search.run(cursor, Scores.HIGHEST));
             for (int slot = 0; slot < cursors.size(); slot++) {
-                checked += check(cursors.get(slot).dozers, paths.path(slot).points(), paths, distances);
+                if (isSearched(slot, tick)) {
+                    checked += check(cursors.get(slot).ledger, paths.path(slot).points(), paths, distances);
+                }
             }
         }
         assertThat(checked).isGreaterThan(5000);
     }
 
-    private static int check(Dozers dozers, long[] rider, PathStore paths, Distances distances) {
+    /** The last riders miss up to nine ticks at a time. */
+    private static boolean isSearched(int slot, int tick) {
+        return tick % Math.max(1, slot - 29) == 0;
+    }
+
+    /** Returns the number of dozers. */
+    private static int check(Ledger ledger, long[] rider, PathStore paths, Distances distances) {
         long[] terms = new long[WINDOW - 1];
-        for (int i = 0; i < dozers.size; i++) {
-            distances.between(rider, 1, paths.path(dozers.slots[i]).points(), 1, terms.length, terms);
-            assertThat(dozers.sums[i]).isLessThanOrEqualTo(Arrays.stream(terms).sum());
+        int dozers = 0;
+        for (int i = 0; i < ledger.size; i++) {
+            distances.between(
+                    rider, 1, paths.path(SlotKeys.slot(ledger.slots[i])).points(), 1, terms.length, terms);
+            long sum = Arrays.stream(terms).sum();
+            assertThat(ledger.sums[i]).isBetween(Scores.dozes(ledger.slots[i]) ? 0 : sum, sum);
+            dozers += Scores.dozes(ledger.slots[i]) ? 1 : 0;
         }
-        return dozers.size;
+        return dozers;
     }
 }

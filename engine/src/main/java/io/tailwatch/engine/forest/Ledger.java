@@ -1,0 +1,102 @@
+package io.tailwatch.engine.forest;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The paths that a rider's searches have compared with it tick by tick. Each <em>entry</em> has a sum of one term for each tick. A term is the
+ * distance or a floor for it, and leaves the sum with the value that it came with. So the sum is always a floor for the score, and is the score
+ * if every term was a distance.
+ *
+ * <p>Most entries have a <em>page</em> of the terms that leave next, which then need not be read again.
+ */
+final class Ledger {
+    /** Few paths stay near a rider's k-th score for longer than this many ticks. */
+    static final int PAGE = 32;
+
+    static final int NO_PAGE = -1;
+
+    int size;
+
+    /** Each under marks of the {@link Scores}. */
+    int[] slots = IntArrays.EMPTY_ARRAY;
+
+    /** Without the oldest term. */
+    long[] sums = LongArrays.EMPTY_ARRAY;
+
+    /** Where the oldest term is in the pages. In a search's own ledger, {@link #inOwnPages} marks a page that is not yet the rider's. */
+    int[] oldest = IntArrays.EMPTY_ARRAY;
+
+    int[] pages = IntArrays.EMPTY_ARRAY;
+
+    /** It is its own inverse. */
+    static int inOwnPages(int place) {
+        return NO_PAGE - 1 - place;
+    }
+
+    /** For so many more entries. */
+    void reserve(int count) {
+        if (size + count > slots.length) {
+            slots = IntArrays.grow(slots, size + count);
+            sums = Arrays.copyOf(sums, slots.length);
+            oldest = Arrays.copyOf(oldest, slots.length);
+        }
+    }
+
+    /** Takes the entries of a search that began with these. Pages stay where they are while there is room. */
+    void replace(Ledger search, BitSet spare) {
+        size = search.size;
+        if (!suits(slots.length, size)) {
+            slots = new int[roomFor(size)];
+            sums = new long[slots.length];
+            oldest = new int[slots.length];
+        }
+        System.arraycopy(search.slots, 0, slots, 0, size);
+        System.arraycopy(search.sums, 0, sums, 0, size);
+        System.arraycopy(search.oldest, 0, oldest, 0, size);
+        int count = 0;
+        for (int entry = 0; entry < size; entry++) {
+            count += oldest[entry] == NO_PAGE ? 0 : 1;
+        }
+        int[] old = pages;
+        pages = suits(old.length / PAGE, count) ? old : new int[roomFor(count) * PAGE];
+        spare.clear();
+        for (int entry = 0; pages == old && entry < size; entry++) {
+            if (oldest[entry] >= 0) {
+                spare.set(oldest[entry] / PAGE);
+            }
+        }
+        for (int entry = 0, page = -1; entry < size; entry++) {
+            if (oldest[entry] < NO_PAGE || (oldest[entry] >= 0 && pages != old)) {
+                page = spare.nextClearBit(page + 1);
+                movePage(entry, oldest[entry] >= 0 ? old : search.pages, page);
+            }
+        }
+    }
+
+    private void movePage(int entry, int[] from, int page) {
+        int place = Math.max(oldest[entry], inOwnPages(oldest[entry]));
+        System.arraycopy(from, place & -PAGE, pages, page * PAGE, PAGE);
+        oldest[entry] = page * PAGE + place % PAGE;
+    }
+
+    private static boolean suits(int room, int count) {
+        return count <= room && count >= room / 4 - 16;
+    }
+
+    private static int roomFor(int count) {
+        return count + count / 2;
+    }
+
+    void empty() {
+        size = 0;
+        slots = oldest = pages = IntArrays.EMPTY_ARRAY;
+        sums = LongArrays.EMPTY_ARRAY;
+    }
+
+    long bytes() {
+        return (long) slots.length * (2 * Integer.BYTES + Long.BYTES) + (long) pages.length * Integer.BYTES;
+    }
+}
