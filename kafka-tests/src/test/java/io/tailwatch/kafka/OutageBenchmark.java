@@ -76,11 +76,11 @@ final class OutageBenchmark {
         }
     }
 
-    /** Each device reports at its own point of every second. What the broker has kept waiting is written afterwards. */
+    /** Each device reports at its own point of every second. Ticks that pass while the producer has no room are lost. */
     private void drive(Fleet fleet, Kafka kafka) {
         try {
-            for (long tick = SCHEDULE.tickAt(System.currentTimeMillis()) + 1; ; tick++) {
-                for (int device = 0; device < DEVICES; device++) {
+            for (long tick = SCHEDULE.tickAt(System.currentTimeMillis()) + 1; ; tick = Math.max(tick + 1, SCHEDULE.tickAt(System.currentTimeMillis()))) {
+                for (int device = 0; device < DEVICES && System.currentTimeMillis() < SCHEDULE.closeMillis(tick); device++) {
                     long millis = tick * 1000 + 1000L * device / DEVICES;
                     if (millis > System.currentTimeMillis()) {
                         Thread.sleep(Math.max(5, millis - System.currentTimeMillis()));

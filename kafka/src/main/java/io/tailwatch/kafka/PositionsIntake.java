@@ -123,6 +123,7 @@ final class PositionsIntake implements AutoCloseable {
         state.write();
         shipments.send();
         shipments.settle();
+        tally.report(LINGER.dividedBy(4));
         tally.logIfDue();
         sentNanos = System.nanoTime();
         if (sentNanos - namedSinceNanos > NAME_AGAIN_AFTER.toNanos()) {
@@ -148,7 +149,7 @@ final class PositionsIntake implements AutoCloseable {
         Map<TopicPartition, OffsetAndMetadata> settled = new HashMap<>(read);
         Stream<SinkRecord> open =
                 Stream.concat(shipments.unsettled(), carrier.held().stream()).map(Position::record);
-        Stream.concat(unread.stream(), open)
+        Stream.of(unread.stream(), open, tally.unreported()).flatMap(records -> records)
                 .forEach(record -> settled.computeIfPresent(
                         Backlog.partitionOf(record),
                         (partition, next) -> record.originalKafkaOffset() < next.offset()

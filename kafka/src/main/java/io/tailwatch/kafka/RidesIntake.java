@@ -74,6 +74,7 @@ final class RidesIntake implements AutoCloseable {
                 open = round(open, time);
             }
             prune(time.nowMillis());
+            tally.reportAll();
             broken = false;
         }
         // It throws if the cluster refuses the token, which should not wait for the first ride.

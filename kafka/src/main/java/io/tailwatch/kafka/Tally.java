@@ -1,5 +1,8 @@
 package io.tailwatch.kafka;
 
+import java.util.stream.Stream;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,6 +24,9 @@ public final class Tally implements AutoCloseable {
     private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
     private static final Map<String, Records> SHOWN = new HashMap<>();
 
+    /** More than an outage leaves. */
+    static final int MOST_LETTERS = 150_000;
+
     /** One outcome's count, for JMX. */
     public interface RecordsMXBean {
         long getCount();
@@ -35,6 +41,9 @@ public final class Tally implements AutoCloseable {
         }
     }
 
+    private record Letter(SinkRecord record, String reason, String detail) {}
+
+    private final Queue<Letter> letters = new ArrayDeque<>();
     private final Map<String, Records> byOutcome = new TreeMap<>();
     private final Settings settings;
     private final @Nullable ErrantRecordReporter deadLetters;
@@ -60,13 +69,34 @@ public final class Tally implements AutoCloseable {
         return records == null ? 0 : records.getCount();
     }
 
-    /** Connect commits the record's offset only once its dead letter is written. */
+    /** Its dead letter waits for {@link #report}. */
     void refuse(SinkRecord record, String reason, String detail) {
         count(reason, 1);
         unlogged = reason + ": " + detail;
         if (deadLetters != null) {
-            var unused = deadLetters.report(record, new Refusal(unlogged));
+            letters.add(new Letter(record, reason, detail));
         }
+    }
+
+    /**
+     * Gives dead letters to Connect, which commits no offset until they are written. Each costs several saved positions' time,
+     * so it stops after this long, unless too many are left.
+     */
+    void report(Duration longest) {
+        long start = System.nanoTime();
+        while (deadLetters != null && !letters.isEmpty() && (letters.size() > MOST_LETTERS || System.nanoTime() - start < longest.toNanos())) {
+            Letter letter = letters.remove();
+            var unused = deadLetters.report(letter.record, new Refusal(letter.reason + ": " + letter.detail));
+        }
+    }
+
+    void reportAll() {
+        report(Duration.ofNanos(Long.MAX_VALUE));
+    }
+
+    /** The refused records whose offsets must not be committed yet. */
+    Stream<SinkRecord> unreported() {
+        return letters.stream().map(Letter::record);
     }
 
     /** A stack would be the same in every dead letter, and larger than its record. */

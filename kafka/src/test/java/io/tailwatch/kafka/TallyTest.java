@@ -1,5 +1,9 @@
 package io.tailwatch.kafka;
 
+import org.apache.kafka.connect.sink.SinkRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,5 +35,27 @@ class TallyTest {
     void deadLettersWithoutToleranceAreRefusedAtTheStart() {
         assertThatThrownBy(() -> new Tally(settings, (record, error) -> CompletableFuture.completedFuture(null)))
                 .hasMessageContaining("errors.tolerance=all");
+    }
+
+    @Test
+    void deadLettersWaitForSpareTimeButNotWithoutLimit() {
+        List<String> reported = new ArrayList<>();
+        Settings settings = Records.settings(PositionsSink.definition(), Map.of("errors.tolerance", "all"));
+        try (Tally tally = new Tally(settings, (record, refusal) -> {
+            reported.add(refusal.getMessage());
+            return CompletableFuture.completedFuture(null);
+        })) {
+            SinkRecord record = Records.of("{}");
+            for (int i = 0; i < Tally.MOST_LETTERS + 2; i++) {
+                tally.refuse(record, "late", "by " + i);
+            }
+            tally.report(Duration.ZERO);
+            assertThat(reported).containsExactly("late: by 0", "late: by 1");
+            assertThat(tally.unreported().count()).isEqualTo(Tally.MOST_LETTERS);
+
+            tally.reportAll();
+            assertThat(reported).hasSize(Tally.MOST_LETTERS + 2);
+            assertThat(tally.unreported()).isEmpty();
+        }
     }
 }
