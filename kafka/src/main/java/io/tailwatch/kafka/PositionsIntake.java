@@ -20,7 +20,7 @@ import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each record of positions to a final outcome, and knows up to which offsets that is done. Not thread-safe. */
-final class PositionsIntake implements AutoCloseable {
+final class PositionsIntake implements Intake {
     /** With more the task reads no further. Each keeps its record for a dead letter, which is up to 1 kB. */
     private static final int MAX_UNSETTLED = 100_000;
 
@@ -64,7 +64,8 @@ final class PositionsIntake implements AutoCloseable {
         backlog = settings.getBoolean(PositionsSink.SKIP_BACKLOG) ? new Backlog(settings, context, tally) : null;
     }
 
-    void take(Collection<SinkRecord> records) throws InterruptedException {
+    @Override
+    public void take(Collection<SinkRecord> records) throws InterruptedException {
         broken = true;
         unread.addAll(records);
         ClusterTime.Reading reading = time.latest();
@@ -142,7 +143,8 @@ final class PositionsIntake implements AutoCloseable {
     }
 
     /** Names every partition, since Connect would commit a skip's offset for one that is left out. */
-    Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read) {
+    @Override
+    public Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read) {
         if (broken) {
             return Map.of();
         }

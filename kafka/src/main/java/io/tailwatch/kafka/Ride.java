@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A record that starts or ends a ride. An end has no rider. */
 record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclude) {
+    Query query(String feed, long untilTick) {
+        return new Query(Ids.of(mark.id()), rider, k, feed, exclude, Query.AT_ONCE, untilTick, measure);
+    }
+
     static final class Reader {
         /** A time that is further ahead would hide the ride's later records. */
         private static final Duration MOST_AHEAD = Duration.ofHours(1);

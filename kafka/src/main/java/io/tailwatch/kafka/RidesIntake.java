@@ -1,5 +1,9 @@
 package io.tailwatch.kafka;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import io.tailwatch.model.wire.WireQuery;
+import io.tailwatch.model.Query;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
@@ -25,11 +29,9 @@ import org.jspecify.annotations.Nullable;
  * changes that name the version. So if any task has acted on a later record of a ride, either its mark is read, or the
  * cluster turns the change away. That also holds for a task that was paused, and has been replaced.
  */
-final class RidesIntake implements AutoCloseable {
+final class RidesIntake implements Intake {
     private static final int CHANGES_AT_ONCE = 32;
     private static final Duration PRUNE_PERIOD = Duration.ofHours(1);
-
-    private record Body(long rider, int k, String measure, String feed, List<Long> exclude, long untilTick) {}
 
     private record Change(Ride ride, SinkRecord record) {}
 
@@ -61,11 +63,14 @@ final class RidesIntake implements AutoCloseable {
         clusterTime = new ClusterTime(settings);
     }
 
-    boolean isBroken() {
-        return broken;
+    /** Records have taken effect when {@link #take} returns. */
+    @Override
+    public Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read) {
+        return broken ? Map.of() : read;
     }
 
-    void take(Collection<SinkRecord> records) throws InterruptedException {
+    @Override
+    public void take(Collection<SinkRecord> records) throws InterruptedException {
         if (!records.isEmpty()) {
             broken = true;
             ClusterTime.Reading time = clusterTime.await();
@@ -159,15 +164,7 @@ final class RidesIntake implements AutoCloseable {
             if (untilMillis <= time.nowMillis()) {
                 return new Verdict("expired", "it started over " + RidesSink.MAX_HOURS + " ago");
             }
-            start(
-                    path,
-                    new Body(
-                            ride.rider(),
-                            ride.k(),
-                            ride.measure().label(),
-                            feed,
-                            ride.exclude(),
-                            time.schedule().tickAt(untilMillis)));
+            start(path, ride.query(feed, time.schedule().tickAt(untilMillis)));
             return new Verdict("started", null);
         } catch (ClientException e) {
             return switch (e.status()) {
@@ -179,9 +176,9 @@ final class RidesIntake implements AutoCloseable {
         }
     }
 
-    private void start(String path, Body body) throws InterruptedException {
+    private void start(String path, Query query) throws InterruptedException {
         try {
-            client.request("PUT", path, body);
+            client.request("PUT", path, WireQuery.stated(query));
         } catch (ClientException e) {
             if (e.status() == 409) {
                 // An earlier start of the ride gives way, in time for the next round.

@@ -1,0 +1,19 @@
+package io.tailwatch.kafka;
+
+import java.util.Collection;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.SinkRecord;
+
+/** What a sink task does between its start and its stop. */
+interface Intake extends AutoCloseable {
+    /** Connect also calls it with no records. */
+    void take(Collection<SinkRecord> records) throws InterruptedException;
+
+    /** How far Connect may commit, of what it has read. */
+    Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read);
+
+    @Override
+    void close();
+}
