@@ -1,5 +1,6 @@
 package io.tailwatch.kafka;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.client.PositionExport;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * How soon after each kind of outage the sink saves a live fleet's positions again. It reads the log afterwards, and gives the
  * close of a tick, by which that tick's positions must have been saved. Run it like {@link SinkBenchmark}, with any of
- * {@code -Ddevices}, {@code -Dseconds}, {@code -Dtasks} and {@code -Doutages}.
+ * {@code -Ddevices}, {@code -Dservers}, {@code -Dseconds}, {@code -Dtasks} and {@code -Doutages}.
  */
 final class OutageBenchmark {
     private static final int DEVICES = Integer.getInteger("devices", 100_000);
@@ -46,14 +47,16 @@ final class OutageBenchmark {
         /** Ends when the broker says that it has started. */
         BROKER_KILLED,
         /** Ends as it begins, so the time to notice it counts. */
-        ONE_OF_TWO_WORKERS_KILLED
+        ONE_OF_TWO_WORKERS_KILLED,
+        /** Two of its servers die for good. Ends when its new generation's first tick begins. It needs five servers. */
+        SHARD_LOST
     }
 
     @Test
     void recover(@TempDir Path folder) throws Exception {
         Fleet fleet = new Fleet(folder, DEVICES);
         var settings = new ClusterSettings(
-                3, null, null, null, null, SCHEDULE.tickMillis(), SCHEDULE.closeDelayMillis(), null, null);
+                Integer.getInteger("servers", 5), null, null, null, null, SCHEDULE.tickMillis(), SCHEDULE.closeDelayMillis(), null, null);
         try (Kafka kafka = new Kafka(folder, JVM_OPTIONS);
                 LocalCluster cluster = LocalCluster.start(fleet.graph, folder.resolve("cluster"), settings, 0);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
@@ -117,6 +120,12 @@ final class OutageBenchmark {
                         "a ready server", () -> client.isReady(client.servers().getFirst()));
             }
             case BROKER_KILLED -> restart(kafka, kafka.broker, "Kafka Server started");
+            case SHARD_LOST -> {
+                client.status().at("/shards/0/replicas").valueStream().limit(2).forEach(id -> cluster.servers().get(id.asInt()).kill());
+                kafka.await("a new generation", () -> client.status().at("/shards/0/generation").asInt() > 0);
+                long begins = client.status().at("/shards/0/first_tick").asLong() * SCHEDULE.tickMillis();
+                Thread.sleep(Math.max(0, begins - System.currentTimeMillis()));
+            }
             case ONE_OF_TWO_WORKERS_KILLED -> {
                 try (Jvm second = kafka.startSecondWorker()) {
                     kafka.await("a task to move", () -> second.output().contains("Sink task finished initialization"));
@@ -151,7 +160,8 @@ final class OutageBenchmark {
 
     private static void report(String outage, TailwatchClient client) throws InterruptedException {
         long end = System.currentTimeMillis();
-        long first = SCHEDULE.lastClosedAt(end) + 1;
+        // The export would wait for a lost shard's ticks.
+        long first = client.status().path("shards").findValues("first_tick").stream().mapToLong(JsonNode::asLong).reduce(SCHEDULE.lastClosedAt(end) + 1, Math::max);
         int[] saved = new int[WATCHED_TICKS];
         Thread.sleep(SCHEDULE.closeMillis(first + WATCHED_TICKS - 1) - end);
         try (PositionExport export = client.export(first, first + WATCHED_TICKS)) {

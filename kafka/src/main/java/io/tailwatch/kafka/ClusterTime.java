@@ -16,11 +16,18 @@ import org.slf4j.LoggerFactory;
 /** The cluster's time and schedule, so that a worker's wrong clock refuses nothing. It also logs an outage. Thread-safe. */
 final class ClusterTime implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterTime.class);
-    private static final Duration PERIOD = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** A shard's new generation is known about this long before its first tick. */
+    private static final Duration PERIOD = Duration.ofSeconds(3);
+
     private static final Duration PAUSE = Duration.ofMillis(50);
 
-    /** What one status said, and when it had arrived. So the time is never ahead of the server's. */
-    record Reading(Schedule schedule, int window, long millis, long atNanos) {
+    /** What one status said, and when it had arrived. So the time is never ahead of the server's.
+ *
+ * @param renewedTick the first of the newest generation of any shard
+ */
+    record Reading(Schedule schedule, int window, long renewedTick, long millis, long atNanos) {
         long nowMillis() {
             return millis + (System.nanoTime() - atNanos) / 1_000_000;
         }
@@ -32,7 +39,7 @@ final class ClusterTime implements AutoCloseable {
     private volatile @Nullable RuntimeException failure;
 
     ClusterTime(Settings settings) {
-        client = settings.newClient(PERIOD);
+        client = settings.newClient(PATIENCE);
         thread = new Thread(this::follow, "tailwatch-time");
         thread.setDaemon(true);
         thread.start();
@@ -73,8 +80,9 @@ final class ClusterTime implements AutoCloseable {
                 false,
                 status.path("tick_ms").asLong(),
                 status.path("close_delay_ms").asLong());
+        long renewedTick = status.path("shards").valueStream().mapToLong(shard -> shard.path("first_tick").asLong()).max().orElse(0);
         return new Reading(
-                schedule, status.path("window").asInt(), status.path("now_ms").asLong(), System.nanoTime());
+                schedule, status.path("window").asInt(), renewedTick, status.path("now_ms").asLong(), System.nanoTime());
     }
 
     /** Null until a server has answered. Throws once the cluster has refused to. */

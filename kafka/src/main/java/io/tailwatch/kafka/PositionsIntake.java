@@ -77,6 +77,9 @@ final class PositionsIntake implements Intake {
             if (System.nanoTime() - sentNanos >= LINGER.toNanos()) {
                 send();
             }
+            if (reading.schedule().lastClosedAt(now) + 1 >= reading.renewedTick()) {
+                shipments.setAsideBefore(reading.renewedTick());
+            }
             if (backlog != null) {
                 backlog.skipTo(
                         oldestOfUse(reading.schedule(), now),

@@ -27,7 +27,9 @@ final class Shipments {
     private final Tally tally;
     private final Map<Kind, List<Position>> waiting = new HashMap<>();
     private final List<Sent> sent = new ArrayList<>();
-    private int unsettled;
+    private final List<Sent> setAside = new ArrayList<>();
+    private long setAsideBefore;
+    private int waitingCount;
 
     Shipments(TailwatchClient client, Tally tally) {
         this.client = client;
@@ -37,7 +39,7 @@ final class Shipments {
     void add(long tick, Position position, boolean carried) {
         waiting.computeIfAbsent(new Kind(tick, position.coordinates() != null, carried), kind -> new ArrayList<>())
                 .add(position);
-        unsettled++;
+        waitingCount++;
     }
 
     void send() {
@@ -48,6 +50,7 @@ final class Shipments {
             }
         });
         waiting.clear();
+        waitingCount = 0;
     }
 
     private CompletableFuture<Receipt> send(Kind kind, List<Position> positions) {
@@ -65,7 +68,20 @@ final class Shipments {
 
     /** Takes in the outcomes that have come. Throws if the cluster has refused a request outright, which settles nothing. */
     void settle() {
-        sent.removeIf(batch -> batch.receipt.isDone() && settled(batch));
+        for (List<Sent> batches : List.of(sent, setAside)) {
+            batches.removeIf(batch -> batch.receipt.isDone() && settled(batch));
+        }
+    }
+
+    /**
+     * What a lost shard was sent may get no outcome for minutes, and must not keep its successor's ticks waiting. So it stops
+     * counting towards the {@link #size}. That is done once for each successor, which bounds the memory.
+     */
+    void setAsideBefore(long renewedTick) {
+        if (renewedTick > setAsideBefore) {
+            setAsideBefore = renewedTick;
+            sent.removeIf(batch -> batch.kind.tick < renewedTick && setAside.add(batch));
+        }
     }
 
     private boolean settled(Sent batch) {
@@ -75,7 +91,6 @@ final class Shipments {
         } catch (CompletionException e) {
             throw new ConnectException(e.getMessage(), e);
         }
-        unsettled -= batch.positions.size();
         tally.count(batch.kind.carried ? "carried" : "saved", receipt.count(Outcome.ACCEPTED));
         for (int i = 0; i < batch.positions.size(); i++) {
             Outcome outcome = receipt.outcome(i);
@@ -102,11 +117,11 @@ final class Shipments {
     }
 
     int size() {
-        return unsettled;
+        return waitingCount + sent.stream().mapToInt(batch -> batch.positions.size()).sum();
     }
 
     Stream<Position> unsettled() {
-        return Stream.concat(waiting.values().stream(), sent.stream().map(Sent::positions))
+        return Stream.concat(waiting.values().stream(), Stream.concat(sent.stream(), setAside.stream()).map(Sent::positions))
                 .flatMap(List::stream);
     }
 }
