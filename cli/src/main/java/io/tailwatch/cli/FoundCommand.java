@@ -67,7 +67,7 @@ final class FoundCommand implements Callable<Integer> {
     /** Only a person may mean the present, since a job would mean it again after the disks were lost. */
     private static Instant confirmed(Instant now) {
         Console terminal = System.console();
-        String question = "Every server has an empty disk. Is this a new cluster, with no data elsewhere? Type yes: ";
+        String question = "Every founder has an empty disk. Is this a new cluster, with no data elsewhere? Type yes: ";
         if (terminal == null || !"yes".equals(terminal.readLine(question))) {
             throw new BadInputException("nothing was founded. If the cluster is new, add --at "
                     + now.plusSeconds(1).truncatedTo(ChronoUnit.SECONDS));

@@ -1,8 +1,8 @@
 package io.tailwatch.kafka;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.PositionExport;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.PositionBatch;
@@ -56,7 +56,15 @@ final class OutageBenchmark {
     void recover(@TempDir Path folder) throws Exception {
         Fleet fleet = new Fleet(folder, DEVICES);
         var settings = new ClusterSettings(
-                Integer.getInteger("servers", 5), null, null, null, null, SCHEDULE.tickMillis(), SCHEDULE.closeDelayMillis(), null, null);
+                Integer.getInteger("servers", 5),
+                null,
+                null,
+                null,
+                null,
+                SCHEDULE.tickMillis(),
+                SCHEDULE.closeDelayMillis(),
+                null,
+                null);
         try (Kafka kafka = new Kafka(folder, JVM_OPTIONS);
                 LocalCluster cluster = LocalCluster.start(fleet.graph, folder.resolve("cluster"), settings, 0);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
@@ -82,8 +90,12 @@ final class OutageBenchmark {
     /** Each device reports at its own point of every second. Ticks that pass while the producer has no room are lost. */
     private void drive(Fleet fleet, Kafka kafka) {
         try {
-            for (long tick = SCHEDULE.tickAt(System.currentTimeMillis()) + 1; ; tick = Math.max(tick + 1, SCHEDULE.tickAt(System.currentTimeMillis()))) {
-                for (int device = 0; device < DEVICES && System.currentTimeMillis() < SCHEDULE.closeMillis(tick); device++) {
+            for (long tick = SCHEDULE.tickAt(System.currentTimeMillis()) + 1;
+                    ;
+                    tick = Math.max(tick + 1, SCHEDULE.tickAt(System.currentTimeMillis()))) {
+                for (int device = 0;
+                        device < DEVICES && System.currentTimeMillis() < SCHEDULE.closeMillis(tick);
+                        device++) {
                     long millis = tick * 1000 + 1000L * device / DEVICES;
                     if (millis > System.currentTimeMillis()) {
                         Thread.sleep(Math.max(5, millis - System.currentTimeMillis()));
@@ -121,8 +133,14 @@ final class OutageBenchmark {
             }
             case BROKER_KILLED -> restart(kafka, kafka.broker, "Kafka Server started");
             case SHARD_LOST -> {
-                client.status().at("/shards/0/replicas").valueStream().limit(2).forEach(id -> cluster.servers().get(id.asInt()).kill());
-                kafka.await("a new generation", () -> client.status().at("/shards/0/generation").asInt() > 0);
+                client.status()
+                        .at("/shards/0/replicas")
+                        .valueStream()
+                        .limit(2)
+                        .forEach(id -> cluster.servers().get(id.asInt()).kill());
+                kafka.await(
+                        "a new generation",
+                        () -> client.status().at("/shards/0/generation").asInt() > 0);
                 long begins = client.status().at("/shards/0/first_tick").asLong() * SCHEDULE.tickMillis();
                 Thread.sleep(Math.max(0, begins - System.currentTimeMillis()));
             }
@@ -161,7 +179,9 @@ final class OutageBenchmark {
     private static void report(String outage, TailwatchClient client) throws InterruptedException {
         long end = System.currentTimeMillis();
         // The export would wait for a lost shard's ticks.
-        long first = client.status().path("shards").findValues("first_tick").stream().mapToLong(JsonNode::asLong).reduce(SCHEDULE.lastClosedAt(end) + 1, Math::max);
+        long first = client.status().path("shards").findValues("first_tick").stream()
+                .mapToLong(JsonNode::asLong)
+                .reduce(SCHEDULE.lastClosedAt(end) + 1, Math::max);
         int[] saved = new int[WATCHED_TICKS];
         Thread.sleep(SCHEDULE.closeMillis(first + WATCHED_TICKS - 1) - end);
         try (PositionExport export = client.export(first, first + WATCHED_TICKS)) {

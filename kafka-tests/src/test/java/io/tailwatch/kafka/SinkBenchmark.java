@@ -28,6 +28,7 @@ final class SinkBenchmark {
     private static final int PARTITIONS = 8;
     /** Long ones, as each open tick takes from the servers' room for vehicles. */
     private static final long TICK_MILLIS = 10_000;
+
     private static final long CLOSE_DELAY_MILLIS = (TICKS + 9) * TICK_MILLIS;
 
     private record Reading(long nanos, long saved, long workerCpuNanos) {}
@@ -44,7 +45,9 @@ final class SinkBenchmark {
         try (Kafka kafka = new Kafka(folder, List.of("-Xmx2g", "-XX:+UseParallelGC"));
                 LocalCluster cluster = LocalCluster.start(fleet.graph, folder.resolve("cluster"), settings, 0);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
-            assertThat(client.status().at("/headroom/room_for_vehicles").asLong()).as("the servers' room for vehicles").isGreaterThan(DEVICES);
+            assertThat(client.status().at("/headroom/room_for_vehicles").asLong())
+                    .as("the servers' room for vehicles")
+                    .isGreaterThan(DEVICES);
             kafka.createTopic("positions", PARTITIONS);
             long first = System.currentTimeMillis() - TICKS * TICK_MILLIS;
             for (int tick = 0; tick < TICKS; tick++) {

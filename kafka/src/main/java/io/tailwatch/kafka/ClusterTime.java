@@ -24,9 +24,9 @@ final class ClusterTime implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     /** What one status said, and when it had arrived. So the time is never ahead of the server's.
- *
- * @param renewedTick the first of the newest generation of any shard
- */
+     *
+     * @param renewedTick the first of the newest generation of any shard
+     */
     record Reading(Schedule schedule, int window, long renewedTick, long millis, long atNanos) {
         long nowMillis() {
             return millis + (System.nanoTime() - atNanos) / 1_000_000;
@@ -80,9 +80,17 @@ final class ClusterTime implements AutoCloseable {
                 false,
                 status.path("tick_ms").asLong(),
                 status.path("close_delay_ms").asLong());
-        long renewedTick = status.path("shards").valueStream().mapToLong(shard -> shard.path("first_tick").asLong()).max().orElse(0);
+        long renewedTick = status.path("shards")
+                .valueStream()
+                .mapToLong(shard -> shard.path("first_tick").asLong())
+                .max()
+                .orElse(0);
         return new Reading(
-                schedule, status.path("window").asInt(), renewedTick, status.path("now_ms").asLong(), System.nanoTime());
+                schedule,
+                status.path("window").asInt(),
+                renewedTick,
+                status.path("now_ms").asLong(),
+                System.nanoTime());
     }
 
     /** Null until a server has answered. Throws once the cluster has refused to. */

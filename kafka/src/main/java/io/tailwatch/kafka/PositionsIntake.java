@@ -154,7 +154,8 @@ final class PositionsIntake implements Intake {
         Map<TopicPartition, OffsetAndMetadata> settled = new HashMap<>(read);
         Stream<SinkRecord> open =
                 Stream.concat(shipments.unsettled(), carrier.held().stream()).map(Position::record);
-        Stream.of(unread.stream(), open, tally.unreported()).flatMap(records -> records)
+        Stream.of(unread.stream(), open, tally.unreported())
+                .flatMap(records -> records)
                 .forEach(record -> settled.computeIfPresent(
                         Backlog.partitionOf(record),
                         (partition, next) -> record.originalKafkaOffset() < next.offset()

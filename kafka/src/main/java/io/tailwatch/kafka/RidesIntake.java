@@ -1,12 +1,10 @@
 package io.tailwatch.kafka;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-import io.tailwatch.model.wire.WireQuery;
-import io.tailwatch.model.Query;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.WireQuery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +15,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;

@@ -117,11 +117,14 @@ final class Shipments {
     }
 
     int size() {
-        return waitingCount + sent.stream().mapToInt(batch -> batch.positions.size()).sum();
+        return waitingCount
+                + sent.stream().mapToInt(batch -> batch.positions.size()).sum();
     }
 
     Stream<Position> unsettled() {
-        return Stream.concat(waiting.values().stream(), Stream.concat(sent.stream(), setAside.stream()).map(Sent::positions))
+        return Stream.concat(
+                        waiting.values().stream(),
+                        Stream.concat(sent.stream(), setAside.stream()).map(Sent::positions))
                 .flatMap(List::stream);
     }
 }

@@ -1,14 +1,14 @@
 package io.tailwatch.kafka;
 
-import java.util.stream.Stream;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.apache.kafka.common.config.ConfigException;
@@ -84,7 +84,9 @@ public final class Tally implements AutoCloseable {
      */
     void report(Duration longest) {
         long start = System.nanoTime();
-        while (deadLetters != null && !letters.isEmpty() && (letters.size() > MOST_LETTERS || System.nanoTime() - start < longest.toNanos())) {
+        while (deadLetters != null
+                && !letters.isEmpty()
+                && (letters.size() > MOST_LETTERS || System.nanoTime() - start < longest.toNanos())) {
             Letter letter = letters.remove();
             var unused = deadLetters.report(letter.record, new Refusal(letter.reason + ": " + letter.detail));
         }
