@@ -24,6 +24,7 @@ public final class Agenda {
     private static final int MERGING = -1;
 
     private static final int ORDINARY_SEARCH = 1;
+    private static final int COLD_SEARCH = 3;
 
     private static final int[] RUN_BY_RANK = {64, 16, 1};
 
@@ -89,8 +90,8 @@ public final class Agenda {
     }
 
     /**
-     * For while there is time for everything. In the first tier, answers then go first, and searches from the costliest down. So the
-     * ordinary ones fill the time in which the others' probes travel.
+     * For while there is time for everything. In the first tier, answers then go first. Cold searches are next, as they may need several
+     * rounds, and then the others from the costliest down. So the ordinary ones fill the time in which the others' probes travel.
      */
     public synchronized void takeLongestFirst(boolean wanted) {
         longestFirst = wanted;
@@ -151,10 +152,10 @@ public final class Agenda {
     private int turnOfLongest() {
         int chosen = steps.firstKey();
         for (int turn : steps.headMap(2 * RANKS_PER_TIER).keySet()) {
-            chosen = turn;
             if (turn % 2 != 1) {
-                break;
+                return turn;
             }
+            chosen = chosen == COLD_SEARCH ? chosen : turn;
         }
         return chosen;
     }

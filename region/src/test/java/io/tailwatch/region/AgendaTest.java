@@ -22,6 +22,7 @@ class AgendaTest {
         Agenda easy = new Agenda();
         List<String> taken = new ArrayList<>();
         easy.addSearch(0, () -> taken.add("ordinary"));
+        easy.addSearch(1, () -> taken.add("new"));
         easy.addSearch(30, () -> taken.add("costly"));
         easy.addSearch(40, () -> {
             taken.add("costliest");
@@ -34,7 +35,7 @@ class AgendaTest {
         easy.takeLongestFirst(true);
         easy.finish(Workers.INLINE);
 
-        assertThat(taken).containsExactly("merge", "answer", "costliest", "ordinary", "costly", "beyond its share");
+        assertThat(taken).containsExactly("merge", "answer", "new", "costliest", "ordinary", "costly", "beyond its share");
     }
 
     @Test

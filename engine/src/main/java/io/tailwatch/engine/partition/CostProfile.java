@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
     private static final int PIECES = 128;
     private static final int MIN_SAMPLES = 1024;
+    private static final int MAX_SAMPLES = 4096;
     private static final int PATHS_PER_SAMPLE = 64;
 
     /** The predicted CPU nanoseconds a tick, and the paths, from one cut to the next. They count as if all were at the first. */
@@ -62,7 +63,7 @@ public record CostProfile(long tick, List<Piece> pieces, long measuredNanos) {
         for (float cost : costs) {
             total += cost;
         }
-        double step = total / Math.max(MIN_SAMPLES, costs.length / PATHS_PER_SAMPLE);
+        double step = total / Math.clamp(costs.length / PATHS_PER_SAMPLE, MIN_SAMPLES, MAX_SAMPLES);
         List<Piece> samples = new ArrayList<>();
         double owed = step / 2;
         for (int slot = 0; total > 0 && slot < costs.length; slot++) {

@@ -4,6 +4,7 @@ import io.tailwatch.control.QuerySet;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.map.RegionView;
 import io.tailwatch.region.Region;
+import io.tailwatch.runtime.TickTrace.Step;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ final class Pause {
     private final TickMeter meter;
     private Reach reached = Reach.NOTHING;
     private boolean reported;
+    private volatile boolean onlyPlans;
     private long aheadMillis;
     private long handoverMillis;
     private TickMeter.Timeline timeline = new TickMeter.Timeline(0, 0);
@@ -57,7 +59,10 @@ final class Pause {
     void workAhead(RegionView now, Reach reach) {
         aheadMillis = Math.min(
                 aheadMillis, parts.liveness().nowMillis() + parts.timing().patienceMillis());
-        if (parts.clock().manual() || reached.compareTo(reach) >= 0 || !deadlines.hasCome(aheadMillis)) {
+        long earliestMillis = parts.clock().afterClose(now.tick(), parts.timing().earliestPlanMillis());
+        if (parts.clock().manual()
+                || reached.compareTo(reach) >= 0
+                || !deadlines.hasCome(Math.max(aheadMillis, earliestMillis))) {
             return;
         }
         // Paths that came after the plan would undo it.
@@ -106,7 +111,7 @@ final class Pause {
         Region region = feed.region();
         RegionView later = itinerary.handoverAfter(now).orElse(null);
         if (isOver(now) || later == null) {
-            return plan(now, _ -> {});
+            return plan(now);
         }
         return region.fetchRequests(later).isEmpty()
                 ? plan(now, workers -> region.fetch(later, Map.of(), workers))
@@ -118,7 +123,7 @@ final class Pause {
             return Phase.DELIVERING;
         }
         startFetch(now);
-        return feed.isReading() ? Phase.HANDING_OVER : plan(now, _ -> {});
+        return feed.isReading() ? Phase.HANDING_OVER : plan(now);
     }
 
     /** The next tick does not wait for a fetch, and one that has no room is dropped. What is missing comes in a later pause, or with the tick that needs it. */
@@ -129,16 +134,23 @@ final class Pause {
         }
         if (replied || isOver(now)) {
             feed.cancel();
-            return plan(now, _ -> {});
+            return plan(now);
         }
         return Phase.HANDING_OVER;
     }
 
+    /** A plan may take long to break off, so the next tick is read meanwhile. */
     Phase awaitPlan(RegionView now) {
-        if (isOver(now)) {
+        boolean over = isOver(now);
+        if (over) {
             jobs.cancel();
         }
-        return jobs.idle() ? Phase.IDLE : Phase.PLANNING;
+        return jobs.idle() || (over && onlyPlans) ? Phase.IDLE : Phase.PLANNING;
+    }
+
+    /** Whether the region's one job is a plan, which changes nothing that a request for paths is made from. */
+    boolean onlyPlans() {
+        return onlyPlans;
     }
 
     /** Asks for paths that are about to change owner, so that they move while no result waits for them. */
@@ -152,6 +164,11 @@ final class Pause {
         return feed.hasReplies() && feed.weigh() == RegionFeed.Fit.FITS;
     }
 
+    private Phase plan(RegionView now) {
+        onlyPlans = true;
+        return plan(now, _ -> {});
+    }
+
     /** It runs at matching's priority: on a thread that can starve, it would keep the region from the next tick. */
     private Phase plan(RegionView now, Consumer<Workers> handover) {
         Region region = feed.region();
@@ -159,13 +176,24 @@ final class Pause {
         QuerySet queries = queriesAfter(now);
         TickMeter.Timeline times = timeline;
         Runnable report = reportOnce();
-        jobs.startAlone(hurry -> {
-            handover.accept(jobs.workers());
-            report.run();
-            region.prepare(queries, jobs.workers(), hurry);
-            meter.measure(region, times);
-        });
+        jobs.startAlone(
+                hurry -> {
+                    handover.accept(jobs.workers());
+                    onlyPlans = true;
+                    report.run();
+                    region.prepare(queries, jobs.workers(), hurry);
+                    meter.measure(region, times);
+                    return true;
+                },
+                _ -> endPlan(now));
         return Phase.PLANNING;
+    }
+
+    private void endPlan(RegionView now) {
+        onlyPlans = false;
+        if (isOver(now) && now.map().includes(parts.peers().self())) {
+            parts.platform().trace().mark(Step.START, now.tick() + 1);
+        }
     }
 
     /** For a job, before it warms any query: those first searches say nothing of later ticks' cost. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.tailwatch.control.Command;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.paths.Window;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.region.results.TickResults;
 import io.tailwatch.runtime.Loop;
@@ -140,7 +141,7 @@ class TickDriverTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {120, 200, 330, 500})
+    @ValueSource(ints = {120, 200, 330, 500, 520, 700})
     void regionsThatPlanWhileOneIsLateStillGiveItEveryAnswer(int lateMillis) {
         Live live = new Live(4, lateMillis);
         for (int i = 0; i < 2 * SteppedCores.WINDOW; i++) {
@@ -150,6 +151,24 @@ class TickDriverTest {
 
             assertThat(live.certainBy(lateMillis + 60)).isEqualTo(QUERIES);
         }
+    }
+
+    @Test
+    void aTickIsReadWhileTheLastOnesPlanOverruns() {
+        Live live = new Live(3, 1);
+        // No paths move after an epoch's first tick.
+        while (new Window(SteppedCores.WINDOW).epochOf(live.tick) != live.tick) {
+            live.certainBy(50);
+        }
+        Map<Priority, Duration> late = live.cores.platforms.get((int) ((live.tick + 1) % 3)).jobTimes;
+        Map<Priority, Duration> atShards = live.cores.platforms.getFirst().jobTimes;
+        long close = WALL.closeMillis(live.tick);
+        live.cores.network.delays.put(Topic.REGION_DONE, Duration.ofMillis(100));
+        live.at(close + 60, () -> late.put(Priority.MATCHING, Duration.ofMillis(1100)));
+        live.at(close + 900, late::clear);
+        live.at(close + 990, () -> atShards.put(Priority.LIVE, Duration.ofMillis(300)));
+        assertThat(live.certainBy(50)).isEqualTo(QUERIES);
+        assertThat(live.certainBy(360)).isEqualTo(QUERIES);
     }
 
     @Test
