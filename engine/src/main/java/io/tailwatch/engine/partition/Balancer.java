@@ -24,6 +24,15 @@ public final class Balancer {
     /** A new map must remove this much overload, or a path too heavy for any server would be passed round for ever. */
     private static final double MIN_RELIEF = 0.02;
 
+    /** Regions differ by this much from one epoch to the next under any map, so less is levelled only if it holds up a tick. */
+    private static final double PASSING_STRAIN = 1.1;
+
+    /** The part of a tick by which the busiest server may then be behind the mean. */
+    private static final double TOLERATED_DELAY = 0.025;
+
+    /** More would not be fetched in time by a server that turns out slow, and would then hold up a tick. Their shards work for them too. */
+    private static final double GAINED_PATHS_A_SECOND = 150_000;
+
     private final Calibration calibration = new Calibration();
     private final double tickNanos;
     private final IntToLongFunction pathRoom;
@@ -71,7 +80,7 @@ public final class Balancer {
         if (joiners.length > 0) {
             new Leveller(builder).level();
         }
-        boolean changed = lost > 0 || joiners.length > 0 || rebalance(builder, toleratedStrain);
+        boolean changed = lost > 0 || joiners.length > 0 || rebalance(builder, toleratedStrain, profiles);
         builder.spill();
         return changed ? Optional.of(builder.toMap(current.number() + 1)) : Optional.empty();
     }
@@ -81,16 +90,29 @@ public final class Balancer {
         return calibration.slowness(server);
     }
 
-    private static boolean rebalance(MapBuilder builder, double toleratedStrain) {
+    private boolean rebalance(MapBuilder builder, double toleratedStrain, Map<Integer, CostProfile> profiles) {
+        double mostStrain = Math.max(toleratedStrain, harmlessStrain(profiles));
         double leastStrain = toleratedStrain < URGENT_STRAIN ? IDLE_STRAIN : 0;
         if (IntStream.range(0, builder.serverCount())
                 .mapToDouble(builder::strain)
-                .allMatch(strain -> strain >= leastStrain && strain <= toleratedStrain)) {
+                .allMatch(strain -> strain >= leastStrain && strain <= mostStrain)) {
             return false;
         }
         double before = overload(builder);
+        builder.gainAtMost(GAINED_PATHS_A_SECOND * tickNanos / 1e9);
         new Leveller(builder).level();
         return overload(builder) < before - MIN_RELIEF;
+    }
+
+    /** Endless ticks follow each other at the pace of the busiest server, so there all strain counts. */
+    private double harmlessStrain(Map<Integer, CostProfile> profiles) {
+        double meanNanos = profiles.values().stream()
+                .mapToLong(CostProfile::measuredNanos)
+                .average()
+                .orElse(0);
+        return tickNanos >= (double) ENDLESS_TICK.toNanos()
+                ? 1
+                : Math.min(PASSING_STRAIN, 1 + TOLERATED_DELAY * tickNanos / meanNanos);
     }
 
     private static double overload(MapBuilder builder) {

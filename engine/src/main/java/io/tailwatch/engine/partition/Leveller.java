@@ -29,6 +29,11 @@ final class Leveller {
     /** Prices, as cost in each tick. The work of loading is spread over the ticks that a map usually lasts. */
     private static final double NEW_BOUNDARY_PRICE = 0.1;
 
+    /** A strain under this may soon pass, while a new boundary and its probes would stay. */
+    private static final double SLIGHT_STRAIN = 1.3;
+
+    private static final double NEEDLESS_BOUNDARY_PRICE = 0.5;
+
     private static final double STEP_PRICE = 0.02;
     private static final double TICKS_PER_MAP = 8;
     private static final int MAX_LINKS = 3;
@@ -54,9 +59,12 @@ final class Leveller {
     }
 
     private final MapBuilder builder;
+    private final double boundaryPrice;
 
     Leveller(MapBuilder builder) {
         this.builder = builder;
+        boolean slight = servers().allMatch(server -> builder.strain(server) < SLIGHT_STRAIN);
+        boundaryPrice = slight ? NEEDLESS_BOUNDARY_PRICE : NEW_BOUNDARY_PRICE;
     }
 
     void level() {
@@ -81,13 +89,18 @@ final class Leveller {
     private void joinScraps() {
         for (List<Run> runs = builder.runs(); runs.size() > 1; runs = builder.runs()) {
             Run smallest = Collections.min(runs, Comparator.comparingDouble(Run::cost));
-            if (smallest.cost() >= SCRAP && runs.size() <= MAX_MEAN_RANGES * builder.serverCount()) {
+            boolean few = runs.size() <= MAX_MEAN_RANGES * builder.serverCount();
+            if (few && smallest.cost() >= SCRAP) {
                 return;
             }
             int at = runs.indexOf(smallest);
             int before = runs.get(at == 0 ? 1 : at - 1).owner();
             int after = runs.get(at == runs.size() - 1 ? at - 1 : at + 1).owner();
-            builder.give(smallest, builder.strain(before) < builder.strain(after) ? before : after);
+            int taker = builder.strain(before) < builder.strain(after) ? before : after;
+            if (few && !builder.canGain(smallest, taker)) {
+                return;
+            }
+            builder.give(smallest, taker);
         }
     }
 
@@ -150,7 +163,7 @@ final class Leveller {
     }
 
     private Gift gift(Run part, int taker, int newBoundaries) {
-        return new Gift(part, taker, builder.loading(part, taker) / TICKS_PER_MAP + newBoundaries * NEW_BOUNDARY_PRICE);
+        return new Gift(part, taker, builder.loading(part, taker) / TICKS_PER_MAP + newBoundaries * boundaryPrice);
     }
 
     private static Optional<Gift> best(Stream<Gift> gifts) {

@@ -51,6 +51,9 @@ final class MapBuilder {
     private final double[] ceilings;
     private final double[] allowances;
     private final double[] sparePaths;
+    private final double[] gainedPaths;
+
+    private double mostGained = Double.POSITIVE_INFINITY;
 
     MapBuilder(
             Map<Integer, CostProfile> profiles,
@@ -82,6 +85,7 @@ final class MapBuilder {
                 .toArray();
         owners = new int[starts.length];
         loads = new double[servers.length];
+        gainedPaths = new double[servers.length];
         for (int piece = 0; piece < owners.length; piece++) {
             owners[piece] = indexes.getOrDefault(map.owner(starts[piece].key(), starts[piece].vehicle()), NOBODY);
             count(piece, 1);
@@ -98,6 +102,19 @@ final class MapBuilder {
         allowances = IntStream.of(servers)
                 .mapToDouble(server -> loading.allowance(server) / unit)
                 .toArray();
+    }
+
+    /** Limits the paths of the parts that are picked for each server. */
+    void gainAtMost(double most) {
+        mostGained = most;
+    }
+
+    private double pathsToGain(int taker) {
+        return Math.min(sparePaths[taker], mostGained - gainedPaths[taker]);
+    }
+
+    boolean canGain(Run run, int taker) {
+        return Arrays.stream(paths, run.from, run.to).sum() <= pathsToGain(taker);
     }
 
     int serverCount() {
@@ -144,7 +161,7 @@ final class MapBuilder {
             int piece = atStart ? run.from + taken : run.to - 1 - taken;
             loading += loading(piece, taker);
             gained += paths[piece];
-            if (cost + costs[piece] / 2 > amount || loading > allowances[taker] || gained > sparePaths[taker]) {
+            if (cost + costs[piece] / 2 > amount || loading > allowances[taker] || gained > pathsToGain(taker)) {
                 break;
             }
             cost += costs[piece];
@@ -165,7 +182,7 @@ final class MapBuilder {
                     to < run.to
                             && cost + costs[to] / 2 <= amount
                             && loading + loading(to, taker) <= allowances[taker]
-                            && gained + paths[to] <= sparePaths[taker];
+                            && gained + paths[to] <= pathsToGain(taker);
                     to++) {
                 cost += costs[to];
                 loading += loading(to, taker);
@@ -212,6 +229,7 @@ final class MapBuilder {
         for (int piece = run.from; piece < run.to; piece++) {
             count(piece, -1);
             owners[piece] = server;
+            gainedPaths[server] += paths[piece];
             count(piece, 1);
         }
     }

@@ -125,14 +125,14 @@ class BalancerTest {
         assertThat(LongStream.range(16, 24).filter(Cadence::reportsAfter).map(tick -> Cadence.firstTick(tick)))
                 .containsExactly(24L, 28L);
         City city = new City(5, 10).settled();
-        city.heat(20_000, 200, 1.7);
+        city.heatUntil(1.07);
         assertThat(city.busiest()).isBetween(1.06, 1.14);
         int[] servers = city.map.servers();
         assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 28)))
                 .isEmpty();
         assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 32)))
                 .isPresent();
-        city.heat(20_000, 200, 2.2);
+        city.heatUntil(1.25);
         assertThat(city.busiest()).isBetween(1.2, 1.4);
         assertThat(city.balancer.next(city.map, city.profiles(city.map), servers, Cadence.toleratedStrain(window, 36)))
                 .isEmpty();
@@ -226,6 +226,34 @@ class BalancerTest {
             city.step();
             for (int server : old.servers()) {
                 assertThat(city.arrivals(old, server)).isLessThanOrEqualTo(allowed);
+            }
+        }
+        assertThat(city.busiest()).isLessThan(1.15);
+    }
+
+    @Test
+    void aSlightStrainIsLevelledOnlyIfItHoldsUpATick() {
+        City city = new City(5, 10).settled();
+        city.heatUntil(1.06);
+        city.balancer = new Balancer(Duration.ofSeconds(1));
+        assertThat(city.step()).isZero();
+        Arrays.fill(city.slowness, 0.7e9 / (3 * city.mean()));
+        city.balancer = new Balancer(Duration.ofSeconds(1));
+        assertThat(city.step()).isPositive();
+    }
+
+    @Test
+    void idleServersGainOnlySoManyPathsWithEachMapAndStillGetLevel() {
+        City city = new City(5, 17);
+        Arrays.fill(city.costs, 100);
+        Arrays.fill(city.slowness, 0.001);
+        city.balancer = new Balancer(Duration.ofMillis(20));
+        for (int step = 0; step < 8; step++) {
+            RegionMap old = city.map;
+            city.step();
+            for (int server : old.servers()) {
+                // The profiles' counts are estimates.
+                assertThat(city.arrivals(old, server)).isLessThan(3000 * 5 / 4);
             }
         }
         assertThat(city.busiest()).isLessThan(1.15);
@@ -340,6 +368,12 @@ class BalancerTest {
         void heat(int firstPath, int count, double factor) {
             for (int i = firstPath; i < firstPath + count; i++) {
                 costs[i] = (float) (costs[i] * factor);
+            }
+        }
+
+        void heatUntil(double strain) {
+            while (busiest() < strain) {
+                heat(20_000, 200, 1.05);
             }
         }
 

@@ -167,6 +167,7 @@ class TickDriverTest {
         live.at(close + 60, () -> late.put(Priority.MATCHING, Duration.ofMillis(1100)));
         live.at(close + 900, late::clear);
         live.at(close + 990, () -> atShards.put(Priority.LIVE, Duration.ofMillis(300)));
+        live.at(close + 1100, atShards::clear);
         assertThat(live.certainBy(50)).isEqualTo(QUERIES);
         assertThat(live.certainBy(360)).isEqualTo(QUERIES);
     }
