@@ -31,6 +31,7 @@ public final class Control {
 
     private final ControlState founding;
     private final Surroundings here;
+    private final SharedTransitions transitions = new SharedTransitions();
     private final ControlView view;
     private final ControlNews news;
     private final Batcher<byte[], byte[]> entries;
@@ -39,7 +40,7 @@ public final class Control {
     public Control(Platform platform, ClusterConfig config, Peers peers, Liveness liveness, Groups groups) {
         founding = ControlState.founding(config);
         here = new Surroundings(platform, platform.newLoop("control"), peers, liveness, groups);
-        view = new ControlView(here, founding);
+        view = new ControlView(here, founding, transitions);
         news = new ControlNews(here, founding);
         entries = new Batcher<>(
                 here.loop(),
@@ -88,6 +89,7 @@ public final class Control {
     public Machine newMachine() {
         return new ControlMachine(
                 founding,
+                transitions,
                 here.platform().workers(Priority.BACKGROUND),
                 (commands, state) -> here.loop().execute(() -> {
                     view.offer(state);

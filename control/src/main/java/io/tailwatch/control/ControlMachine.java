@@ -27,6 +27,7 @@ final class ControlMachine implements Machine {
     static final int MOST_TICKS_BETWEEN_CHECKPOINTS = 90;
 
     private final ControlState founding;
+    private final SharedTransitions transitions;
     private final Executor encoder;
     private final Listener listener;
     private ControlState state;
@@ -36,7 +37,8 @@ final class ControlMachine implements Machine {
     private long checkpointTick = -1;
     private @Nullable CompletableFuture<Checkpoint> encoding;
 
-    ControlMachine(ControlState founding, Executor encoder, Listener listener) {
+    ControlMachine(ControlState founding, SharedTransitions transitions, Executor encoder, Listener listener) {
+        this.transitions = transitions;
         this.founding = founding;
         state = founding;
         this.encoder = encoder;
@@ -51,7 +53,7 @@ final class ControlMachine implements Machine {
         List<byte[]> replies = new ArrayList<>();
         for (byte[] command : ControlEntry.split(bytes)) {
             commands.add(new Applied(state.version(), command));
-            Transition.Outcome outcome = Transition.apply(state, command);
+            Transition.Outcome outcome = transitions.apply(state, command);
             state = outcome.state();
             replies.add(Json.write(outcome.reply()));
             // An ended query costs a replay as much as one that is added, though its command may not name it.

@@ -27,6 +27,7 @@ public final class ControlView {
     private record Asking(int voter, CompletableFuture<byte[]> call) {}
 
     private final Surroundings here;
+    private final SharedTransitions transitions;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Thresholds terms;
     private final Thresholds versions;
@@ -47,7 +48,8 @@ public final class ControlView {
     /** How often it has asked for its first state. */
     private int firstAsks;
 
-    ControlView(Surroundings here, ControlState founding) {
+    ControlView(Surroundings here, ControlState founding, SharedTransitions transitions) {
+        this.transitions = transitions;
         this.here = here;
         shown = founding;
         followedNanos = here.platform().nanos();
@@ -238,7 +240,7 @@ public final class ControlView {
             long toVersion = news.unsigned();
             byte[] command = news.block();
             if (toVersion == newest.version()) {
-                newest = Transition.apply(newest, command).state();
+                newest = transitions.apply(newest, command).state();
             }
         }
         followed(newest);

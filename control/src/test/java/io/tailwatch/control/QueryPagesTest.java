@@ -53,7 +53,7 @@ class QueryPagesTest {
 
     @Test
     void aForgottenQueryLeavesTheCheckpointThoughLittleElseChanges() {
-        ControlMachine machine = new ControlMachine(log.state, Runnable::run, (_, _) -> {});
+        ControlMachine machine = new ControlMachine(log.state, new SharedTransitions(), Runnable::run, (_, _) -> {});
         Query[] many = LongStream.range(0, 10_000)
                 .mapToObj(id -> during(id, 11, id == 77 ? 20 : Query.FOREVER))
                 .toArray(Query[]::new);

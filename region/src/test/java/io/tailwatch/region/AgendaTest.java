@@ -35,7 +35,8 @@ class AgendaTest {
         easy.takeLongestFirst(true);
         easy.finish(Workers.INLINE);
 
-        assertThat(taken).containsExactly("merge", "answer", "new", "costliest", "ordinary", "costly", "beyond its share");
+        assertThat(taken)
+                .containsExactly("merge", "answer", "new", "costliest", "ordinary", "costly", "beyond its share");
     }
 
     @Test

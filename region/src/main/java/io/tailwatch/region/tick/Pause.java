@@ -59,7 +59,8 @@ final class Pause {
     void workAhead(RegionView now, Reach reach) {
         aheadMillis = Math.min(
                 aheadMillis, parts.liveness().nowMillis() + parts.timing().patienceMillis());
-        long earliestMillis = parts.clock().afterClose(now.tick(), parts.timing().earliestPlanMillis());
+        long earliestMillis =
+                parts.clock().afterClose(now.tick(), parts.timing().earliestPlanMillis());
         if (parts.clock().manual()
                 || reached.compareTo(reach) >= 0
                 || !deadlines.hasCome(Math.max(aheadMillis, earliestMillis))) {
