@@ -1,81 +1,58 @@
 package io.tailwatch.roads.distance;
 
-import it.unimi.dsi.fastutil.HashCommon;
-
 /**
  * Distances from one junction at a time to any other, from {@link HubLabels}. It keeps the last source's hubs spread
- * out, so that each further target costs one pass over a label. It also remembers recent answers, because paths stay
- * on a chain for many ticks and targets crowd on a few junctions. Junctions are named by their labels.
+ * out, so that each further target costs one pass over a label. Junctions go by their {@link HubLabels#of names}.
  */
 final class FarDistances {
-    private static final int REMEMBERED = 1 << 13;
-    /** A memory is a source, a target, and the distance between them. No label is zero. */
-    private static final int MEMORY = 3;
-
     private final HubLabels labels;
+    private final FarMemory memory;
     private final Hubs hubs = new Hubs();
-    private final long[] memories = new long[REMEMBERED * MEMORY];
-    private long spreadSource;
+    private int spreadSource = -1;
 
     @SuppressWarnings("UnusedVariable") // Writing it keeps the compiler from dropping the reads that fetch labels.
     private int touched;
 
-    FarDistances(HubLabels labels) {
+    FarDistances(HubLabels labels, FarMemory memory) {
         this.labels = labels;
+        this.memory = memory;
     }
 
-    /** Starts fetching the labels that {@link #between} will read, so that the wait for several is shared. */
-    void expect(long source, long target) {
-        if (!remembers(memoryOf(source, target), source, target)) {
-            touched += labels.touch(target) + (source == spreadSource ? 0 : labels.touch(source));
+    long between(int source, int target) {
+        long distance = memory.get(source, target);
+        if (distance < 0) {
+            distance = measure(source, labels.of(target));
+            memory.put(source, target, distance);
         }
+        return distance;
     }
 
-    long between(long source, long target) {
-        int memory = memoryOf(source, target);
-        if (!remembers(memory, source, target)) {
-            long distance = measure(source, target);
-            memories[memory] = source;
-            memories[memory + 1] = target;
-            memories[memory + 2] = distance;
-        }
-        return memories[memory + 2];
-    }
-
-    private static int memoryOf(long source, long target) {
-        return ((int) HashCommon.mix(HashCommon.mix(source) + target) & (REMEMBERED - 1)) * MEMORY;
-    }
-
-    private boolean remembers(int memory, long source, long target) {
-        return memories[memory] == source && memories[memory + 1] == target;
-    }
-
-    private long measure(long source, long target) {
+    private long measure(int source, long label) {
+        touched += labels.touch(label);
         if (source != spreadSource) {
-            spread(source);
+            spreadSource = source;
+            spread(labels.of(source));
         }
-        long best = labels.meet(target, hubs);
-        expectFullHubs(target);
-        for (int i = HubLabels.FIRST; labels.standsFor(target, i); i = labels.next(target, i)) {
-            best = Math.min(best, between(source, labels.ofRank(labels.hub(target, i))) + labels.distance(target, i));
+        long best = labels.meet(label, hubs);
+        for (int i = HubLabels.FIRST; labels.standsFor(label, i); i = labels.next(label, i)) {
+            int hub = labels.nameOfRank(labels.hub(label, i));
+            touched += memory.get(source, hub) < 0 ? labels.touch(labels.of(hub)) : 0;
+        }
+        for (int i = HubLabels.FIRST; labels.standsFor(label, i); i = labels.next(label, i)) {
+            best = Math.min(best, between(source, labels.nameOfRank(labels.hub(label, i))) + labels.distance(label, i));
         }
         return best;
     }
 
-    private void spread(long source) {
-        spreadSource = source;
+    private void spread(long label) {
+        touched += labels.touch(label);
         hubs.clear();
-        expectFullHubs(source);
-        for (int i = HubLabels.FIRST; labels.standsFor(source, i); i = labels.next(source, i)) {
-            labels.spread(labels.ofRank(labels.hub(source, i)), labels.distance(source, i), hubs);
-        }
-        labels.spread(source, 0, hubs);
-    }
-
-    /** Fetches the full labels that a label stands for. */
-    private void expectFullHubs(long label) {
         for (int i = HubLabels.FIRST; labels.standsFor(label, i); i = labels.next(label, i)) {
-            expect(spreadSource, labels.ofRank(labels.hub(label, i)));
+            touched += labels.touch(labels.ofRank(labels.hub(label, i)));
         }
+        for (int i = HubLabels.FIRST; labels.standsFor(label, i); i = labels.next(label, i)) {
+            labels.spread(labels.ofRank(labels.hub(label, i)), labels.distance(label, i), hubs);
+        }
+        labels.spread(label, 0, hubs);
     }
 }

@@ -7,19 +7,17 @@ import io.tailwatch.roads.Point;
  * leaves each point's {@link ChainBounds chain} by one of its two ends, or stays on the chain that they share. One thread at a time.
  */
 public final class JunctionRuler {
-    /** The heap that one takes, nearly all for remembered far distances. */
-    public static final int BYTES = 260_000;
+    /** The heap that one takes. */
+    public static final int BYTES = 60_000;
 
     private final ChainTable chains;
     private final NearTable near;
-    private final HubLabels labels;
     private final FarDistances far;
 
-    JunctionRuler(ChainTable chains, NearTable near, HubLabels labels) {
+    JunctionRuler(ChainTable chains, NearTable near, FarDistances far) {
         this.chains = chains;
         this.near = near;
-        this.labels = labels;
-        far = new FarDistances(labels);
+        this.far = far;
     }
 
     /** Names the point's chain by its two junctions. */
@@ -57,6 +55,6 @@ public final class JunctionRuler {
     /** When many are measured from one, pass that one first. */
     public long between(int from, int to) {
         int distance = near.between(from, to);
-        return distance >= 0 ? distance : far.between(labels.ofHandle(from), labels.ofHandle(to));
+        return distance >= 0 ? distance : far.between(from, to);
     }
 }

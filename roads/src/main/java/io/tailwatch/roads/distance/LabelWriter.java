@@ -2,8 +2,11 @@ package io.tailwatch.roads.distance;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -15,12 +18,16 @@ final class LabelWriter {
     /** Labels held on the heap at once. */
     private static final int BATCH = 4096;
 
+    /** Labels stop being full only between bands. */
+    private static final int WIDEST_BAND = 1 << 18;
+
     /** Hubs in order of rank. */
     private record Label(int[] hubs, long[] distances) {}
 
     private final Hierarchy hierarchy;
     private final Tiles tiles;
     private final Store store;
+    private final List<List<int[]>> bands;
     private final int[] ranks;
     private HubLabels labels;
     private long linesWritten;
@@ -30,8 +37,10 @@ final class LabelWriter {
         this.tiles = tiles;
         this.hierarchy = hierarchy;
         this.store = store;
-        int[] byRank =
-                hierarchy.roundsFromTop().stream().flatMapToInt(Arrays::stream).toArray();
+        bands = bands(hierarchy);
+        int[] byRank = bands.stream()
+                .flatMapToInt(band -> band.stream().flatMapToInt(Arrays::stream).sorted())
+                .toArray();
         ranks = new int[byRank.length];
         for (int rank = 0; rank < byRank.length; rank++) {
             ranks[byRank[rank]] = rank;
@@ -46,14 +55,36 @@ final class LabelWriter {
         new LabelWriter(hierarchy, tiles, store).writeAll(fullBytes);
     }
 
-    private void writeAll(long fullBytes) {
-        Crew<Hubs> crew = new Crew<>(Hubs::new);
+    /**
+     * The rounds from the top, cut into batches, which are gathered in ever larger bands. Within a band ranks go by place. So a label's
+     * ranks lie in a few clusters, and a table by rank is read in few cache lines.
+     */
+    private static List<List<int[]>> bands(Hierarchy hierarchy) {
+        List<List<int[]>> bands = new ArrayList<>();
+        int count = 0;
+        int bandEnd = 0;
         for (int[] round : hierarchy.roundsFromTop()) {
             for (int first = 0; first < round.length; first += BATCH) {
-                int[] junctions = Arrays.copyOfRange(round, first, Math.min(first + BATCH, round.length));
-                if (ranks[junctions[0]] < labels.fullCount() && linesWritten * LabelLines.BYTES > fullBytes) {
-                    labels = new HubLabels(labels.directory(), labels.lines(), ranks[junctions[0]]);
+                if (count >= bandEnd) {
+                    bands.add(new ArrayList<>());
+                    bandEnd = count + Math.min(3 * count, WIDEST_BAND);
                 }
+                bands.getLast().add(Arrays.copyOfRange(round, first, Math.min(first + BATCH, round.length)));
+                count += bands.getLast().getLast().length;
+            }
+        }
+        return bands;
+    }
+
+    private void writeAll(long fullBytes) {
+        Crew<Hubs> crew = new Crew<>(Hubs::new);
+        int written = 0;
+        for (List<int[]> band : bands) {
+            if (written < labels.fullCount() && linesWritten * LabelLines.BYTES > fullBytes) {
+                labels = new HubLabels(labels.directory(), labels.lines(), written);
+            }
+            for (int[] junctions : band) {
+                written += junctions.length;
                 Label[] batch = new Label[junctions.length];
                 crew.forEach(batch.length, (hubs, i) -> batch[i] = label(junctions[i], hubs));
                 for (int i = 0; i < batch.length; i++) {
@@ -126,9 +157,11 @@ final class LabelWriter {
     }
 
     private static Label withSelf(Label label, int rank) {
-        int size = label.hubs().length;
-        int[] hubs = Arrays.copyOf(label.hubs(), size + 1);
-        hubs[size] = rank;
-        return new Label(hubs, Arrays.copyOf(label.distances(), size + 1));
+        IntArrayList hubs = new IntArrayList(label.hubs());
+        LongArrayList distances = new LongArrayList(label.distances());
+        int place = ~Arrays.binarySearch(label.hubs(), rank);
+        hubs.add(place, rank);
+        distances.add(place, 0);
+        return new Label(hubs.toIntArray(), distances.toLongArray());
     }
 }

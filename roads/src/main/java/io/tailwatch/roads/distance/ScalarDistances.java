@@ -9,7 +9,6 @@ import io.tailwatch.roads.Point;
 final class ScalarDistances implements Distances {
     private final ChainTable chains;
     private final NearTable near;
-    private final HubLabels labels;
     // One for each end of the first point's chain, so that both stay spread out.
     private final FarDistances fromFirst;
     private final FarDistances fromLast;
@@ -22,12 +21,11 @@ final class ScalarDistances implements Distances {
     private long lastToFirst;
     private long lastToLast;
 
-    ScalarDistances(ChainTable chains, NearTable near, HubLabels labels) {
+    ScalarDistances(ChainTable chains, NearTable near, HubLabels labels, FarMemory memory) {
         this.chains = chains;
         this.near = near;
-        this.labels = labels;
-        fromFirst = new FarDistances(labels);
-        fromLast = new FarDistances(labels);
+        fromFirst = new FarDistances(labels, memory);
+        fromLast = new FarDistances(labels, memory);
     }
 
     @Override
@@ -48,9 +46,7 @@ final class ScalarDistances implements Distances {
         if (ends != knownEnds || otherEnds != knownOtherEnds) {
             knownEnds = ends;
             knownOtherEnds = otherEnds;
-            if (!readNear()) {
-                readFar();
-            }
+            readCorners();
         }
         long viaFirst = x + Math.min(firstToFirst + y, firstToLast + restY);
         long viaLast = restX + Math.min(lastToFirst + y, lastToLast + restY);
@@ -85,27 +81,19 @@ final class ScalarDistances implements Distances {
                 first < 0 ? Envelopes.UNREACHED : first + toFirst, last < 0 ? Envelopes.UNREACHED : last + toLast);
     }
 
-    private boolean readNear() {
-        firstToFirst = near.between(ChainTable.first(knownEnds), ChainTable.first(knownOtherEnds));
-        if (firstToFirst < 0) {
-            return false;
-        }
-        firstToLast = near.between(ChainTable.first(knownEnds), ChainTable.last(knownOtherEnds));
-        lastToFirst = near.between(ChainTable.last(knownEnds), ChainTable.first(knownOtherEnds));
-        lastToLast = near.between(ChainTable.last(knownEnds), ChainTable.last(knownOtherEnds));
-        return (firstToLast | lastToFirst | lastToLast) >= 0;
-    }
-
-    private void readFar() {
-        long first = labels.ofHandle(ChainTable.first(knownEnds));
-        long last = labels.ofHandle(ChainTable.last(knownEnds));
-        long otherFirst = labels.ofHandle(ChainTable.first(knownOtherEnds));
-        long otherLast = labels.ofHandle(ChainTable.last(knownOtherEnds));
-        fromFirst.expect(first, otherFirst);
-        fromLast.expect(last, otherLast);
-        firstToFirst = fromFirst.between(first, otherFirst);
-        firstToLast = fromFirst.between(first, otherLast);
-        lastToFirst = fromLast.between(last, otherFirst);
-        lastToLast = fromLast.between(last, otherLast);
+    /** The near table is read for all four first, so that the cache misses overlap. */
+    private void readCorners() {
+        int first = ChainTable.first(knownEnds);
+        int last = ChainTable.last(knownEnds);
+        int otherFirst = ChainTable.first(knownOtherEnds);
+        int otherLast = ChainTable.last(knownOtherEnds);
+        firstToFirst = near.between(first, otherFirst);
+        firstToLast = near.between(first, otherLast);
+        lastToFirst = near.between(last, otherFirst);
+        lastToLast = near.between(last, otherLast);
+        firstToFirst = firstToFirst < 0 ? fromFirst.between(first, otherFirst) : firstToFirst;
+        firstToLast = firstToLast < 0 ? fromFirst.between(first, otherLast) : firstToLast;
+        lastToFirst = lastToFirst < 0 ? fromLast.between(last, otherFirst) : lastToFirst;
+        lastToLast = lastToLast < 0 ? fromLast.between(last, otherLast) : lastToLast;
     }
 }
