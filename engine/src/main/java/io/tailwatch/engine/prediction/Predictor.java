@@ -30,7 +30,6 @@ public final class Predictor {
     /** A cold watch guesses no more than this many steps. */
     private static final int MAX_COLD_STEPS = 60;
 
-    private final Indexes indexes;
     private final long stepDm;
     private final long farthest;
     private final Predicate<Rider> leaps;
@@ -45,7 +44,6 @@ public final class Predictor {
     /** With a negative distance it predicts nothing. */
     public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> leaps) {
         this.leaps = leaps;
-        this.indexes = indexes;
         Horizon horizon = indexes.horizon;
         stepDm = STEP_DM * horizon.window();
         farthest = farthestDm * horizon.window();
@@ -71,9 +69,9 @@ public final class Predictor {
 
     /**
      * Searches several {@link Forecast#ordinary} forecasts at once, step by step, so that their cache misses overlap.
-     * Gives the k best of each, or null where they are not under its guard.
+     * Says of each whether its {@link Forecast#best} are the k best, as they are if they are under its guard.
      */
-    public void runTogether(Forecast[] forecasts, int count, @Nullable Matches[] answers) {
+    public void runTogether(Forecast[] forecasts, int count, boolean[] settled) {
         for (int i = 0; i < count; i++) {
             forecaster.catchUp(forecasts[i]);
         }
@@ -85,8 +83,10 @@ public final class Predictor {
         }
         waker.wake(forecasts, bars, count);
         for (int i = 0; i < count; i++) {
-            boolean settled = forecasts[i].pairs.bar() <= bars[i] && !forecasts[i].crowded;
-            answers[i] = settled ? conclude(forecasts[i], Forecast.HIGHEST) : null;
+            settled[i] = forecasts[i].pairs.bar() <= bars[i] && !forecasts[i].crowded;
+            if (settled[i]) {
+                conclude(forecasts[i], Forecast.HIGHEST);
+            }
         }
     }
 
@@ -130,7 +130,8 @@ public final class Predictor {
             waker.wake(alone, bars, 1);
             long bar = Math.min(limit, pairs.bar());
             if (bar <= forecast.guard && !forecast.crowded) {
-                return conclude(forecast, limit);
+                conclude(forecast, limit);
+                return forecast.best(limit);
             }
             guess = Math.min(bar, step(forecast.guard));
             boolean jumped = steady && pairs.bar() <= limit && bar > guess;
@@ -144,12 +145,11 @@ public final class Predictor {
         return null;
     }
 
-    private Matches conclude(Forecast forecast, long limit) {
+    private void conclude(Forecast forecast, long limit) {
         neighbourScore = Math.min(limit, forecast.pairs.bar());
         forecast.succeed(neighbourScore);
         forecaster.narrow(forecast);
         forecast.crowded = forecast.hasTooMany();
-        return forecast.pairs.best(limit, indexes.paths);
     }
 
     private long step(long guess) {
