@@ -2,21 +2,23 @@ package io.tailwatch.engine.prediction;
 
 import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 
-import io.tailwatch.engine.store.PathStore;
 
 final class ScalarSketchGaps implements SketchGaps {
     @Override
     public void sum(
-            Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
+            Sketches.Sketch rider, int[] lanes, Sketches sketches, int[] slots, int from, int to, long[] gaps) {
         for (int n = from; n < to; n++) {
-            short[] paths = chunks[PathStore.chunk(slots[n])];
-            int at = Sketches.start(slots[n]);
-            for (int lane = 0; lane < Sketches.SIZE; lane += LANDMARKS) {
+            int[] paths = sketches.chunk(slots[n]);
+            int at = sketches.start(slots[n]);
+            for (int lane = 0; lane < Horizon.LANES; lane++) {
+                int pair = lane / 2 * LANDMARKS;
+                int shift = lane % 2 * Short.SIZE;
                 int widest = 0;
-                for (int i = lane; i < lane + LANDMARKS; i++) {
-                    widest = Math.max(widest, (short) Math.abs((short) (rider.sums[rider.at + i] - paths[at + i])));
+                for (int i = pair; i < pair + LANDMARKS; i++) {
+                    short gap = (short) ((rider.sums[rider.at + i] >> shift) - (paths[at + i] >> shift));
+                    widest = Math.max(widest, (short) Math.abs(gap));
                 }
-                gaps[n - from] += (long) (widest & lanes[lane + 2]) << 32 | widest;
+                gaps[n - from] += (long) (widest & (lanes[pair + 1] >> shift)) << 32 | widest;
             }
         }
     }

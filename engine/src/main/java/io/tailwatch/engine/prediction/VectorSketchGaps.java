@@ -2,7 +2,6 @@ package io.tailwatch.engine.prediction;
 
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
-import io.tailwatch.engine.store.PathStore;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
@@ -15,50 +14,45 @@ import jdk.incubator.vector.VectorSpecies;
  * vector here, for the life of the process. All are of the preferred width, as a third width of ints has that effect on every kernel.
  */
 final class VectorSketchGaps implements SketchGaps {
-    private static final VectorSpecies<Short> SHORTS =
-            ShortVector.SPECIES_PREFERRED.length() > 32 ? ShortVector.SPECIES_512 : ShortVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Integer> INTS =
+            IntVector.SPECIES_PREFERRED.length() > 16 ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
 
-    /** Swaps the halves of each lane of a sketch. */
-    private static final VectorShuffle<Integer> SWAP = VectorShuffle.fromOp(SHORTS.withLanes(int.class), i -> i ^ 2);
+    // These swap the halves of each pair's eight ints, and the quarters in each half.
+    private static final VectorShuffle<Integer> SWAP_HALVES = VectorShuffle.fromOp(INTS, i -> (i ^ 4) % INTS.length());
+    private static final VectorShuffle<Integer> SWAP_QUARTERS = VectorShuffle.fromOp(INTS, i -> i ^ 2);
 
-    private static final VectorMask<Integer> SECOND_HALVES = VectorMask.fromLong(SWAP.vectorSpecies(), 0xCCCC);
+    private static final VectorMask<Integer> SECOND_HALVES = VectorMask.fromLong(INTS, 0xF0F0);
 
     @Override
     public void sum(
-            Sketches.Sketch rider, short[] lanes, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
-        for (int i = 0; i < Sketches.SIZE; i += 2 * SHORTS.length()) {
-            sumTwo(rider, lanes, i, chunks, slots, from, to, gaps);
+            Sketches.Sketch rider, int[] lanes, Sketches sketches, int[] slots, int from, int to, long[] gaps) {
+        for (int i = 0; i < Sketches.SIZE; i += 2 * INTS.length()) {
+            sumTwo(rider, lanes, i, sketches, slots, from, to, gaps);
         }
     }
 
-    /** Two vectors' lanes are folded into one vector, in which each has half the room. */
+    /** Two vectors' pairs are folded into one vector, in which each has half the room. */
     private static void sumTwo(
-            Sketches.Sketch rider, short[] lanes, int i, short[][] chunks, int[] slots, int from, int to, long[] gaps) {
-        int j = i + SHORTS.length();
-        ShortVector own = ShortVector.fromArray(SHORTS, rider.sums, rider.at + i);
-        ShortVector ownNext = ShortVector.fromArray(SHORTS, rider.sums, rider.at + j);
-        IntVector counted = ShortVector.fromArray(SHORTS, lanes, j)
-                .reinterpretAsInts()
-                .rearrange(SWAP)
-                .or(ShortVector.fromArray(SHORTS, lanes, i).reinterpretAsInts());
+            Sketches.Sketch rider, int[] lanes, int i, Sketches sketches, int[] slots, int from, int to, long[] gaps) {
+        int j = i + INTS.length();
+        ShortVector own = IntVector.fromArray(INTS, rider.sums, rider.at + i).reinterpretAsShorts();
+        ShortVector ownNext = IntVector.fromArray(INTS, rider.sums, rider.at + j).reinterpretAsShorts();
+        IntVector counted = IntVector.fromArray(INTS, lanes, j).rearrange(SWAP_HALVES).or(IntVector.fromArray(INTS, lanes, i));
         for (int n = from; n < to; n++) {
-            short[] paths = chunks[PathStore.chunk(slots[n])];
-            int at = Sketches.start(slots[n]);
-            IntVector a =
-                    ShortVector.fromArray(SHORTS, paths, at + i).sub(own).abs().reinterpretAsInts();
-            IntVector b = ShortVector.fromArray(SHORTS, paths, at + j)
-                    .sub(ownNext)
-                    .abs()
-                    .reinterpretAsInts();
+            int[] paths = sketches.chunk(slots[n]);
+            int at = sketches.start(slots[n]);
+            IntVector a = IntVector.fromArray(INTS, paths, at + i).reinterpretAsShorts().sub(own).abs().reinterpretAsInts();
+            IntVector b = IntVector.fromArray(INTS, paths, at + j).reinterpretAsShorts().sub(ownNext).abs().reinterpretAsInts();
             ShortVector four = a.blend(b, SECOND_HALVES)
                     .reinterpretAsShorts()
-                    .max(b.blend(a, SECOND_HALVES).rearrange(SWAP).reinterpretAsShorts());
-            ShortVector two = four.max(
-                    four.reinterpretAsLongs().lanewise(VectorOperators.ROL, 32).reinterpretAsShorts());
-            gaps[n - from] += two.max(two.reinterpretAsInts().lanewise(LSHR, 16).reinterpretAsShorts())
+                    .max(b.blend(a, SECOND_HALVES).rearrange(SWAP_HALVES).reinterpretAsShorts());
+            ShortVector two = four.max(four.reinterpretAsInts().rearrange(SWAP_QUARTERS).reinterpretAsShorts());
+            IntVector widest = two.max(two.reinterpretAsLongs().lanewise(VectorOperators.ROL, 32).reinterpretAsShorts())
                     .max((short) 0)
                     .reinterpretAsInts()
-                    .and(counted)
+                    .and(counted);
+            gaps[n - from] += widest.and(0xFFFF)
+                    .add(widest.lanewise(LSHR, Short.SIZE))
                     .reinterpretAsLongs()
                     .reduceLanes(VectorOperators.ADD);
         }

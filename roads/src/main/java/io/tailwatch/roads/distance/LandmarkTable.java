@@ -94,6 +94,18 @@ final class LandmarkTable implements Landmarks {
     }
 
     @Override
+    public void addTo(long[] points, int from, int count, int shift, int sign, int[] sums, int at, int stride) {
+        int factor = sign << (at % 2 * Short.SIZE);
+        int half = 0xFFFF << (at % 2 * Short.SIZE);
+        for (int i = 0; i < count; i++) {
+            for (int landmark = 0, sum = at / 2 + i * stride; landmark < LANDMARKS; landmark++, sum++) {
+                int raised = sums[sum] + (reading(points[from + i], landmark) >> shift) * factor;
+                sums[sum] = (raised & half) | (sums[sum] & ~half);
+            }
+        }
+    }
+
+    @Override
     public int touch(long point) {
         return records.get(JAVA_INT_UNALIGNED, Point.edge(point) * RECORD);
     }

@@ -21,6 +21,12 @@ public interface Landmarks {
     /** Sets each point's readings, in units of two to the power {@code shift} and rounded down. */
     void read(long[] points, int count, int shift, int[] readings);
 
+    /**
+     * Adds the same readings, times a sign, to sums that wrap at 16 bits. Those are one half of each of eight ints: the high half if
+     * {@code at} is odd. The first point's ints start at {@code at / 2}, and each later one's a {@code stride} further.
+     */
+    void addTo(long[] points, int from, int count, int shift, int sign, int[] sums, int at, int stride);
+
     /** Reads a word of what the point's readings are made from, so that a later call finds it in the cache. */
     int touch(long point);
 }

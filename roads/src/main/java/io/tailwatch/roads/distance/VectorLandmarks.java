@@ -13,6 +13,8 @@ final class VectorLandmarks implements Landmarks {
     private static final VectorSpecies<Integer> INTS =
             IntVector.SPECIES_PREFERRED.length() >= LANDMARKS ? IntVector.SPECIES_256 : IntVector.SPECIES_PREFERRED;
 
+    private static final Class<? extends IntVector> EXACT = VectorClasses.of(INTS);
+
     private final MemorySegment records;
     private final LandmarkTable scalar;
 
@@ -65,6 +67,27 @@ final class VectorLandmarks implements Landmarks {
                         .min(viaTo.sub(offset))
                         .lanewise(VectorOperators.ASHR, shift)
                         .intoArray(readings, i * LANDMARKS + landmark);
+            }
+        }
+    }
+
+    @Override
+    public void addTo(long[] points, int from, int count, int shift, int sign, int[] sums, int at, int stride) {
+        int factor = sign << (at % 2 * Short.SIZE);
+        int half = 0xFFFF << (at % 2 * Short.SIZE);
+        for (int i = 0, sum = at / 2; i < count; i++, sum += stride) {
+            long point = points[from + i];
+            int offset = Math.min(Point.offset(point), LandmarkTable.CAP);
+            for (int landmark = 0; landmark < LANDMARKS; landmark += INTS.length()) {
+                long address = Point.edge(point) * LandmarkTable.RECORD + (long) landmark * Integer.BYTES;
+                IntVector viaFrom = EXACT.cast(IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder()));
+                IntVector viaTo = EXACT.cast(
+                        IntVector.fromMemorySegment(INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder()));
+                IntVector before = EXACT.cast(IntVector.fromArray(INTS, sums, sum + landmark));
+                IntVector raised = EXACT.cast(EXACT.cast(viaFrom.add(offset)).min(EXACT.cast(viaTo.sub(offset))));
+                raised = EXACT.cast(EXACT.cast(raised.lanewise(VectorOperators.ASHR, shift)).mul(factor));
+                raised = EXACT.cast(EXACT.cast(raised.add(before)).and(half));
+                EXACT.cast(raised.or(EXACT.cast(before.and(~half)))).intoArray(sums, sum + landmark);
             }
         }
     }
