@@ -10,6 +10,9 @@ final class Listing {
     /** Each one's number among its owner's sleepers or pairs, where that is wanted. */
     int[] numbers = {};
 
+    /** Room for their sketches' addresses. */
+    int[] addresses = {};
+
     int size;
 
     private final int[] starts = new int[Predictor.MOST_TOGETHER + 1];
@@ -25,6 +28,7 @@ final class Listing {
         if (size + count > slots.length) {
             slots = IntArrays.grow(slots, size + count);
             numbers = Arrays.copyOf(numbers, slots.length);
+            addresses = new int[slots.length];
         }
     }
 

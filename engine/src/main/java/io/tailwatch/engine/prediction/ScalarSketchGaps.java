@@ -2,14 +2,13 @@ package io.tailwatch.engine.prediction;
 
 import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 
-
 final class ScalarSketchGaps implements SketchGaps {
     @Override
     public void sum(
-            Sketches.Sketch rider, int[] lanes, Sketches sketches, int[] slots, int from, int to, long[] gaps) {
+            Sketches.Sketch rider, int[] lanes, Sketches sketches, int[] addresses, int from, int to, long[] gaps) {
         for (int n = from; n < to; n++) {
-            int[] paths = sketches.chunk(slots[n]);
-            int at = sketches.start(slots[n]);
+            int[] paths = sketches.slab(addresses[n]);
+            int at = Sketches.start(addresses[n]);
             for (int lane = 0; lane < Horizon.LANES; lane++) {
                 int pair = lane / 2 * LANDMARKS;
                 int shift = lane % 2 * Short.SIZE;

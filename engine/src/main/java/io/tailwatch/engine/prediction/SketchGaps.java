@@ -8,10 +8,10 @@ interface SketchGaps {
     SketchGaps BEST = Vectors.AVAILABLE ? new VectorSketchGaps() : new ScalarSketchGaps();
 
     /**
-     * For each of some slots, adds to {@code gaps}, from its start, two sums of each lane's widest gap in any reading. The low half's
+     * For each of some sketches, adds to {@code gaps}, from its start, two sums of each lane's widest gap in any reading. The low half's
      * is over all lanes, and the high half's over some.
      *
      * @param lanes laid out as a sketch: all ones in the first place of each lane, in the second of those some, and otherwise 0
      */
-    void sum(Sketches.Sketch rider, int[] lanes, Sketches sketches, int[] slots, int from, int to, long[] gaps);
+    void sum(Sketches.Sketch rider, int[] lanes, Sketches sketches, int[] addresses, int from, int to, long[] gaps);
 }

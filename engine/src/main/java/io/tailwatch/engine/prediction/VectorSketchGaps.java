@@ -25,29 +25,49 @@ final class VectorSketchGaps implements SketchGaps {
 
     @Override
     public void sum(
-            Sketches.Sketch rider, int[] lanes, Sketches sketches, int[] slots, int from, int to, long[] gaps) {
+            Sketches.Sketch rider, int[] lanes, Sketches sketches, int[] addresses, int from, int to, long[] gaps) {
         for (int i = 0; i < Sketches.SIZE; i += 2 * INTS.length()) {
-            sumTwo(rider, lanes, i, sketches, slots, from, to, gaps);
+            sumTwo(rider, lanes, i, sketches, addresses, from, to, gaps);
         }
     }
 
     /** Two vectors' pairs are folded into one vector, in which each has half the room. */
     private static void sumTwo(
-            Sketches.Sketch rider, int[] lanes, int i, Sketches sketches, int[] slots, int from, int to, long[] gaps) {
+            Sketches.Sketch rider,
+            int[] lanes,
+            int i,
+            Sketches sketches,
+            int[] addresses,
+            int from,
+            int to,
+            long[] gaps) {
         int j = i + INTS.length();
         ShortVector own = IntVector.fromArray(INTS, rider.sums, rider.at + i).reinterpretAsShorts();
-        ShortVector ownNext = IntVector.fromArray(INTS, rider.sums, rider.at + j).reinterpretAsShorts();
-        IntVector counted = IntVector.fromArray(INTS, lanes, j).rearrange(SWAP_HALVES).or(IntVector.fromArray(INTS, lanes, i));
+        ShortVector ownNext =
+                IntVector.fromArray(INTS, rider.sums, rider.at + j).reinterpretAsShorts();
+        IntVector counted =
+                IntVector.fromArray(INTS, lanes, j).rearrange(SWAP_HALVES).or(IntVector.fromArray(INTS, lanes, i));
         for (int n = from; n < to; n++) {
-            int[] paths = sketches.chunk(slots[n]);
-            int at = sketches.start(slots[n]);
-            IntVector a = IntVector.fromArray(INTS, paths, at + i).reinterpretAsShorts().sub(own).abs().reinterpretAsInts();
-            IntVector b = IntVector.fromArray(INTS, paths, at + j).reinterpretAsShorts().sub(ownNext).abs().reinterpretAsInts();
+            int[] paths = sketches.slab(addresses[n]);
+            int at = Sketches.start(addresses[n]);
+            IntVector a = IntVector.fromArray(INTS, paths, at + i)
+                    .reinterpretAsShorts()
+                    .sub(own)
+                    .abs()
+                    .reinterpretAsInts();
+            IntVector b = IntVector.fromArray(INTS, paths, at + j)
+                    .reinterpretAsShorts()
+                    .sub(ownNext)
+                    .abs()
+                    .reinterpretAsInts();
             ShortVector four = a.blend(b, SECOND_HALVES)
                     .reinterpretAsShorts()
                     .max(b.blend(a, SECOND_HALVES).rearrange(SWAP_HALVES).reinterpretAsShorts());
-            ShortVector two = four.max(four.reinterpretAsInts().rearrange(SWAP_QUARTERS).reinterpretAsShorts());
-            IntVector widest = two.max(two.reinterpretAsLongs().lanewise(VectorOperators.ROL, 32).reinterpretAsShorts())
+            ShortVector two =
+                    four.max(four.reinterpretAsInts().rearrange(SWAP_QUARTERS).reinterpretAsShorts());
+            IntVector widest = two.max(two.reinterpretAsLongs()
+                            .lanewise(VectorOperators.ROL, 32)
+                            .reinterpretAsShorts())
                     .max((short) 0)
                     .reinterpretAsInts()
                     .and(counted);

@@ -1,6 +1,7 @@
 package io.tailwatch.engine.search;
 
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -35,7 +36,6 @@ final class Backlog {
                 lists.byKind.get(kind).clear();
             }
         }
-        taken.trim();
-        return taken.elements();
+        return Arrays.copyOf(taken.elements(), taken.size(), Tracker[].class);
     }
 }

@@ -123,7 +123,7 @@ class LeapingFleetTest {
         }
         indexes.update(paths.endLoad(), Workers.INLINE);
         MemoryBudget budget = new MemoryBudget(1 << 24);
-        Searcher search = new Searcher(paths, indexes, new Forest(ROADS, paths), -1);
+        Searcher search = new Searcher(paths, indexes, new Forest(ROADS, paths), new Backlog(), -1);
         Tracker tracker = new Tracker(paths, indexes, budget, 3, new long[] {0});
         tracker.watches = 1;
         long[] found =

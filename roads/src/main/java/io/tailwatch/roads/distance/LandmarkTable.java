@@ -19,13 +19,13 @@ final class LandmarkTable implements Landmarks {
     static final long HALF = LANDMARKS * Integer.BYTES;
     static final long RECORD = 2 * HALF;
 
-    private final MemorySegment records;
+    private final Table records;
 
     /** Found when first asked for. Threads that race find the same. */
     private int greatest;
 
     LandmarkTable(MemorySegment records) {
-        this.records = records;
+        this.records = new Table(records);
     }
 
     /** Each reading's value at each node. A landmark is the node farthest from those before it. */
@@ -67,7 +67,7 @@ final class LandmarkTable implements Landmarks {
         if (found == 0) {
             for (long record = 0; record < records.byteSize(); record += RECORD) {
                 for (long at = record; at < record + HALF; at += Integer.BYTES) {
-                    int both = records.get(JAVA_INT_UNALIGNED, at) + records.get(JAVA_INT_UNALIGNED, at + HALF);
+                    int both = records.intAt(at) + records.intAt(at + HALF);
                     found = Math.max(found, both / 2);
                 }
             }
@@ -107,13 +107,12 @@ final class LandmarkTable implements Landmarks {
 
     @Override
     public int touch(long point) {
-        return records.get(JAVA_INT_UNALIGNED, Point.edge(point) * RECORD);
+        return records.intAt(Point.edge(point) * RECORD);
     }
 
     private int reading(long point, int landmark) {
         long at = Point.edge(point) * RECORD + (long) landmark * Integer.BYTES;
         int offset = Math.min(Point.offset(point), CAP);
-        return Math.min(
-                records.get(JAVA_INT_UNALIGNED, at) + offset, records.get(JAVA_INT_UNALIGNED, at + HALF) - offset);
+        return Math.min(records.intAt(at) + offset, records.intAt(at + HALF) - offset);
     }
 }

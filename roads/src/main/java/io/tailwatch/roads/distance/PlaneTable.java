@@ -19,12 +19,12 @@ final class PlaneTable implements Plane {
     private static final long AXIS = 2 * Integer.BYTES;
     private static final long RECORD = 2 * AXIS;
 
-    private final MemorySegment records;
+    private final Table records;
     private final int side;
 
     PlaneTable(MemorySegment records) {
-        this.records = records;
-        side = records.get(JAVA_INT_UNALIGNED, records.byteSize() - Integer.BYTES);
+        this.records = new Table(records);
+        side = this.records.intAt(records.byteSize() - Integer.BYTES);
     }
 
     static void write(RoadGraph graph, Coordinates nodes, Store store) {
@@ -48,14 +48,14 @@ final class PlaneTable implements Plane {
 
     @Override
     public long locate(long point) {
-        return locate(point, records.get(JAVA_LONG_UNALIGNED, Point.edge(point) * RECORD));
+        return locate(point, records.longAt(Point.edge(point) * RECORD));
     }
 
     /** The first loop does nothing but load, so that the cache misses of many edges overlap. */
     @Override
     public void locate(long[] points, int count, long[] places) {
         for (int i = 0; i < count; i++) {
-            places[i] = records.get(JAVA_LONG_UNALIGNED, Point.edge(points[i]) * RECORD);
+            places[i] = records.longAt(Point.edge(points[i]) * RECORD);
         }
         for (int i = 0; i < count; i++) {
             places[i] = locate(points[i], places[i]);
@@ -64,8 +64,7 @@ final class PlaneTable implements Plane {
 
     private long locate(long point, long xAxis) {
         long offset = Math.min(Point.offset(point), Coordinates.MAX);
-        return along(xAxis, offset) << 32
-                | along(records.get(JAVA_LONG_UNALIGNED, Point.edge(point) * RECORD + AXIS), offset);
+        return along(xAxis, offset) << 32 | along(records.longAt(Point.edge(point) * RECORD + AXIS), offset);
     }
 
     private static long along(long axis, long offset) {

@@ -15,11 +15,11 @@ final class VectorLandmarks implements Landmarks {
 
     private static final Class<? extends IntVector> EXACT = VectorClasses.of(INTS);
 
-    private final MemorySegment records;
+    private final Table records;
     private final LandmarkTable scalar;
 
     VectorLandmarks(MemorySegment records) {
-        this.records = records;
+        this.records = new Table(records);
         scalar = new LandmarkTable(records);
     }
 
@@ -42,16 +42,17 @@ final class VectorLandmarks implements Landmarks {
     private void add(long point, int cap, int[] sums, int at) {
         int offset = Math.min(Point.offset(point), LandmarkTable.CAP);
         for (int landmark = 0; landmark < LANDMARKS; landmark += INTS.length()) {
-            long address = Point.edge(point) * LandmarkTable.RECORD + (long) landmark * Integer.BYTES;
-            IntVector viaFrom = IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder());
-            IntVector viaTo =
-                    IntVector.fromMemorySegment(INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
+            long address = recordOf(point) + (long) landmark * Integer.BYTES;
+            IntVector viaFrom = IntVector.fromMemorySegment(INTS, Table.MEMORY, address, ByteOrder.nativeOrder());
+            IntVector viaTo = IntVector.fromMemorySegment(
+                    INTS, Table.MEMORY, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
             viaFrom.add(offset)
                     .min(viaTo.sub(offset))
                     .min(cap)
                     .add(IntVector.fromArray(INTS, sums, at + landmark))
                     .intoArray(sums, at + landmark);
         }
+        records.keep();
     }
 
     @Override
@@ -59,16 +60,17 @@ final class VectorLandmarks implements Landmarks {
         for (int i = 0; i < count; i++) {
             int offset = Math.min(Point.offset(points[i]), LandmarkTable.CAP);
             for (int landmark = 0; landmark < LANDMARKS; landmark += INTS.length()) {
-                long address = Point.edge(points[i]) * LandmarkTable.RECORD + (long) landmark * Integer.BYTES;
-                IntVector viaFrom = IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder());
+                long address = recordOf(points[i]) + (long) landmark * Integer.BYTES;
+                IntVector viaFrom = IntVector.fromMemorySegment(INTS, Table.MEMORY, address, ByteOrder.nativeOrder());
                 IntVector viaTo = IntVector.fromMemorySegment(
-                        INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
+                        INTS, Table.MEMORY, address + LandmarkTable.HALF, ByteOrder.nativeOrder());
                 viaFrom.add(offset)
                         .min(viaTo.sub(offset))
                         .lanewise(VectorOperators.ASHR, shift)
                         .intoArray(readings, i * LANDMARKS + landmark);
             }
         }
+        records.keep();
     }
 
     @Override
@@ -79,17 +81,24 @@ final class VectorLandmarks implements Landmarks {
             long point = points[from + i];
             int offset = Math.min(Point.offset(point), LandmarkTable.CAP);
             for (int landmark = 0; landmark < LANDMARKS; landmark += INTS.length()) {
-                long address = Point.edge(point) * LandmarkTable.RECORD + (long) landmark * Integer.BYTES;
-                IntVector viaFrom = EXACT.cast(IntVector.fromMemorySegment(INTS, records, address, ByteOrder.nativeOrder()));
-                IntVector viaTo = EXACT.cast(
-                        IntVector.fromMemorySegment(INTS, records, address + LandmarkTable.HALF, ByteOrder.nativeOrder()));
+                long address = recordOf(point) + (long) landmark * Integer.BYTES;
+                IntVector viaFrom =
+                        EXACT.cast(IntVector.fromMemorySegment(INTS, Table.MEMORY, address, ByteOrder.nativeOrder()));
+                IntVector viaTo = EXACT.cast(IntVector.fromMemorySegment(
+                        INTS, Table.MEMORY, address + LandmarkTable.HALF, ByteOrder.nativeOrder()));
                 IntVector before = EXACT.cast(IntVector.fromArray(INTS, sums, sum + landmark));
                 IntVector raised = EXACT.cast(EXACT.cast(viaFrom.add(offset)).min(EXACT.cast(viaTo.sub(offset))));
-                raised = EXACT.cast(EXACT.cast(raised.lanewise(VectorOperators.ASHR, shift)).mul(factor));
+                raised = EXACT.cast(
+                        EXACT.cast(raised.lanewise(VectorOperators.ASHR, shift)).mul(factor));
                 raised = EXACT.cast(EXACT.cast(raised.add(before)).and(half));
                 EXACT.cast(raised.or(EXACT.cast(before.and(~half)))).intoArray(sums, sum + landmark);
             }
         }
+        records.keep();
+    }
+
+    private long recordOf(long point) {
+        return records.address(Point.edge(point) * LandmarkTable.RECORD, (int) LandmarkTable.RECORD);
     }
 
     @Override

@@ -64,6 +64,9 @@ class DistancesTest {
                 long[] others = lingering(graph, random, count);
                 long[] found = new long[count];
                 distances.between(points, 0, others, 0, count, found);
+                long[] each = new long[count];
+                distances.betweenEach(points, others, count, each);
+                assertThat(each).as("seed %d", seed).isEqualTo(found);
                 assertThat(found)
                         .as("seed %d", seed)
                         .isEqualTo(IntStream.range(0, count)
