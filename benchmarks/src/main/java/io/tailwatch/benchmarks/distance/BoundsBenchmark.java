@@ -74,7 +74,7 @@ public final class BoundsBenchmark {
 
     private static long laneGap(Landmarks landmarks, long point, long other, int readings) {
         int[] values = new int[2 * Landmarks.LANDMARKS];
-        landmarks.sum(new long[] {point, other}, 2, 1, Integer.MAX_VALUE, values);
+        landmarks.read(new long[] {point, other}, 2, 0, values);
         return IntStream.range(0, readings)
                 .mapToLong(landmark -> Math.abs(values[landmark] - values[Landmarks.LANDMARKS + landmark]))
                 .max()

@@ -129,7 +129,7 @@ public final class LookupBenchmark {
         });
         time("landmarks, scattered points", points.length / 1000, 1000, batch -> {
             System.arraycopy(points, batch * 1000, out, 0, 1000);
-            index.landmarks().sum(out, 1000, 1, Integer.MAX_VALUE, sums);
+            index.landmarks().read(out, 1000, 0, sums);
         });
     }
 

@@ -16,9 +16,10 @@ final class Corridor {
     private static final int RECENT_BOXES = 8;
     private static final int SIDES = 4;
 
-    /** Each box's west, east, south and north, block after block. */
+    /** The boxes' west sides, block after block. Then their east sides negated, and likewise south and north. */
     private final int[] sides;
 
+    private final int boxes;
     private final int[] blockStarts;
     private final Box meanBox;
     private final List<Box> parts = new ArrayList<>(1);
@@ -50,7 +51,11 @@ final class Corridor {
         }
         int count = key.blocks();
         meanBox = new Box((int) (west / count), (int) (east / count), (int) (south / count), (int) (north / count));
-        sides = found.toIntArray();
+        boxes = found.size() / SIDES;
+        sides = new int[found.size() + SlotLoops.SLACK];
+        for (int i = 0; i < found.size(); i++) {
+            sides[i % SIDES * boxes + i / SIDES] = i % 2 == 0 ? found.getInt(i) : -found.getInt(i);
+        }
     }
 
     /** A rider that flickers comes back to earlier boxes. */
@@ -103,15 +108,8 @@ final class Corridor {
     }
 
     /** At most the road distance from any point in that rectangle to any place that the block is compared with. */
-    int gap(int block, int west, int east, int south, int north) {
-        int least = Integer.MAX_VALUE;
-        for (int at = blockStarts[block]; at < blockStarts[block + 1]; at += SIDES) {
-            least = Math.min(
-                    least,
-                    Math.max(
-                            Math.max(sides[at] - east, west - sides[at + 1]),
-                            Math.max(sides[at + 2] - north, south - sides[at + 3])));
-        }
-        return Math.max(0, least);
+    int gap(int block, int west, int east, int south, int north, SlotLoops loops) {
+        int from = blockStarts[block] / SIDES;
+        return Math.max(0, loops.gap(sides, boxes, from, blockStarts[block + 1] / SIDES, west, east, south, north));
     }
 }

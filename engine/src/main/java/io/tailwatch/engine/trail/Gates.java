@@ -15,7 +15,7 @@ final class Gates {
     static final int NO_STAND = -1;
 
     /** Each place can have a chain and two gates of its own. */
-    static final int BYTES_PER_PLACE = 3 * Numbering.BYTES_PER_KEY + 48;
+    static final int BYTES_PER_PLACE = 3 * Numbering.BYTES_PER_KEY + 64;
 
     private static final int NO_END = -1;
 
@@ -38,8 +38,14 @@ final class Gates {
     private final int[] latestStands;
 
     // A chain c has the ends 2c and 2c + 1. Each gate has a list of those that are at it.
+    private final int[] endGates;
     private final int[] firstEnds;
     private final int[] nextEnds;
+
+    /** By gate, the least way along a chain to any of the places that are followed. */
+    private final int[] leastDepths;
+
+    private int firstFollowed;
 
     private final int[] fromOlder;
 
@@ -56,6 +62,8 @@ final class Gates {
         lengths = new int[most];
         latestStands = new int[most];
         firstEnds = new int[2 * most];
+        leastDepths = new int[2 * most];
+        endGates = new int[2 * most];
         nextEnds = new int[2 * most];
         fromOlder = new int[window];
     }
@@ -63,6 +71,7 @@ final class Gates {
     /** For that slot and later ones. The array must not change while it is in use. */
     void follow(long[] trail, int firstSlot) {
         places = trail;
+        firstFollowed = firstSlot;
         chains.clear();
         gates.clear();
         long lastName = -1;
@@ -77,6 +86,9 @@ final class Gates {
             standWays[stand] = ruler.toFirst(place);
             earlierStands[stand] = latestStands[chain];
             latestStands[chain] = stand;
+            for (int end = 2 * chain; end < 2 * chain + 2; end++) {
+                leastDepths[endGates[end]] = Math.min(leastDepths[endGates[end]], way(end, stand));
+            }
             firstSlots[stand] = u - window;
             do {
                 u++;
@@ -101,7 +113,9 @@ final class Gates {
         int known = gates.size();
         int gate = gates.numberOf(junction);
         nextEnds[end] = gate == known ? NO_END : firstEnds[gate];
+        leastDepths[gate] = gate == known ? SHUT : leastDepths[gate];
         firstEnds[gate] = end;
+        endGates[end] = gate;
     }
 
     int count() {
@@ -147,11 +161,9 @@ final class Gates {
      * the first, and two running minima cover all.
      */
     void depths(int gate, int firstSlot, int count, int[] out, int at) {
-        if (count == 1) {
-            out[at] = SHUT;
-            for (int end = firstEnds[gate]; end != NO_END; end = nextEnds[end]) {
-                out[at] = Math.min(out[at], along(latestStands[end / 2], end % 2 * lengths[end / 2], firstSlot));
-            }
+        // The newest slot is compared with all the places from its own on.
+        if (firstFollowed == window - 1) {
+            out[at] = leastDepths[gate];
             return;
         }
         Arrays.fill(out, at, at + count, SHUT);

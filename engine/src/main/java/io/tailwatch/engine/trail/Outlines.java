@@ -1,5 +1,7 @@
 package io.tailwatch.engine.trail;
 
+import io.tailwatch.engine.store.Prefetch;
+import java.util.stream.IntStream;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.Plane;
@@ -22,6 +24,7 @@ final class Outlines {
 
     private static final int SIDES = 4;
     private static final int BATCH = 2048;
+    private static final int FETCHED = 32;
 
     // An entry is: whether it is a stray, its centre's row, its centre's x in units, and its slot.
     private static final int X_SHIFT = PathStore.SLOT_BITS;
@@ -34,6 +37,10 @@ final class Outlines {
     private final int unitShift;
     private final int rowShift;
     private final long[] entries;
+
+    // The rows that have entries, the strays' apart, and where each starts.
+    private final int[] rows;
+    private final int[] rowStarts;
 
     /** For each entry, each block's west, east, south and north. */
     private final char[] boxes;
@@ -48,8 +55,12 @@ final class Outlines {
         entries = new long[slots.length];
         workers.inBatches(slots.length, BATCH, (from, to) -> {
             long[] points = new long[key.ticks()];
+            Prefetch prefetch = new Prefetch();
             long[] places = new long[key.ticks()];
             for (int i = from; i < to; i++) {
+                if ((i - from) % FETCHED == 0) {
+                    prefetch.keep(fetch(Arrays.copyOfRange(slots, i, Math.min(to, i + FETCHED)), paths, plane));
+                }
                 paths.copy(slots[i], key.firstSlotAt(paths.tick()), points.length, points, 0);
                 plane.locate(points, points.length, places);
                 entries[i] = draw(places, boxes, i * size) | i;
@@ -57,6 +68,23 @@ final class Outlines {
         });
         Arrays.sort(entries);
         putBoxesInOrder(slots, size);
+        rowStarts = IntStream.rangeClosed(0, entries.length)
+                .filter(i -> i == 0 || i == entries.length || entries[i] >> ROW_SHIFT != entries[i - 1] >> ROW_SHIFT)
+                .toArray();
+        rows = new int[rowStarts.length - 1];
+        Arrays.setAll(rows, row -> (int) (entries[rowStarts[row]] >> ROW_SHIFT));
+    }
+
+    /** Brings some paths into the cache, and the edges on which their blocks start. */
+    private long fetch(int[] slots, PathStore paths, Plane plane) {
+        long words = paths.touchWhole(slots, slots.length);
+        long[] points = new long[slots.length];
+        long[] places = new long[slots.length];
+        for (int block = 0; block < key.blocks(); block++) {
+            paths.points(slots, slots.length, key.firstSlotAt(paths.tick()) + block * key.blockTicks(), points);
+            plane.locate(points, points.length, places);
+        }
+        return words + places[0];
     }
 
     /** Moves each path's boxes to its entry, cycle by cycle, since a copy would take as much memory again. The entry then gets its slot. */
@@ -122,14 +150,14 @@ final class Outlines {
      * <p>Any such path has its centre in the corridor's {@link Corridor#hull hull}. It also has a key point within the mean term of some
      * place of the trail. So unless it is a stray, its centre is within that and {@link #STRAY_DM} of one of the corridor's parts.
      */
-    void visit(Corridor corridor, int guardDm, IntConsumer visitor) {
+    void visit(Corridor corridor, int guardDm, SlotLoops loops, IntConsumer visitor) {
         int meanDm = guardDm / key.ticks();
         Box hull = corridor.hull(meanDm);
-        scan(STRAY, inUnits(hull), List.of(), corridor, guardDm, visitor);
+        scan(STRAY, inUnits(hull), List.of(), corridor, guardDm, loops, visitor);
         List<Box> done = new ArrayList<>();
         for (Box part : corridor.parts()) {
             Box near = inUnits(part.widenedBy(meanDm + STRAY_DM).within(hull));
-            scan(0, near, done, corridor, guardDm, visitor);
+            scan(0, near, done, corridor, guardDm, loops, visitor);
             done.add(near);
         }
     }
@@ -144,20 +172,20 @@ final class Outlines {
                 inside.north() >> rowShift);
     }
 
-    private void scan(long kind, Box box, List<Box> done, Corridor corridor, int guardDm, IntConsumer visitor) {
+    private void scan(long kind, Box box, List<Box> done, Corridor corridor, int guardDm, SlotLoops loops, IntConsumer visitor) {
         if (box.west() > box.east() || box.south() > box.north()) {
             return;
         }
         long last = kind | entryAt(box.north(), box.east()) | SLOT_MASK;
-        int at = firstFrom(kind | entryAt(box.south(), box.west()), 0);
+        int at = firstFrom(kind | entryAt(box.south(), box.west()));
         while (at < entries.length && entries[at] <= last) {
             int row = (char) (entries[at] >> ROW_SHIFT);
             int x = (char) (entries[at] >> X_SHIFT);
             if (x < box.west() || x > box.east()) {
-                at = firstFrom(kind + entryAt(x < box.west() ? row : row + 1, box.west()), at);
+                at = firstFrom(kind + entryAt(x < box.west() ? row : row + 1, box.west()));
                 continue;
             }
-            if (!anyHolds(done, x, row) && floor(at, corridor, guardDm) <= guardDm) {
+            if (!anyHolds(done, x, row) && floor(at, corridor, guardDm, loops) <= guardDm) {
                 visitor.accept((int) (entries[at] & SLOT_MASK));
             }
             at++;
@@ -173,13 +201,15 @@ final class Outlines {
         return false;
     }
 
-    private int firstFrom(long entry, int from) {
-        int found = Arrays.binarySearch(entries, from, entries.length, entry);
+    private int firstFrom(long entry) {
+        int kindAndRow = (int) (entry >> ROW_SHIFT);
+        int row = Arrays.binarySearch(rows, kindAndRow);
+        int found = row < 0 ? rowStarts[~row] : Arrays.binarySearch(entries, rowStarts[row], rowStarts[row + 1], entry);
         return found >= 0 ? found : ~found;
     }
 
     /** Each term of a block is at least the gap between the block's box, rounded outwards, and the trail. It stops once past the guard. */
-    private long floor(int entry, Corridor corridor, int guardDm) {
+    private long floor(int entry, Corridor corridor, int guardDm, SlotLoops loops) {
         int rest = (1 << unitShift) - 1;
         long sum = 0;
         // The ends of a path are the likeliest to be far from the trail.
@@ -192,7 +222,7 @@ final class Outlines {
                             boxes[at] << unitShift,
                             boxes[at + 1] << unitShift | rest,
                             boxes[at + 2] << unitShift,
-                            boxes[at + 3] << unitShift | rest);
+                            boxes[at + 3] << unitShift | rest, loops);
         }
         return sum;
     }

@@ -43,4 +43,24 @@ class SlotLoops {
             terms[i] = Math.min(2 * along, Math.min(byFirst, byLast));
         }
     }
+
+    /** A bit for each of fewer than 64 edges that differs from the next. */
+    long changes(int[] edges, int count) {
+        long bits = 0;
+        for (int i = 0; i < count; i++) {
+            bits |= (Integer.signum(edges[i] ^ edges[i + 1]) & 1L) << i;
+        }
+        return bits;
+    }
+
+    /** The least gap, on the axis where it is wider, between a rectangle and some of a {@link Corridor}'s boxes. */
+    int gap(int[] sides, int boxes, int from, int to, int west, int east, int south, int north) {
+        int least = Integer.MAX_VALUE;
+        for (int at = from; at < to; at++) {
+            int inX = Math.max(sides[at] - east, sides[at + boxes] + west);
+            int inY = Math.max(sides[at + 2 * boxes] - north, sides[at + 3 * boxes] + south);
+            least = Math.min(least, Math.max(inX, inY));
+        }
+        return least;
+    }
 }

@@ -23,7 +23,8 @@ final class Trail {
     /** One slot of the longest window can have 14,400 gates. */
     private static final int DEPTH_CELLS = 1 << 14;
 
-    private final SlotLoops loops;
+    final SlotLoops loops;
+
     private final Plane plane;
     private final JunctionRuler ruler;
     private final int window;
@@ -34,6 +35,7 @@ final class Trail {
     private final int[] depths = new int[DEPTH_CELLS + SlotLoops.SLACK];
     private final int[] ways;
     private final int[] offsets;
+    private final int[] edges = new int[MOST_SLOTS + SlotLoops.SLACK];
     private final int[] terms;
     private int firstSlot;
     private int slots;
@@ -56,7 +58,7 @@ final class Trail {
         gates = new Gates(ruler, window);
         loops = vectors ? new VectorSlotLoops(gates, depths, rows) : new SlotLoops(gates, depths, rows);
         Arrays.setAll(roads, _ -> new Road());
-        ways = new int[4 * window];
+        ways = new int[4 * window + SlotLoops.SLACK];
         gatePlaces = new long[ways.length];
         gateWays = new int[ways.length];
         offsets = new int[MOST_SLOTS + SlotLoops.SLACK];
@@ -96,13 +98,12 @@ final class Trail {
      * sure to add up to more than so much.
      */
     boolean read(long[] points, int at, int firstCounted, int mostDm) {
-        // A bit for the last point of each run on one edge. A branch here would often be mispredicted.
-        long runEnds = 1L << (slots - 1);
-        for (int i = 0; i < slots - 1; i++) {
-            runEnds |= -((points[at + i] ^ points[at + i + 1]) >>> 32) >>> 63 << i;
+        for (int i = 0; i < slots; i++) {
             offsets[i] = Point.offset(points[at + i]);
+            edges[i] = Point.edge(points[at + i]);
         }
-        offsets[slots - 1] = Point.offset(points[at + slots - 1]);
+        // A bit for the last point of each run on one edge.
+        long runEnds = slots == 1 ? 1 : 1L << (slots - 1) | loops.changes(edges, slots - 1);
         long doubledSum = 0;
         int summed = firstCounted;
         for (int from = 0; runEnds != 0; runEnds &= runEnds - 1) {

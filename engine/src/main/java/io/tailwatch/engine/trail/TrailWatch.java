@@ -120,7 +120,7 @@ final class TrailWatch implements Watch {
         for (Candidates group : groups) {
             group.dropGone(paths, current, layersSeen);
         }
-        int[] newcomers = collect(current);
+        int[] newcomers = collect(current, desk);
         if (newcomers.length > 0 || candidateCount() > 0) {
             desk.trail.follow(places, newcomers.length > 0 ? 0 : paths.window() - Math.max(1, unread));
         }
@@ -136,7 +136,7 @@ final class TrailWatch implements Watch {
         corridor = desk.corridorOf(places, current.key());
         guardDm = newGuardDm;
         layersSeen = 0;
-        int[] collected = collect(current);
+        int[] collected = collect(current, desk);
         if (collected.length > 0) {
             desk.trail.follow(places, 0);
         }
@@ -144,10 +144,10 @@ final class TrailWatch implements Watch {
     }
 
     /** From the layers that it has not seen. */
-    private int[] collect(TrailIndex current) {
+    private int[] collect(TrailIndex current, Desk desk) {
         IntArrayList slots = new IntArrayList();
         for (; layersSeen < current.layers().size(); layersSeen++) {
-            current.layers().get(layersSeen).visit(Objects.requireNonNull(corridor), guardDm, slot -> {
+            current.layers().get(layersSeen).visit(Objects.requireNonNull(corridor), guardDm, desk.trail.loops, slot -> {
                 if (current.layerOf(slot) == layersSeen && paths.holds(slot)) {
                     slots.add(slot);
                 }

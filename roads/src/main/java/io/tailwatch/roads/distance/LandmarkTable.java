@@ -77,16 +77,6 @@ final class LandmarkTable implements Landmarks {
     }
 
     @Override
-    public void sum(long[] points, int blocks, int ticks, int cap, int[] sums) {
-        Arrays.fill(sums, 0, blocks * LANDMARKS, 0);
-        for (int i = 0; i < blocks * ticks; i++) {
-            for (int landmark = 0; landmark < LANDMARKS; landmark++) {
-                sums[i / ticks * LANDMARKS + landmark] += Math.min(reading(points[i], landmark), cap);
-            }
-        }
-    }
-
-    @Override
     public void read(long[] points, int count, int shift, int[] readings) {
         for (int i = 0; i < count * LANDMARKS; i++) {
             readings[i] = reading(points[i / LANDMARKS], i % LANDMARKS) >> shift;
@@ -94,11 +84,11 @@ final class LandmarkTable implements Landmarks {
     }
 
     @Override
-    public void addTo(long[] points, int from, int count, int shift, int sign, int[] sums, int at, int stride) {
-        int factor = sign << (at % 2 * Short.SIZE);
-        int half = 0xFFFF << (at % 2 * Short.SIZE);
+    public void addTo(long[] points, int from, int count, int shift, int sign, int[] sums, int first, int lane, int stride) {
+        int factor = sign << (lane % 2 * Short.SIZE);
+        int half = 0xFFFF << (lane % 2 * Short.SIZE);
         for (int i = 0; i < count; i++) {
-            for (int landmark = 0, sum = at / 2 + i * stride; landmark < LANDMARKS; landmark++, sum++) {
+            for (int landmark = 0, sum = first + lane / 2 * LANDMARKS + i * stride; landmark < LANDMARKS; landmark++, sum++) {
                 int raised = sums[sum] + (reading(points[from + i], landmark) >> shift) * factor;
                 sums[sum] = (raised & half) | (sums[sum] & ~half);
             }

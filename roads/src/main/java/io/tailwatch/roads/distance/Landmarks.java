@@ -12,20 +12,14 @@ public interface Landmarks {
     /** No reading of any point is higher. */
     int greatest();
 
-    /**
-     * Sets the sums of the readings of each block of {@code ticks} points. Readings stop at the cap, which keeps sums from wrapping
-     * and never widens a difference.
-     */
-    void sum(long[] points, int blocks, int ticks, int cap, int[] sums);
-
     /** Sets each point's readings, in units of two to the power {@code shift} and rounded down. */
     void read(long[] points, int count, int shift, int[] readings);
 
     /**
-     * Adds the same readings, times a sign, to sums that wrap at 16 bits. Those are one half of each of eight ints: the high half if
-     * {@code at} is odd. The first point's ints start at {@code at / 2}, and each later one's a {@code stride} further.
+     * Adds the same readings, times a sign, to one <em>lane</em> of sums that wrap at 16 bits. Eight ints hold two lanes, the odd one in their
+     * high halves, and lanes come in fours. The first point's lanes start at {@code first}, and each later one's a {@code stride} further.
      */
-    void addTo(long[] points, int from, int count, int shift, int sign, int[] sums, int at, int stride);
+    void addTo(long[] points, int from, int count, int shift, int sign, int[] sums, int first, int lane, int stride);
 
     /** Reads a word of what the point's readings are made from, so that a later call finds it in the cache. */
     int touch(long point);
