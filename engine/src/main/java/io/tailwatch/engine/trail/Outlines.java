@@ -1,8 +1,7 @@
 package io.tailwatch.engine.trail;
 
-import io.tailwatch.engine.store.Prefetch;
-import java.util.stream.IntStream;
 import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.Plane;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Some paths' <em>outlines</em>, in order of place. An outline is a box round each block of the key, in units that fit 16 bits.
@@ -172,7 +172,8 @@ final class Outlines {
                 inside.north() >> rowShift);
     }
 
-    private void scan(long kind, Box box, List<Box> done, Corridor corridor, int guardDm, SlotLoops loops, IntConsumer visitor) {
+    private void scan(
+            long kind, Box box, List<Box> done, Corridor corridor, int guardDm, SlotLoops loops, IntConsumer visitor) {
         if (box.west() > box.east() || box.south() > box.north()) {
             return;
         }
@@ -222,7 +223,8 @@ final class Outlines {
                             boxes[at] << unitShift,
                             boxes[at + 1] << unitShift | rest,
                             boxes[at + 2] << unitShift,
-                            boxes[at + 3] << unitShift | rest, loops);
+                            boxes[at + 3] << unitShift | rest,
+                            loops);
         }
         return sum;
     }

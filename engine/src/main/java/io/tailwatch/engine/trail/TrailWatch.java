@@ -147,11 +147,13 @@ final class TrailWatch implements Watch {
     private int[] collect(TrailIndex current, Desk desk) {
         IntArrayList slots = new IntArrayList();
         for (; layersSeen < current.layers().size(); layersSeen++) {
-            current.layers().get(layersSeen).visit(Objects.requireNonNull(corridor), guardDm, desk.trail.loops, slot -> {
-                if (current.layerOf(slot) == layersSeen && paths.holds(slot)) {
-                    slots.add(slot);
-                }
-            });
+            current.layers()
+                    .get(layersSeen)
+                    .visit(Objects.requireNonNull(corridor), guardDm, desk.trail.loops, slot -> {
+                        if (current.layerOf(slot) == layersSeen && paths.holds(slot)) {
+                            slots.add(slot);
+                        }
+                    });
         }
         return slots.toIntArray();
     }

@@ -15,7 +15,9 @@ final class VectorSlotLoops extends SlotLoops {
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     private static final int[] LANES = IntStream.range(0, INTS.length()).toArray();
     private static final Class<? extends IntVector> EXACT = VectorClasses.of(INTS);
-    private static final int[] PAST_END = IntStream.range(0, 2 * INTS.length()).map(i -> i < INTS.length() ? Integer.MIN_VALUE : Integer.MAX_VALUE).toArray();
+    private static final int[] PAST_END = IntStream.range(0, 2 * INTS.length())
+            .map(i -> i < INTS.length() ? Integer.MIN_VALUE : Integer.MAX_VALUE)
+            .toArray();
 
     VectorSlotLoops(Gates gates, int[] depths, int[] rows) {
         super(gates, depths, rows);
@@ -38,7 +40,8 @@ final class VectorSlotLoops extends SlotLoops {
                 IntVector other = EXACT.cast(IntVector.fromArray(INTS, depths, next * count + i));
                 one = EXACT.cast(EXACT.cast(one.add(one)).add(ways[gate]));
                 other = EXACT.cast(EXACT.cast(other.add(other)).add(ways[next]));
-                EXACT.cast(EXACT.cast(one.min(other)).min(EXACT.cast(IntVector.fromArray(INTS, rows, row + i)))).intoArray(rows, row + i);
+                EXACT.cast(EXACT.cast(one.min(other)).min(EXACT.cast(IntVector.fromArray(INTS, rows, row + i))))
+                        .intoArray(rows, row + i);
             }
         }
     }
@@ -48,8 +51,12 @@ final class VectorSlotLoops extends SlotLoops {
         int least = Integer.MAX_VALUE;
         for (int gate = 0; gate < gateCount; gate += INTS.length()) {
             IntVector depth = EXACT.cast(IntVector.fromArray(INTS, depths, gate));
-            IntVector way = EXACT.cast(EXACT.cast(depth.add(depth)).add(EXACT.cast(IntVector.fromArray(INTS, ways, gate))));
-            least = Math.min(least, EXACT.cast(way.max(EXACT.cast(IntVector.fromArray(INTS, PAST_END, pastEnd(gateCount - gate))))).reduceLanes(MIN));
+            IntVector way =
+                    EXACT.cast(EXACT.cast(depth.add(depth)).add(EXACT.cast(IntVector.fromArray(INTS, ways, gate))));
+            least = Math.min(
+                    least,
+                    EXACT.cast(way.max(EXACT.cast(IntVector.fromArray(INTS, PAST_END, pastEnd(gateCount - gate)))))
+                            .reduceLanes(MIN));
         }
         return least;
     }
@@ -66,21 +73,29 @@ final class VectorSlotLoops extends SlotLoops {
             return;
         }
         for (int i = from; i < to; i += INTS.length()) {
-            IntVector toFirst = EXACT.cast(EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, offsets, i)).add(road.start)).abs());
+            IntVector toFirst = EXACT.cast(
+                    EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, offsets, i)).add(road.start))
+                            .abs());
             IntVector first = EXACT.cast(toFirst.min(Gates.SHUT));
-            IntVector last = EXACT.cast(EXACT.cast(EXACT.cast(toFirst.neg()).add(road.length)).min(Gates.SHUT));
-            first = EXACT.cast(EXACT.cast(first.add(first)).add(EXACT.cast(IntVector.fromArray(INTS, rows, road.firstRow + i))));
-            last = EXACT.cast(EXACT.cast(last.add(last)).add(EXACT.cast(IntVector.fromArray(INTS, rows, road.lastRow + i))));
+            IntVector last = EXACT.cast(
+                    EXACT.cast(EXACT.cast(toFirst.neg()).add(road.length)).min(Gates.SHUT));
+            first = EXACT.cast(
+                    EXACT.cast(first.add(first)).add(EXACT.cast(IntVector.fromArray(INTS, rows, road.firstRow + i))));
+            last = EXACT.cast(
+                    EXACT.cast(last.add(last)).add(EXACT.cast(IntVector.fromArray(INTS, rows, road.lastRow + i))));
             EXACT.cast(EXACT.cast(first.min(last)).min(2 * Gates.SHUT)).intoArray(terms, i);
             for (int stand = road.latestStand; stand != Gates.NO_STAND; stand = gates.earlierStands[stand]) {
                 // As in Gates.along.
-                IntVector slots = EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, LANES, 0)).add(firstSlot + i));
+                IntVector slots = EXACT.cast(
+                        EXACT.cast(IntVector.fromArray(INTS, LANES, 0)).add(firstSlot + i));
                 IntVector barred = EXACT.cast(EXACT.cast(slots.neg()).add(gates.lastSlots[stand]));
                 barred = EXACT.cast(barred.or(EXACT.cast(slots.sub(gates.firstSlots[stand]))));
                 barred = EXACT.cast(EXACT.cast(barred.lanewise(ASHR, 31)).lanewise(LSHR, 1));
-                IntVector along = EXACT.cast(EXACT.cast(toFirst.sub(gates.standWays[stand])).abs());
+                IntVector along = EXACT.cast(
+                        EXACT.cast(toFirst.sub(gates.standWays[stand])).abs());
                 along = EXACT.cast(EXACT.cast(along.or(barred)).min(Gates.SHUT));
-                EXACT.cast(EXACT.cast(along.add(along)).min(EXACT.cast(IntVector.fromArray(INTS, terms, i)))).intoArray(terms, i);
+                EXACT.cast(EXACT.cast(along.add(along)).min(EXACT.cast(IntVector.fromArray(INTS, terms, i))))
+                        .intoArray(terms, i);
             }
         }
     }
@@ -89,7 +104,10 @@ final class VectorSlotLoops extends SlotLoops {
     long changes(int[] edges, int count) {
         long bits = 0;
         for (int i = 0; i < count; i += INTS.length()) {
-            bits |= EXACT.cast(IntVector.fromArray(INTS, edges, i)).compare(NE, EXACT.cast(IntVector.fromArray(INTS, edges, i + 1))).toLong() << i;
+            bits |= EXACT.cast(IntVector.fromArray(INTS, edges, i))
+                            .compare(NE, EXACT.cast(IntVector.fromArray(INTS, edges, i + 1)))
+                            .toLong()
+                    << i;
         }
         return bits & ((1L << count) - 1);
     }
@@ -98,9 +116,19 @@ final class VectorSlotLoops extends SlotLoops {
     int gap(int[] sides, int boxes, int from, int to, int west, int east, int south, int north) {
         int least = Integer.MAX_VALUE;
         for (int at = from; at < to; at += INTS.length()) {
-            IntVector inX = EXACT.cast(EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, sides, at)).sub(east)).max(EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, sides, at + boxes)).add(west))));
-            IntVector inY = EXACT.cast(EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, sides, at + 2 * boxes)).sub(north)).max(EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, sides, at + 3 * boxes)).add(south))));
-            least = Math.min(least, EXACT.cast(EXACT.cast(inX.max(inY)).max(EXACT.cast(IntVector.fromArray(INTS, PAST_END, pastEnd(to - at))))).reduceLanes(MIN));
+            IntVector inX = EXACT.cast(EXACT.cast(
+                            EXACT.cast(IntVector.fromArray(INTS, sides, at)).sub(east))
+                    .max(EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, sides, at + boxes))
+                            .add(west))));
+            IntVector inY = EXACT.cast(EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, sides, at + 2 * boxes))
+                            .sub(north))
+                    .max(EXACT.cast(EXACT.cast(IntVector.fromArray(INTS, sides, at + 3 * boxes))
+                            .add(south))));
+            least = Math.min(
+                    least,
+                    EXACT.cast(EXACT.cast(inX.max(inY))
+                                    .max(EXACT.cast(IntVector.fromArray(INTS, PAST_END, pastEnd(to - at)))))
+                            .reduceLanes(MIN));
         }
         return least;
     }

@@ -34,19 +34,50 @@ final class CoverOrder {
     private final boolean[] chosen;
     private final IntArrayList order = new IntArrayList();
 
-    private CoverOrder(long[][] arcs) {
+    /** Takes a graph of {@link Arcs}. */
+    CoverOrder(long[][] arcs) {
         this.arcs = arcs;
         labels = new LongArrayList[arcs.length];
         Arrays.setAll(labels, _ -> new LongArrayList());
         chosen = new boolean[arcs.length];
+        chooseAll();
     }
 
-    /** The nodes of a graph of {@link Arcs}, the most important first. */
-    static int[] of(long[][] arcs) {
-        return new CoverOrder(arcs).chooseAll();
+    /** The most important first. */
+    int[] order() {
+        return order.toIntArray();
     }
 
-    private int[] chooseAll() {
+    /**
+     * Each node's arcs to earlier ones, by which it climbs to each of its hubs in the shortest way. A hub needs no arc if the label of a
+     * later one that has an arc gives that way.
+     */
+    long[][] upwardArcs() {
+        long[][] upward = new long[arcs.length][];
+        new Crew<>(() -> new Reached(arcs.length)).forEach(arcs.length, (climbed, node) -> {
+            LongArrayList own = new LongArrayList();
+            climbed.clear();
+            // A label ends with its own node.
+            for (int at = labels[node].size() - 4; at >= 0; at -= 2) {
+                int hub = (int) labels[node].getLong(at);
+                long distance = labels[node].getLong(at + 1);
+                if (distance < climbed.get(hub)) {
+                    Arcs.add(own, order.getInt(hub), 1, distance);
+                    spread(order.getInt(hub), distance, climbed);
+                }
+            }
+            upward[node] = own.toLongArray();
+        });
+        return upward;
+    }
+
+    private void spread(int node, long distance, Reached hubs) {
+        for (int at = 0; at < labels[node].size(); at += 2) {
+            hubs.lower((int) labels[node].getLong(at), distance + labels[node].getLong(at + 1));
+        }
+    }
+
+    private void chooseAll() {
         Crew<Search> crew = new Crew<>(Search::new);
         Search search = new Search();
         Random random = new Random(0);
@@ -70,7 +101,6 @@ final class CoverOrder {
                 }
             }
         }
-        return order.toIntArray();
     }
 
     private List<Tree> grow(int[] roots, Crew<Search> crew) {
@@ -105,9 +135,7 @@ final class CoverOrder {
 
         Tree from(int root) {
             hubs.clear();
-            for (int at = 0; at < labels[root].size(); at += 2) {
-                hubs.lower((int) labels[root].getLong(at), labels[root].getLong(at + 1));
-            }
+            spread(root, 0, hubs);
             IntArrayList nodes = new IntArrayList();
             IntArrayList parents = new IntArrayList();
             reached.clear();

@@ -1,6 +1,8 @@
 package io.tailwatch.roads.distance;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +22,9 @@ final class Hierarchy {
     /** The last of every so many junctions leave in a {@link CoverOrder}. They are most of any label's hubs. */
     private static final int TOP_SHARE = 16;
 
+    /** Their labels are held on the heap. */
+    private static final int MOST_TOP = 1 << 16;
+
     /** Once a junction has left, its arcs stay as they were, and all lead to later rounds. */
     private final long[][] arcs;
 
@@ -27,10 +32,6 @@ final class Hierarchy {
     private final boolean[] leaving;
     private final boolean[] left;
     private final int[] depths;
-
-    /** For the top junctions once they are ordered, from 1 for the least important. */
-    private final int[] heights;
-
     private final float[] costs;
     private final long[][][] shortcuts;
 
@@ -40,7 +41,6 @@ final class Hierarchy {
         leaving = new boolean[count];
         left = new boolean[count];
         depths = new int[count];
-        heights = new int[count];
         costs = new float[count];
         shortcuts = new long[count][][];
         Crew<Shortcuts> crew = new Crew<>(() -> new Shortcuts(arcs, leaving));
@@ -54,36 +54,35 @@ final class Hierarchy {
         });
         int[] remaining = IntStream.range(0, count).toArray();
         int[] changed = remaining;
-        while (remaining.length > count / TOP_SHARE) {
+        while (remaining.length > Math.min(count / TOP_SHARE, MOST_TOP)) {
             refreshCosts(changed, crew);
             changed = remove(chooseRound(remaining, crew), crew);
-            remaining = stillIn(remaining);
+            remaining =
+                    Arrays.stream(remaining).filter(junction -> !left[junction]).toArray();
         }
         orderTop(remaining);
-        while (remaining.length > 0) {
-            remove(chooseRound(remaining, crew), crew);
-            remaining = stillIn(remaining);
-        }
     }
 
-    private int[] stillIn(int[] junctions) {
-        return Arrays.stream(junctions).filter(junction -> !left[junction]).toArray();
-    }
-
+    /** They are not contracted: in an order that was not chosen to keep shortcuts few, that takes very long. */
     private void orderTop(int[] top) {
         long[][] among = new long[top.length][];
-        Arrays.setAll(among, i -> {
-            long[] own = arcs[top[i]];
-            LongArrayList renamed = new LongArrayList(own.length);
-            for (int at = 0; at < own.length; at += Arcs.STRIDE) {
-                Arcs.add(renamed, Arrays.binarySearch(top, Arcs.head(own, at)), 1, Arcs.length(own, at));
+        Arrays.setAll(among, i -> Arcs.renamed(arcs[top[i]], junction -> Arrays.binarySearch(top, junction)));
+        CoverOrder cover = new CoverOrder(among);
+        long[][] upward = cover.upwardArcs();
+        int[] roundOf = new int[top.length];
+        List<IntArrayList> topRounds = new ArrayList<>();
+        for (int node : IntArrays.reverse(cover.order())) {
+            for (int at = 0; at < upward[node].length; at += Arcs.STRIDE) {
+                int above = Arcs.head(upward[node], at);
+                roundOf[above] = Math.max(roundOf[above], roundOf[node] + 1);
             }
-            return renamed.toLongArray();
-        });
-        int[] order = CoverOrder.of(among);
-        for (int i = 0; i < order.length; i++) {
-            heights[top[order[i]]] = order.length - i;
+            if (roundOf[node] == topRounds.size()) {
+                topRounds.add(new IntArrayList());
+            }
+            topRounds.get(roundOf[node]).add(top[node]);
+            arcs[top[node]] = Arcs.renamed(upward[node], i -> top[i]);
         }
+        topRounds.forEach(round -> rounds.add(round.intStream().sorted().toArray()));
     }
 
     /** The rounds, last first: every arc leads to a round earlier in this list. */
@@ -151,9 +150,6 @@ final class Hierarchy {
 
     /** Never equal for two junctions: ties fall to a one-to-one hash. Non-negative floats sort as their bits do. */
     private long importance(int junction) {
-        if (heights[junction] > 0) {
-            return heights[junction];
-        }
         return (long) Float.floatToRawIntBits(DEPTH_WEIGHT * depths[junction] + costs[junction]) << 32
                 | Integer.toUnsignedLong(HashCommon.murmurHash3(junction));
     }

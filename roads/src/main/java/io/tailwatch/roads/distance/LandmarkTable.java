@@ -84,11 +84,14 @@ final class LandmarkTable implements Landmarks {
     }
 
     @Override
-    public void addTo(long[] points, int from, int count, int shift, int sign, int[] sums, int first, int lane, int stride) {
+    public void addTo(
+            long[] points, int from, int count, int shift, int sign, int[] sums, int first, int lane, int stride) {
         int factor = sign << (lane % 2 * Short.SIZE);
         int half = 0xFFFF << (lane % 2 * Short.SIZE);
         for (int i = 0; i < count; i++) {
-            for (int landmark = 0, sum = first + lane / 2 * LANDMARKS + i * stride; landmark < LANDMARKS; landmark++, sum++) {
+            for (int landmark = 0, sum = first + lane / 2 * LANDMARKS + i * stride;
+                    landmark < LANDMARKS;
+                    landmark++, sum++) {
                 int raised = sums[sum] + (reading(points[from + i], landmark) >> shift) * factor;
                 sums[sum] = (raised & half) | (sums[sum] & ~half);
             }

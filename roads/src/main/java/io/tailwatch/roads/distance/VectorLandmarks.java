@@ -3,7 +3,6 @@ package io.tailwatch.roads.distance;
 import io.tailwatch.roads.Point;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -25,7 +24,9 @@ class VectorLandmarks implements Landmarks {
 
     /** The twin that suits this machine. */
     static Landmarks of(MemorySegment records) {
-        return IntVector.SPECIES_PREFERRED.length() > LANDMARKS ? new VectorRecordLandmarks(records) : new VectorLandmarks(records);
+        return IntVector.SPECIES_PREFERRED.length() > LANDMARKS
+                ? new VectorRecordLandmarks(records)
+                : new VectorLandmarks(records);
     }
 
     @Override
@@ -39,8 +40,10 @@ class VectorLandmarks implements Landmarks {
             int offset = Math.min(Point.offset(points[i]), LandmarkTable.CAP);
             for (int landmark = 0; landmark < LANDMARKS; landmark += INTS.length()) {
                 long address = recordOf(points[i]) + (long) landmark * Integer.BYTES;
-                IntVector viaFrom = EXACT.cast(IntVector.fromMemorySegment(INTS, Table.MEMORY, address, ByteOrder.nativeOrder()));
-                IntVector viaTo = EXACT.cast(IntVector.fromMemorySegment(INTS, Table.MEMORY, address + LandmarkTable.HALF, ByteOrder.nativeOrder()));
+                IntVector viaFrom =
+                        EXACT.cast(IntVector.fromMemorySegment(INTS, Table.MEMORY, address, ByteOrder.nativeOrder()));
+                IntVector viaTo = EXACT.cast(IntVector.fromMemorySegment(
+                        INTS, Table.MEMORY, address + LandmarkTable.HALF, ByteOrder.nativeOrder()));
                 IntVector least = EXACT.cast(EXACT.cast(viaFrom.add(offset)).min(EXACT.cast(viaTo.sub(offset))));
                 EXACT.cast(least.lanewise(VectorOperators.ASHR, shift)).intoArray(readings, i * LANDMARKS + landmark);
             }
@@ -49,7 +52,8 @@ class VectorLandmarks implements Landmarks {
     }
 
     @Override
-    public void addTo(long[] points, int from, int count, int shift, int sign, int[] sums, int first, int lane, int stride) {
+    public void addTo(
+            long[] points, int from, int count, int shift, int sign, int[] sums, int first, int lane, int stride) {
         int factor = sign << (lane % 2 * Short.SIZE);
         int half = 0xFFFF << (lane % 2 * Short.SIZE);
         for (int i = 0, sum = first + lane / 2 * LANDMARKS; i < count; i++, sum += stride) {
