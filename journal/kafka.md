@@ -46,7 +46,7 @@ Writing only changes is off by default, because a dead source then looks like a 
 
 ## A first look at speed
 
-`SinkBenchmark` in `kafka-tests` drains 4 million JSON records of 500,000 UUIDs into one server with no queries, on a graph of two edges. The broker, worker and server shared four cores of a busy machine. Each figure is one run, timed by commits that are
+The first `SinkBenchmark` drained 4 million JSON records of 500,000 UUIDs into one server with no queries, on a graph of two edges. The broker, worker and server shared four cores of a busy machine. Each figure is one run, timed by commits that are
 a second apart, so it may be 15% off.
 
 | Tasks | Converter | Place | Positions/s |
@@ -56,8 +56,49 @@ a second apart, so it may be 15% off.
 | 1 | Bytes | Edge | 367,000 |
 | 2 | JSON | Edge | 402,000 |
 
-Neither the converter nor the form matters, and a second task adds little. So the limit is elsewhere, perhaps the shared cores. How it grows with tasks is still to be measured, on more of them.
+Neither the converter nor the form matters, and a second task adds little. So the limit is elsewhere, perhaps the shared cores.
 
 In the test that kills the worker, a restarted task had passed 50,000 old records and was saving again 0.3 to 0.5 s after its first refusal, in two runs.
 
 The first version skipped by Kafka's timestamps alone. A busy producer whose clock is a few seconds behind would then have lost timely positions, so the last record's own time must be old too.
+
+## Speed
+
+`SinkBenchmark` drains a topic of UUIDs and coordinates in a city of 10,000 intersections, through Connect's JSON converter, and counts what the servers have saved.
+These are single runs with `-Dservers=1 -Ddevices=100000`. The broker, worker and server shared three cores of a busy machine, so they show the cost, and not the growth.
+
+| Tasks | Positions/s | Worker's CPU for each |
+| --- | --- | --- |
+| 1 | 232,000 | 4.9 µs |
+| 2 | 316,000 | 5.6 µs |
+| 4 | 170,000 | 7.1 µs |
+
+A first draft kept 240 ticks open. Each takes from the servers' room for vehicles, which fell below the fleet's size, and the sink waited for room.
+
+## The return from an outage
+
+`OutageBenchmark` runs a live fleet through two tasks, with a close delay of 2 s and dead letters, and reads the log afterwards. Each time is from the outage's end to the close of the first tick that has some positions, and of the first from which every tick has all.
+So they are upper bounds. These are single runs with `-Ddevices=30000 -Dseconds=15 -Dservers=3`, everything on the same three cores.
+
+| Outage | Some | All | |
+| --- | --- | --- | --- |
+| Connector paused | 0.5 s | 1.5 s | |
+| The same for 150 s, 4.5 million records | 0.9 s | 11.9 s | Five servers, and a compiler on the same cores |
+| Worker frozen | 0.7 s | 1.7 s | Before the second fix below |
+| Worker killed, from its task's start | 2.7 s | 9.7 s | The same. A cold worker has little to spare. |
+| All servers frozen | 1.8 s | 3.8 s | |
+| All servers killed, from the first one's readiness | 0.7 s | 0.7 s | Before the second fix |
+| Broker killed, from its start | 2.6 s | 4.6 s | |
+| One of two workers killed, from its death | no gap | 6.8 s | Before the second fix. The example's session timeout is 6 s. |
+| A shard lost, from the start of its successor's first tick | 3.0 s | 3.0 s | Five servers. That first tick was whole. |
+
+The 0.3 s above had hidden three faults, since that test has three live devices.
+
+1. **The sink could stay late for good.** It skipped to two ticks before the oldest open one, for devices whose clocks are ahead. A dead letter costs more than a saved position, so it never got through those two ticks, and skipped again: nothing was saved in 20 s.
+   It now skips to the oldest open tick, less the lead of the last record's own time over its timestamp. A task that is still mostly late a tick later skips to the end.
+   Skipping to the end at once would make a short pause cost ticks that can be saved. The price is the last skipped positions of a device whose clock is further ahead than that record's.
+2. **Dead letters came before the present.** After the servers froze, each task refused its 100,000 held positions in a row: 8.8 s to the first saved one. They now wait in a queue, which holds their offsets back, and get a quarter of the time: 1.8 s.
+3. **A lost shard's positions held the task's room.** They get no outcome until their ticks expire, so the task would have stayed paused for minutes after the shard had a successor. This was found by reading, and only the fix was measured.
+   Once the successor's first tick is the oldest open one, they stop counting. Until then a large fleet's task is paused for all shards, as one request holds positions of each.
+
+Some of an overloaded task's positions are saved, and which ones is chance. A cold start on these three cores was such an overload for over 20 s.

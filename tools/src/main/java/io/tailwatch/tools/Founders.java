@@ -23,6 +23,8 @@ public final class Founders implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     /**
+     * What the founders say.
+     *
      * @param history null if every founder answers, and none has one
      * @param now by the founders' latest clock, so that each has started by then
      */
