@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -66,9 +67,11 @@ final class FoundCommand implements Callable<Integer> {
 
     /** Only a person may mean the present, since a job would mean it again after the disks were lost. */
     private static Instant confirmed(Instant now) {
-        Console terminal = System.console();
-        String question = "Every founder has an empty disk. Is this a new cluster, with no data elsewhere? Type yes: ";
-        if (terminal == null || !"yes".equals(terminal.readLine(question))) {
+        Optional<String> answer = Optional.ofNullable(System.console())
+                .filter(Console::isTerminal)
+                .map(terminal -> terminal.readLine(
+                        "Every founder has an empty disk. Is this a new cluster, with no data elsewhere? Type yes: "));
+        if (!answer.equals(Optional.of("yes"))) {
             throw new BadInputException("nothing was founded. If the cluster is new, add --at "
                     + now.plusSeconds(1).truncatedTo(ChronoUnit.SECONDS));
         }

@@ -13,8 +13,10 @@ class ShipmentsTest {
     @Test
     void aRenewalMakesRoomOnceAndSettlesNothing() throws IOException {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-            Settings settings = Records.settings(PositionsSink.definition(), Map.of(Settings.SERVERS, "http://127.0.0.1:" + silent.getLocalPort()));
-            try (TailwatchClient client = settings.newClient(); Tally tally = new Tally(settings, null)) {
+            Settings settings = Records.settings(
+                    PositionsSink.definition(), Map.of(Settings.SERVERS, "http://127.0.0.1:" + silent.getLocalPort()));
+            try (TailwatchClient client = settings.newClient();
+                    Tally tally = new Tally(settings, null)) {
                 Shipments shipments = new Shipments(client, tally);
                 send(shipments, 8, 9, 10);
                 shipments.setAsideBefore(10);
