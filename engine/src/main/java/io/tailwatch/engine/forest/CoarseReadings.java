@@ -41,11 +41,11 @@ final class CoarseReadings {
 
     /** The widest gap in any reading between two of these arrays' points. */
     static int gap(int[] readings, int point, int[] others, int other) {
-        return StayGaps.BEST.widest(readings, point, others, other);
-    }
-
-    /** A floor for the distance between one of these points and one of the others. */
-    long floorDm(int point, CoarseReadings others, int other) {
-        return Math.max(0L, gap(values, point, others.values, other) - 1) << shift;
+        int widest = 0;
+        for (int landmark = 0; landmark < LANDMARKS; landmark++) {
+            int gap = readings[point * LANDMARKS + landmark] - others[other * LANDMARKS + landmark];
+            widest = Math.max(widest, Math.abs(gap));
+        }
+        return widest;
     }
 }

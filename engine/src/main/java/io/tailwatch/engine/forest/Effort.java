@@ -7,11 +7,11 @@ import io.tailwatch.roads.distance.Field;
 final class Effort {
     // Nanoseconds, from profiles of the city. Only their ratios to the other costs steer the partitioning.
     static final int SEARCH = 5000;
-    static final int RIDER = 3500;
-    static final int NODE = 140;
+    static final int RIDER = 2500;
+    static final int NODE = 120;
     static final int MEASURED_TICK = 17;
-    static final int FLOORED_TICK = 8;
-    static final int FLOOR = 50;
+    static final int FLOORED_TICK = 11;
+    static final int FLOOR = 70;
     static final int TERM = 90;
     static final int CENTRE = 250;
     static final int LABEL = 700;

@@ -2,13 +2,12 @@ package io.tailwatch.engine.forest;
 
 import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 
-import io.tailwatch.roads.Point;
-import io.tailwatch.roads.city.Cities;
+import io.tailwatch.roads.city.Walls;
 import io.tailwatch.roads.distance.Field;
 import io.tailwatch.roads.distance.Landmarks;
 
 /**
- * A rider as one city sees it. Readings err by tens of kilometres between cities, and by hundreds of metres within one. So each point r of the rider
+ * A rider as one city sees it. Readings err by tens of kilometres between cities and from country roads, and by hundreds of metres within a city. So each point r of the rider
  * that is outside is moved to its nearest gate n, and the way there is measured.
  *
  * <p>A way from r to a point p inside passes some gate g. So it is at least d(r, g) + gap(g, p), which is at least d(r, g) - gap(g, n) + gap(n, p).
@@ -41,14 +40,14 @@ final class GateView {
      * Returns the approach. A path that is in the city in every tick scores at least that and its gaps from the moved rider. The field must be on
      * the rider.
      */
-    long take(long[] rider, long tick, Cities cities, int city) {
-        long[] gates = cities.gates(city);
+    long take(long[] rider, long tick, Walls walls, int city) {
+        long[] gates = walls.gates(city);
         field.find(gates, gates.length);
         landmarks.read(gates, gates.length, 0, readings);
         long approach = 0;
         for (int index = 0; index < rider.length; index++) {
             stays.readings.points[index] = rider[index];
-            if (cities.ofEdge(Point.edge(rider[index])) != city) {
+            if (walls.around(rider[index]) != city) {
                 approach += move(index, gates);
             }
         }

@@ -10,7 +10,7 @@ import java.util.BitSet;
  * distance or a floor for it, and leaves the sum with the value that it came with. So the sum is always a floor for the score, and is the score
  * if every term was a distance.
  *
- * <p>Most entries have a <em>page</em> of the terms that leave next, which then need not be read again.
+ * <p>An entry may have a <em>page</em> of the terms that leave next. Without one they are read again, so they must all be of one kind.
  */
 final class Ledger {
     /** Few paths stay near a rider's k-th score for longer than this many ticks. */
@@ -87,7 +87,7 @@ final class Ledger {
     }
 
     private static int roomFor(int count) {
-        return count + count / 2;
+        return count + count / 3 + 4;
     }
 
     void empty() {

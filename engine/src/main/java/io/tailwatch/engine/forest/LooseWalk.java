@@ -3,11 +3,16 @@ package io.tailwatch.engine.forest;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.roads.city.Cities;
+import io.tailwatch.roads.city.Walls;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Goes through the {@link LoosePaths} for one search, and gives it those that no floor rules out. One thread at a time. */
 final class LooseWalk {
-    /** A city is swept again through its gates if it has so many rows to spare, and two more for each gate. */
+    /** A city is swept again through its gates if it has so many rows, and one more for each gate. */
     private static final int FEWEST_ROWS = 32;
+
+    /** One row in so many is counted for that. */
+    private static final int SAMPLED = 8;
 
     private final PathStore paths;
     private final RiderParts parts;
@@ -18,14 +23,10 @@ final class LooseWalk {
     private final RowSweep sweep;
     private final RowSweep gateSweep;
 
-    LooseWalk(
-            PathStore paths,
-            RiderParts parts,
-            GateView view,
-            Ranking ranking,
-            Scores scores,
-            Leads leads,
-            Effort effort) {
+    /** The cities whose rows this search has taken through their gates. */
+    private final IntArrayList gated = new IntArrayList();
+
+    LooseWalk(PathStore paths, RiderParts parts, GateView view, Ranking ranking, Scores scores, Leads leads, Effort effort) {
         this.paths = paths;
         this.parts = parts;
         this.view = view;
@@ -51,37 +52,42 @@ final class LooseWalk {
 
     void addLeads(LoosePaths loose, long[] rider) {
         int count = sweep.all(loose, parts, ranking.bar());
-        boolean[] gated = count >= FEWEST_ROWS && loose.cities.count() > 1 ? passGates(loose, rider, count) : null;
+        gated.clear();
+        if (count >= FEWEST_ROWS) {
+            passGates(loose, rider, count);
+        }
         for (int i = 0; i < count; i++) {
             int slot = sweep.slot(i);
-            if (gated == null || !gated[loose.cityOf(slot) - Cities.NONE]) {
+            if (gated.isEmpty() || !gated.contains(loose.cityOf(slot))) {
                 addLead(parts.decimetres(sweep.floor(i), parts.slack), slot);
             }
         }
     }
 
-    /** Adds the leads of the cities that are better seen through their gates, and marks those. The first mark is for no city. */
-    private boolean[] passGates(LoosePaths loose, long[] rider, int count) {
-        Cities cities = loose.cities;
-        int[] rows = new int[cities.count() - Cities.NONE];
-        for (int i = 0; i < count; i++) {
-            rows[loose.cityOf(sweep.slot(i)) - Cities.NONE]++;
+    /** Adds the leads of the cities that are better seen through their gates. */
+    private void passGates(LoosePaths loose, long[] rider, int count) {
+        Walls walls = loose.walls;
+        int[] rows = new int[walls.count()];
+        for (int i = 0; i < count; i += SAMPLED) {
+            int city = loose.cityOf(sweep.slot(i));
+            if (city != Cities.NONE) {
+                rows[city] += SAMPLED;
+            }
         }
-        boolean[] gated = new boolean[rows.length];
-        for (int city = 0; city < cities.count(); city++) {
-            int own = rows[city - Cities.NONE];
-            int gates = cities.gates(city).length;
-            gated[city - Cities.NONE] = own >= FEWEST_ROWS + 2 * gates
+        for (int city = 0; city < rows.length; city++) {
+            int gates = walls.gates(city).length;
+            if (rows[city] >= FEWEST_ROWS + gates
                     && gates <= GateView.MOST_GATES
-                    && cities.ofAll(rider) != city
-                    && passGatesOf(city, loose, rider, own);
+                    && walls.around(rider) != city
+                    && passGatesOf(city, loose, rider, rows[city])) {
+                gated.add(city);
+            }
         }
-        return gated;
     }
 
     /** Does nothing, and says so, unless that lets fewer of the city's rows through than these. */
     private boolean passGatesOf(int city, LoosePaths loose, long[] rider, int rows) {
-        long approach = view.take(rider, paths.tick(), loose.cities, city);
+        long approach = view.take(rider, paths.tick(), loose.walls, city);
         int count = gateSweep.all(loose, view.parts, ranking.bar() - approach);
         int own = 0;
         for (int i = 0; i < count; i++) {

@@ -28,6 +28,10 @@ final class RiderParts {
     /** In units, what the rider's stays may overstate its gaps by. */
     int slack;
 
+    // See Stays.
+    int spare;
+    int radius;
+
     /**
      * The same for gaps from one fixed point. A stay's gaps from that sum to at least their number times the gap from their mean, and
      * rounding the mean costs a unit a tick.
@@ -53,6 +57,9 @@ final class RiderParts {
             }
         }
         slack = rider.slack;
+        // Deviations need not cancel in a part of a stay.
+        spare = rider.words == 1 ? rider.spare : 0;
+        radius = rider.radius;
         outlined = false;
     }
 

@@ -6,6 +6,7 @@ import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.Cities;
+import io.tailwatch.roads.city.Walls;
 import io.tailwatch.roads.city.CountryGenerator;
 import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.Field;
@@ -21,9 +22,9 @@ class GateViewTest {
     void aFloorThroughTheGatesIsUnderTheDistanceAndErrsLessThanTheReadings() {
         RoadGraph graph = CountryGenerator.generate(12_000, 3);
         RoadIndex roads = RoadIndexes.build(graph);
-        Cities cities = roads.cities();
+        Walls walls = roads.cities().walls();
         int[] motorways = IntStream.range(0, graph.edgeCount())
-                .filter(edge -> cities.ofEdge(edge) == Cities.NONE)
+                .filter(edge -> walls.around(Point.of(edge, 0)) == Cities.NONE)
                 .toArray();
         Distances distances = roads.newDistances();
         Field field = roads.newField(1);
@@ -35,10 +36,10 @@ class GateViewTest {
             long point = pointOn(graph, random.nextInt(graph.edgeCount()), random);
             int edge = round % 2 == 0 ? motorways[random.nextInt(motorways.length)] : random.nextInt(graph.edgeCount());
             long[] rider = {pointOn(graph, edge, random)};
-            int city = cities.ofEdge(Point.edge(point));
+            int city = walls.around(point);
             if (city != Cities.NONE) {
                 field.centreOn(rider, new FieldMemory());
-                long floor = view.take(rider, 0, cities, city) + gap(roads, view.stays.readings.points[0], point);
+                long floor = view.take(rider, 0, walls, city) + gap(roads, view.stays.readings.points[0], point);
                 long distance = distances.between(rider[0], point);
                 assertThat(floor).isLessThanOrEqualTo(distance);
                 error += distance - floor;

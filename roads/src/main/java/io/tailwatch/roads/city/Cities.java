@@ -1,15 +1,14 @@
 package io.tailwatch.roads.city;
 
 import io.tailwatch.roads.Earth;
-import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -31,17 +30,18 @@ public final class Cities {
     private static final int JUNCTIONS_IN_A_DENSE_CELL = 12;
     private static final int LONGEST_STREET_DM = 50_000;
     private static final int FEWEST_NODES = 30;
+
+    /** So there are at most 250. */
     private static final double LEAST_SHARE = 0.004;
+
+    /** Land that stretches further than this is outside the {@link Walls}. */
+    private static final int OUTLYING_METRES = 10_000;
 
     private final RoadGraph graph;
     private final int[] cityOf;
     private final int[] sizes;
     private final int[] centres;
-
-    /** By edge, one more than its city. There are at most 250, by {@link #LEAST_SHARE}. */
-    private final byte[] edgeCities;
-
-    private final long[][] gates;
+    private final Walls walls;
 
     public Cities(RoadGraph graph) {
         this.graph = graph;
@@ -58,31 +58,14 @@ public final class Cities {
         for (int city = 0; city < cores.size(); city++) {
             assign(cores.get(city), city);
         }
-        parts(node -> cityOf[node] == NONE, Integer.MAX_VALUE).forEach(land -> assign(land, onlyCityBeside(land)));
+        List<int[]> lands = parts(node -> cityOf[node] == NONE, Integer.MAX_VALUE);
+        lands.forEach(land -> assign(land, onlyCityBeside(land)));
+        BitSet outlying = new BitSet();
+        lands.stream().filter(this::isOutlying).flatMapToInt(Arrays::stream).forEach(outlying::set);
+        walls = new Walls(graph, cores.size(), node -> outlying.get(node) ? NONE : cityOf[node]);
         centres = cores.stream().mapToInt(this::middleOf).toArray();
         sizes = new int[centres.length];
         Arrays.stream(cityOf).filter(city -> city != NONE).forEach(city -> sizes[city]++);
-        edgeCities = new byte[graph.edgeCount()];
-        gates = sortEdges();
-    }
-
-    /** Gives each edge its city, and returns the gates at the ends of those that have none. */
-    private long[][] sortEdges() {
-        LongArrayList[] found = new LongArrayList[1 + count()];
-        Arrays.setAll(found, _ -> new LongArrayList());
-        for (int edge = 0; edge < edgeCities.length; edge++) {
-            int from = 1 + cityOf[graph.from(edge)];
-            int to = 1 + cityOf[graph.to(edge)];
-            if (from == to) {
-                edgeCities[edge] = (byte) from;
-            } else {
-                found[from].add(Point.of(edge, 0));
-                found[to].add(Point.of(edge, graph.lengthDm(edge)));
-            }
-        }
-        return Arrays.stream(found, 1, found.length)
-                .map(LongArrayList::toLongArray)
-                .toArray(long[][]::new);
     }
 
     /** The dense cells and those round them, which takes in parks and ragged edges. */
@@ -144,6 +127,12 @@ public final class Cities {
         return beside.length == 1 ? beside[0] : NONE;
     }
 
+    private boolean isOutlying(int[] land) {
+        double lat = graph.lat(land[0]);
+        double lon = graph.lon(land[0]);
+        return Arrays.stream(land).anyMatch(node -> Earth.metres(lat, lon, graph.lat(node), graph.lon(node)) > OUTLYING_METRES);
+    }
+
     private int middleOf(int[] nodes) {
         double lat = Arrays.stream(nodes).mapToDouble(graph::lat).average().orElseThrow();
         double lon = Arrays.stream(nodes).mapToDouble(graph::lon).average().orElseThrow();
@@ -170,22 +159,12 @@ public final class Cities {
 
     /** The city that holds both ends of the edge with this index, or {@link #NONE}. */
     public int ofEdge(int edge) {
-        return Byte.toUnsignedInt(edgeCities[edge]) - 1;
+        int city = cityOf[graph.from(edge)];
+        return city == cityOf[graph.to(edge)] ? city : NONE;
     }
 
-    /** The city that holds the edges of all these points, or {@link #NONE}. */
-    public int ofAll(long[] points) {
-        int city = ofEdge(Point.edge(points[0]));
-        int differs = 0;
-        for (long point : points) {
-            differs |= city ^ ofEdge(Point.edge(point));
-        }
-        return differs == 0 ? city : NONE;
-    }
-
-    /** The points at which edges leave a city. Every way into it passes one. Do not change the array. */
-    public long[] gates(int city) {
-        return gates[city];
+    public Walls walls() {
+        return walls;
     }
 
     /** In nodes. */
