@@ -26,7 +26,14 @@ final class LooseWalk {
     /** The cities whose rows this search has taken through their gates. */
     private final IntArrayList gated = new IntArrayList();
 
-    LooseWalk(PathStore paths, RiderParts parts, GateView view, Ranking ranking, Scores scores, Leads leads, Effort effort) {
+    LooseWalk(
+            PathStore paths,
+            RiderParts parts,
+            GateView view,
+            Ranking ranking,
+            Scores scores,
+            Leads leads,
+            Effort effort) {
         this.paths = paths;
         this.parts = parts;
         this.view = view;

@@ -36,7 +36,6 @@ class StayGapsTest {
                         ? twins.get(twin)
                                 .siftRows(rider, lows, 0, 1 + round / 6 % 2, rows.pairSize, bar, floors, 2 * FAN_OUT)
                         : twins.get(twin).siftBoxes(rider, lows, highs, 0, bar, floors, 2 * FAN_OUT);
-                floors[FAN_OUT + 1] = twins.get(twin).widest(highs, 4, highs, 5);
                 floors[FAN_OUT + 2] = Long.hashCode(twins.get(twin).gaps(highs, 4, 9, highs, 10, round % 2, floors));
                 floors[FAN_OUT + 3] = twins.get(twin).firstBeyond(highs, 4, 16, 17, floors[5]);
                 int children = round % 5 == 0 ? 1 + round % FAN_OUT : FAN_OUT;

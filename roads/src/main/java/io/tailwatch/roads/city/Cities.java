@@ -130,7 +130,8 @@ public final class Cities {
     private boolean isOutlying(int[] land) {
         double lat = graph.lat(land[0]);
         double lon = graph.lon(land[0]);
-        return Arrays.stream(land).anyMatch(node -> Earth.metres(lat, lon, graph.lat(node), graph.lon(node)) > OUTLYING_METRES);
+        return Arrays.stream(land)
+                .anyMatch(node -> Earth.metres(lat, lon, graph.lat(node), graph.lon(node)) > OUTLYING_METRES);
     }
 
     private int middleOf(int[] nodes) {

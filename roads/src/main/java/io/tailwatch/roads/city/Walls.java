@@ -30,7 +30,9 @@ public final class Walls {
                 found[to].add(Point.of(edge, graph.lengthDm(edge)));
             }
         }
-        gates = Arrays.stream(found, 1, found.length).map(LongArrayList::toLongArray).toArray(long[][]::new);
+        gates = Arrays.stream(found, 1, found.length)
+                .map(LongArrayList::toLongArray)
+                .toArray(long[][]::new);
     }
 
     public int count() {
