@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.positions;
 
+import java.util.function.LongConsumer;
 import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.model.Metres;
@@ -25,10 +26,11 @@ record CheckedPositions(long tick, long[] vehicles, long[] points, Map<Integer, 
     private static final ThreadLocal<PositionBatch> PARTS =
             ThreadLocal.withInitial(() -> new PositionBatch(0, new long[PART], new int[PART], new int[PART]));
 
-    /** Reads one batch of {@code positions.bin}. */
-    static CheckedPositions ofBinary(Body body, RoadGraph graph) {
+    /** Reads one batch of {@code positions.bin}. It tells the tick first. */
+    static CheckedPositions ofBinary(Body body, RoadGraph graph, LongConsumer onTick) {
         long tick = checked(
                 PositionBatchCodec.checkHeader(body.readNBytes(PositionBatchCodec.HEADER_BYTES), body.available()));
+        onTick.accept(tick);
         int size = body.available() / PositionBatchCodec.RECORD_BYTES;
         var all = new CheckedPositions(tick, new long[size], new long[size], new HashMap<>());
         byte[] bytes = PART_BYTES.get();

@@ -33,7 +33,7 @@ final class Floods {
     static final int TRIAL_BYTES = 1 << 20;
 
     private static final int LONGEST_TRIAL_MILLIS = 1000;
-    private static final int MOST_SENDERS = 4096;
+    static final int MOST_SENDERS = 4096;
     private static final int UNSTATED_BYTES = 64 << 10;
     private static final AttributeKey<Standing> STANDING = AttributeKey.valueOf("standing");
 
@@ -53,7 +53,8 @@ final class Floods {
         double bytes;
         long atNanos;
         long bytesInFlight;
-        final CompletableFuture<Boolean> firstOutcome = new CompletableFuture<>();
+        boolean hasSaved;
+ final CompletableFuture<Boolean> firstOutcome = new CompletableFuture<>();
 
         boolean owesMuch() {
             return bytes > MOST_DEBT_BYTES / 8.0;
@@ -66,6 +67,7 @@ final class Floods {
     private final SequencedMap<Sender, Debt> debts = new LinkedHashMap<>(16, 0.75f, true);
 
     private final Strangers strangers;
+    private final Backlogs backlogs = new Backlogs();
 
     Floods(LongSupplier nanos) {
         this.nanos = nanos;
@@ -76,7 +78,7 @@ final class Floods {
         return new Refusal(
                 429,
                 "this body was not read, since most of this sender's latest positions were refused: too many new"
-                        + " vehicles, repeats, conflicts or invalid ones");
+                        + " vehicles, repeats, conflicts or invalid ones. Or none of its first has been saved yet");
     }
 
     /** Gives null if the request is to be refused. It completes on the request's event loop, nearly always at once. */
@@ -102,7 +104,7 @@ final class Floods {
             boolean stranger = strangers.includes(program, bytes, nanos.getAsLong());
             Debt debt = debtOf(sender);
             if (!stranger || debt.firstOutcome.isDone() || debt.bytesInFlight < TRIAL_BYTES) {
-                return CompletableFuture.completedFuture(pass(debt, standing, bytes, stranger));
+                return CompletableFuture.completedFuture(pass(program, debt, standing, bytes, stranger));
             }
             firstOutcome = debt.firstOutcome;
         }
@@ -115,24 +117,25 @@ final class Floods {
                             if (context.response().closed()) {
                                 throw Bodies.cutOff();
                             }
-                            return pass(debtOf(sender), standing, bytes, true);
+                            return pass(program, debtOf(sender), standing, bytes, true);
                         },
                         task -> eventLoop.runOnContext(_ -> task.run()));
     }
 
-    private synchronized @Nullable Pass pass(Debt debt, Attribute<Standing> standing, long bytes, boolean stranger) {
+    private synchronized @Nullable Pass pass(Program program, Debt debt, Attribute<Standing> standing, long bytes, boolean stranger) {
         // What such a sender has under way is taken to be wasted too.
-        if (debt.owesMuch() && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
+        boolean doubted = debt.owesMuch() || (stranger && !debt.hasSaved);
+        if (doubted && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
             return null;
         }
         debt.bytesInFlight += bytes;
-        return new Pass(debt, standing, bytes, stranger);
+        return new Pass(program, debt, standing, bytes, stranger);
     }
 
     private synchronized Debt debtOf(Sender sender) {
         long now = nanos.getAsLong();
         Debt debt = debts.computeIfAbsent(sender, _ -> new Debt());
-        debt.bytes = Math.max(0, debt.bytes - (double) Math.max(0, now - debt.atNanos) / 1e9 * BYTES_FORGIVEN_A_SECOND);
+        debt.bytes = leftOf(debt.bytes, now - debt.atNanos);
         debt.atNanos = now;
         if (debts.size() > MOST_SENDERS) {
             debts.pollFirstEntry();
@@ -140,15 +143,22 @@ final class Floods {
         return debt;
     }
 
+    static double leftOf(double debtBytes, long afterNanos) {
+        return Math.max(0, debtBytes - (double) Math.max(0, afterNanos) / 1e9 * BYTES_FORGIVEN_A_SECOND);
+    }
+
     /** One request that was let in. */
     final class Pass {
+        private final Program program;
         private final Debt debt;
         private final Attribute<Standing> standing;
         private final long statedBytes;
         private final boolean suspect;
         private volatile int bytes;
+        private volatile Backlogs.@Nullable Backlog backlog;
 
-        private Pass(Debt debt, Attribute<Standing> standing, long statedBytes, boolean stranger) {
+        private Pass(Program program, Debt debt, Attribute<Standing> standing, long statedBytes, boolean stranger) {
+this.program = program;
             this.debt = debt;
             this.standing = standing;
             this.statedBytes = statedBytes;
@@ -163,6 +173,18 @@ final class Floods {
             bytes = size;
         }
 
+        /** For a body whose tick is not open, before the rest is decoded. It may throw a refusal. */
+        void joinBacklog() {
+            synchronized (Floods.this) {
+                backlog = backlogs.admit(program, bytes, nanos.getAsLong());
+            }
+        }
+
+        /** Whether its answer is to wait for the cores' spare time. */
+        boolean yields() {
+            return backlog != null;
+        }
+
         /** Takes the shares of its positions that were saved, and that were refused through their sender's fault. */
         void settle(double saved, double wasted) {
             double owed = bytes * (wasted - CREDIT * saved);
@@ -170,6 +192,8 @@ final class Floods {
                 standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
             }
             synchronized (Floods.this) {
+                debt.hasSaved |= owed < 0;
+                backlogs.pay(program, CREDIT * saved * bytes);
                 // Past the limit it owes for one request, so that it is soon seen to have mended.
                 debt.bytes = Math.clamp(debt.bytes + owed, 0, MOST_DEBT_BYTES + Math.min(bytes, MOST_DEBT_BYTES / 4.0));
             }
@@ -179,6 +203,9 @@ final class Floods {
         void end() {
             synchronized (Floods.this) {
                 debt.bytesInFlight -= statedBytes;
+                if (backlog != null) {
+                    backlog.answered(bytes);
+                }
             }
             debt.firstOutcome.complete(true);
         }

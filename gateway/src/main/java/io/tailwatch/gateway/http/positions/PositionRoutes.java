@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.positions;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -141,7 +142,7 @@ public final class PositionRoutes {
                     boolean big = bytes.available() > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
                     return CompletableFuture.completedFuture(bytes)
                             .thenComposeAsync(
-                                    body -> read(body, binary)
+                                    body -> read(body, binary, pass)
                                             .thenCompose(positions ->
                                                     answer(request, positions, brief, share, startNanos, pass)),
                                     bodies.executor(big, Priority.SAVING));
@@ -162,11 +163,22 @@ public final class PositionRoutes {
                         saved.stream().map(one -> describe(one, coordinates)).toList()));
     }
 
-    private CompletableFuture<CheckedPositions> read(Body body, boolean binary) {
+    private CompletableFuture<CheckedPositions> read(Body body, boolean binary, Floods.Pass pass) {
         RoadGraph graph = parts.roads().graph();
+        LongConsumer onTick = tick -> {
+            if (!mayBeOpen(tick)) {
+                pass.joinBacklog();
+            }
+        };
         return binary
-                ? CompletableFuture.completedFuture(CheckedPositions.ofBinary(body, graph))
-                : PositionsJson.read(body, graph, parts.config().schedule(), snapper);
+                ? CompletableFuture.completedFuture(CheckedPositions.ofBinary(body, graph, onTick))
+                : PositionsJson.read(body, graph, parts.config().schedule(), snapper, onTick);
+    }
+
+    private boolean mayBeOpen(long tick) {
+        Schedule schedule = parts.config().schedule();
+        long now = parts.liveness().nowMillis();
+        return schedule.manual() || (tick >= schedule.lastClosedAt(now) && tick <= schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD);
     }
 
     /** The type decides how a body is read, so it is the likely cause if that fails. */
@@ -209,8 +221,7 @@ public final class PositionRoutes {
                     acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
                     return CompletableFuture.supplyAsync(
                             () -> receipt(request, positions, outcomes, brief, pass),
-                            bodies.executor(
-                                    outcomes.length > SMALL_REPLY_POSITIONS && !areAllAccepted(outcomes),
+                            pass.yields() ? parts.platform().workers(Priority.BACKGROUND) : bodies.executor(outcomes.length > SMALL_REPLY_POSITIONS && !areAllAccepted(outcomes),
                                     Priority.SAVING));
                 });
     }

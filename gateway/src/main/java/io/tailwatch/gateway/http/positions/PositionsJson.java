@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.positions;
 
+import java.util.function.LongConsumer;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -83,12 +84,12 @@ final class PositionsJson {
         fields = new PositionFields(graph);
     }
 
-    /** Only a body with coordinates waits for the snapper. */
+    /** Only a body with coordinates waits for the snapper. The tick is told as soon as it has been read. */
     static CompletableFuture<CheckedPositions> read(
-            Body json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper) {
-        try (JsonParser in = READER.createParser(json)) {
+            Body json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper, LongConsumer onTick) {
+ try (JsonParser in = READER.createParser(json)) {
             var body = new PositionsJson(in, graph, schedule);
-            PositionBatch batch = body.envelope();
+            PositionBatch batch = body.envelope(onTick);
             long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
             return body.fixes.isEmpty()
                     ? CompletableFuture.completedFuture(CheckedPositions.of(batch, points, body.faults, graph))
@@ -99,7 +100,7 @@ final class PositionsJson {
         }
     }
 
-    private PositionBatch envelope() throws IOException {
+    private PositionBatch envelope(LongConsumer onTick) throws IOException {
         if (in.nextToken() != JsonToken.START_OBJECT) {
             throw new Refusal(400, "the body must be a JSON object with tick and positions");
         }
@@ -111,6 +112,7 @@ final class PositionsJson {
                 throw new Refusal(400, name + " is given twice");
             } else if (name.equals("tick")) {
                 tick = Ticks.timeToDigits(in.getText());
+onTick.accept(Numbers.tick("tick", tick));
             } else if (name.equals("positions")) {
                 list();
                 listed = true;

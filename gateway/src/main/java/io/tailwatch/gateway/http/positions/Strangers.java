@@ -23,14 +23,14 @@ final class Strangers {
 
     private static final int LEAST_SURGE_BYTES = 256 << 10;
 
-    /** What is left of a busiest second after another in which the sender was heard. So a pause does not make its return a surge. */
-    private static final double FADING = 0.99;
+    /** Of each second in the usual bytes. Only those count in which the sender is heard, so a pause does not make its return a surge. */
+    private static final double WEIGHT = 0.1;
 
     private static final class Habit {
         long knownFrom;
         private long secondFrom;
         private long bytesThisSecond;
-        private double mostBytesASecond;
+        private double usualBytes;
 
         Habit(long nowNanos) {
             knownFrom = nowNanos;
@@ -39,12 +39,12 @@ final class Strangers {
 
         boolean isBrokenBy(long bytes, long nowNanos) {
             if (nowNanos - secondFrom >= TimeUnit.SECONDS.toNanos(1)) {
-                mostBytesASecond = Math.max(FADING * mostBytesASecond, (double) bytesThisSecond);
+                usualBytes += (usualBytes == 0 ? 1 : WEIGHT) * ((double) bytesThisSecond - usualBytes);
                 bytesThisSecond = 0;
                 secondFrom = nowNanos;
             }
             bytesThisSecond += bytes;
-            return (double) bytesThisSecond > SURGE * mostBytesASecond + LEAST_SURGE_BYTES;
+            return (double) bytesThisSecond > SURGE * usualBytes + LEAST_SURGE_BYTES;
         }
     }
 

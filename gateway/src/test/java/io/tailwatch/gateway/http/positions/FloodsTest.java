@@ -100,7 +100,10 @@ class FloodsTest {
         nanos.addAndGet(Strangers.SETTLING_NANOS / 4);
 
         for (int i = 0; i < 4; i++) {
-            assertThat(post("fleet", LARGE).pass().isSuspect())
+Floods.Pass pass = post("fleet", LARGE).pass();
+pass.unpackedTo(LARGE);
+pass.settle(1, 0);
+assertThat(pass.isSuspect())
                     .as("as after a failover")
                     .isFalse();
         }
@@ -118,6 +121,21 @@ class FloodsTest {
         first.pass().settle(1, 0);
         assertThat(post("stranger", LARGE).waited()).isFalse();
         TestGateway.await("the body is read", () -> bodies.contains(LARGE + 1));
+    }
+
+    @Test
+    void aStrangerHasLittleUnderWayUntilSomethingOfItsIsSaved() throws InterruptedException {
+        serveTheFleetForAWhile();
+        Floods.Pass first = post("stranger", LARGE).pass();
+        first.unpackedTo(LARGE);
+first.settle(0, 0);
+        for (int i = 1; i <= Floods.MOST_DEBT_BYTES / LARGE; i++) {
+            assertThat(post("stranger", LARGE).admitted().join()).isNotNull();
+        }
+
+        assertThat(post("stranger", LARGE).admitted().join()).isNull();
+        first.settle(1, 0);
+        assertThat(post("stranger", LARGE).admitted().join()).isNotNull();
     }
 
     @Test

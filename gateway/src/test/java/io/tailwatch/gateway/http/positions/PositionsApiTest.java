@@ -458,6 +458,24 @@ class PositionsApiTest {
     }
 
     @Test
+    void aFloodForClosedTicksIsRefusedByItsTickAloneAndKeepsNoOpenTickOut() {
+        String past = "{'tick':1,'pad':'" + "x".repeat((int) Floods.MOST_DEBT_BYTES) + "','positions':[" + GOOD + "]}";
+        api.cluster.now += 10_000;
+api.cluster.disk = new CompletableFuture<>();
+        CompletableFuture<Reply> first = CompletableFuture.supplyAsync(() -> post(past), Thread::startVirtualThread);
+        TestGateway.await("it is under way", () -> api.cluster.senders.size() == 1);
+
+        post("{'tick':1,'positions':[ not read").assertRefused(429, "not open");
+        post(batchOf(1)).join().assertRefused(429, "not open");
+        String present = "{'tick':%d,'positions':[%s]}".formatted(Schedule.WALL.tickAt(api.cluster.now), GOOD);
+        CompletableFuture<Reply> open = CompletableFuture.supplyAsync(() -> post(present), Thread::startVirtualThread);
+        TestGateway.await("an open tick gets through", () -> api.cluster.senders.size() == 2);
+        api.cluster.disk.complete(null);
+
+        assertThat(List.of(first.join(), open.join(), post(past))).allMatch(reply -> reply.status() == 200);
+    }
+
+    @Test
     void aFloodIsRefusedUnreadWhileOtherSendersAreServed() {
         String pad = "{'pad':'" + "x".repeat((int) Floods.MOST_DEBT_BYTES) + "','tick':1,'positions':[";
         String wasted = pad + "{'vehicle':5,'edge':4,'offset_m':0}]}";
