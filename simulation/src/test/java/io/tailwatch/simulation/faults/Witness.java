@@ -23,8 +23,11 @@ final class Witness {
     /** For a returning or a spare server to be chosen and filled. */
     private static final long SEAT_MILLIS = 12_000;
 
-    /** From the end of the last fault until lost files hold up no group. */
-    private static final long REPAIR_MILLIS = 2000;
+    /**
+     * From the end of the last fault until lost files hold up no group. A leader steps down after 1.2 s, and the proof
+     * then waits 2 s without one and rechecks once a second.
+     */
+    private static final long REPAIR_MILLIS = 4500;
 
     /** For so long after a disk's last error, no failure counts against its files. */
     private static final long DISK_DOUBTED_MILLIS = 10_000;
