@@ -40,7 +40,8 @@ final class Backlogs {
             return null;
         }
         if (backlog.bytesInFlight >= MOST_BYTES_IN_FLIGHT) {
-            throw new Refusal(429, "this sender has too many positions under way for ticks that are not open; send these again");
+            throw new Refusal(
+                    429, "this sender has too many positions under way for ticks that are not open; send these again");
         }
         backlog.bytesInFlight += bytes;
         return backlog;

@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http.positions;
 
-import java.util.function.LongConsumer;
 import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.model.Metres;
@@ -10,6 +9,7 @@ import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * A request's positions placed on the graph.

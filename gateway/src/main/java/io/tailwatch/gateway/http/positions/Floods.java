@@ -54,7 +54,7 @@ final class Floods {
         long atNanos;
         long bytesInFlight;
         boolean hasSaved;
- final CompletableFuture<Boolean> firstOutcome = new CompletableFuture<>();
+        final CompletableFuture<Boolean> firstOutcome = new CompletableFuture<>();
 
         boolean owesMuch() {
             return bytes > MOST_DEBT_BYTES / 8.0;
@@ -122,7 +122,8 @@ final class Floods {
                         task -> eventLoop.runOnContext(_ -> task.run()));
     }
 
-    private synchronized @Nullable Pass pass(Program program, Debt debt, Attribute<Standing> standing, long bytes, boolean stranger) {
+    private synchronized @Nullable Pass pass(
+            Program program, Debt debt, Attribute<Standing> standing, long bytes, boolean stranger) {
         // What such a sender has under way is taken to be wasted too.
         boolean doubted = debt.owesMuch() || (stranger && !debt.hasSaved);
         if (doubted && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
@@ -158,7 +159,7 @@ final class Floods {
         private volatile Backlogs.@Nullable Backlog backlog;
 
         private Pass(Program program, Debt debt, Attribute<Standing> standing, long statedBytes, boolean stranger) {
-this.program = program;
+            this.program = program;
             this.debt = debt;
             this.standing = standing;
             this.statedBytes = statedBytes;

@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http.positions;
 
-import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -42,6 +41,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,7 +178,8 @@ public final class PositionRoutes {
     private boolean mayBeOpen(long tick) {
         Schedule schedule = parts.config().schedule();
         long now = parts.liveness().nowMillis();
-        return schedule.manual() || (tick >= schedule.lastClosedAt(now) && tick <= schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD);
+        return schedule.manual()
+                || (tick >= schedule.lastClosedAt(now) && tick <= schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD);
     }
 
     /** The type decides how a body is read, so it is the likely cause if that fails. */
@@ -221,8 +222,11 @@ public final class PositionRoutes {
                     acknowledgement.record(Duration.ofNanos(System.nanoTime() - startNanos));
                     return CompletableFuture.supplyAsync(
                             () -> receipt(request, positions, outcomes, brief, pass),
-                            pass.yields() ? parts.platform().workers(Priority.BACKGROUND) : bodies.executor(outcomes.length > SMALL_REPLY_POSITIONS && !areAllAccepted(outcomes),
-                                    Priority.SAVING));
+                            pass.yields()
+                                    ? parts.platform().workers(Priority.BACKGROUND)
+                                    : bodies.executor(
+                                            outcomes.length > SMALL_REPLY_POSITIONS && !areAllAccepted(outcomes),
+                                            Priority.SAVING));
                 });
     }
 

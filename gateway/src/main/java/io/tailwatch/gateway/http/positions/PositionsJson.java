@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http.positions;
 
-import java.util.function.LongConsumer;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +87,7 @@ final class PositionsJson {
     /** Only a body with coordinates waits for the snapper. The tick is told as soon as it has been read. */
     static CompletableFuture<CheckedPositions> read(
             Body json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper, LongConsumer onTick) {
- try (JsonParser in = READER.createParser(json)) {
+        try (JsonParser in = READER.createParser(json)) {
             var body = new PositionsJson(in, graph, schedule);
             PositionBatch batch = body.envelope(onTick);
             long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
@@ -112,7 +112,7 @@ final class PositionsJson {
                 throw new Refusal(400, name + " is given twice");
             } else if (name.equals("tick")) {
                 tick = Ticks.timeToDigits(in.getText());
-onTick.accept(Numbers.tick("tick", tick));
+                onTick.accept(Numbers.tick("tick", tick));
             } else if (name.equals("positions")) {
                 list();
                 listed = true;

@@ -100,12 +100,10 @@ class FloodsTest {
         nanos.addAndGet(Strangers.SETTLING_NANOS / 4);
 
         for (int i = 0; i < 4; i++) {
-Floods.Pass pass = post("fleet", LARGE).pass();
-pass.unpackedTo(LARGE);
-pass.settle(1, 0);
-assertThat(pass.isSuspect())
-                    .as("as after a failover")
-                    .isFalse();
+            Floods.Pass pass = post("fleet", LARGE).pass();
+            pass.unpackedTo(LARGE);
+            pass.settle(1, 0);
+            assertThat(pass.isSuspect()).as("as after a failover").isFalse();
         }
         assertThat(post("fleet", LARGE).pass().isSuspect()).isTrue();
     }
@@ -128,7 +126,7 @@ assertThat(pass.isSuspect())
         serveTheFleetForAWhile();
         Floods.Pass first = post("stranger", LARGE).pass();
         first.unpackedTo(LARGE);
-first.settle(0, 0);
+        first.settle(0, 0);
         for (int i = 1; i <= Floods.MOST_DEBT_BYTES / LARGE; i++) {
             assertThat(post("stranger", LARGE).admitted().join()).isNotNull();
         }

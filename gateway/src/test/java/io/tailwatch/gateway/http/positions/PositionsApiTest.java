@@ -459,9 +459,10 @@ class PositionsApiTest {
 
     @Test
     void aFloodForClosedTicksIsRefusedByItsTickAloneAndKeepsNoOpenTickOut() {
-        String past = "{'tick':1,'pad':'" + "x".repeat((int) Floods.MOST_DEBT_BYTES) + "','positions':[" + GOOD + "]}";
+        String past =
+                "{'tick':1,'pad':'" + "x".repeat(2 * (int) Floods.MOST_DEBT_BYTES) + "','positions':[" + GOOD + "]}";
         api.cluster.now += 10_000;
-api.cluster.disk = new CompletableFuture<>();
+        api.cluster.disk = new CompletableFuture<>();
         CompletableFuture<Reply> first = CompletableFuture.supplyAsync(() -> post(past), Thread::startVirtualThread);
         TestGateway.await("it is under way", () -> api.cluster.senders.size() == 1);
 
