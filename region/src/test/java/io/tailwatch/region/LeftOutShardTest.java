@@ -140,18 +140,24 @@ class LeftOutShardTest {
         }
     }
 
-    /** Silent vehicles of shard zero may stand among them. */
+    /** Silent vehicles of shard zero may stand among them, but never in place of a better one. */
     private static void assertRanksTheOtherShards(Result result, Result ofTheOthers) {
         if (ofTheOthers.riderSilentTicks() != Result.NOT_LIVE) {
             assertThat(result.riderSilentTicks()).isEqualTo(ofTheOthers.riderSilentTicks());
             assertThat(result.vehicles()).hasSameSizeAs(ofTheOthers.vehicles());
-            for (int i = 0, rank = 0; i < result.vehicles().length; i++) {
+            int rank = 0;
+            for (int i = 0; i < result.vehicles().length; i++) {
                 if (SteppedCluster.shardOf(result.vehicles()[i]) != 0) {
                     assertThat(result.vehicles()[i]).isEqualTo(ofTheOthers.vehicles()[rank]);
                     assertThat(result.scoresDm()[i]).isEqualTo(ofTheOthers.scoresDm()[rank++]);
                 } else {
                     assertThat(result.silentTicks()[i]).isPositive();
                 }
+            }
+            assertThat(result.scoresDm()).isSorted();
+            if (rank < ofTheOthers.vehicles().length) {
+                assertThat(result.scoresDm()[result.vehicles().length - 1])
+                        .isLessThanOrEqualTo(ofTheOthers.scoresDm()[rank]);
             }
         }
     }

@@ -62,6 +62,9 @@ final class PositionCheck {
         }
     }
 
+    /** What the API promises. The servers' own constant would agree with any mistake in it. */
+    private static final int MAX_TICKS_AHEAD = 2;
+
     private final Evidence evidence;
     private final RoadGraph graph;
     private final Findings findings;
@@ -135,11 +138,11 @@ final class PositionCheck {
         long latest = schedule.tickAt(exchange.repliedMs() + Findings.SLACK_MS);
         return switch (outcome) {
             case INVALID -> !valid;
-            case EARLY -> valid && tick > earliest + Schedule.MAX_TICKS_AHEAD;
+            case EARLY -> valid && tick > earliest + MAX_TICKS_AHEAD;
             case EXPIRED ->
                 (valid && latest - tick > 2L * evidence.setup().window()) || cannotTell(tick, valid, exchange);
             case LATE -> valid && exchange.repliedMs() + Findings.SLACK_MS >= schedule.closeMillis(tick);
-            case ACCEPTED, CONFLICT, UNKNOWN, UNAVAILABLE -> valid && tick <= latest + Schedule.MAX_TICKS_AHEAD;
+            case ACCEPTED, CONFLICT, UNKNOWN, UNAVAILABLE -> valid && tick <= latest + MAX_TICKS_AHEAD;
         };
     }
 
@@ -228,7 +231,7 @@ final class PositionCheck {
                         .anyMatch(wait -> wait.shards().contains(ShardHash.shardOf(vehicle, wait.ofShards()))
                                 && unknown.repliedMs() + Findings.SLACK_MS >= wait.fromMs()
                                 && expired.repliedMs() > wait.fromMs()
-                                && tick <= schedule.tickAt(wait.toMs()) + Schedule.MAX_TICKS_AHEAD);
+                                && tick <= schedule.tickAt(wait.toMs()) + MAX_TICKS_AHEAD);
     }
 
     private void checkAccepted(long tick, Position position, Story story) {

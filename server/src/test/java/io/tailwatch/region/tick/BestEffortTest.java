@@ -146,6 +146,11 @@ class BestEffortTest {
                     .mapToLong(i -> result.vehicles()[i])
                     .toArray();
             assertThat(heard).isEqualTo(Arrays.copyOf(ofTheOthers.vehicles(), heard.length));
+            if (heard.length < 10) {
+                assertThat(result.scoresDm()[9])
+                        .as("the last score, against the best vehicle that was left out")
+                        .isLessThanOrEqualTo(ofTheOthers.scoresDm()[heard.length]);
+            }
         }
     }
 
