@@ -84,6 +84,20 @@ final class Grid {
         return Math.max(stripStart[strip], (mark - 1) * MARK_EVERY + 1);
     }
 
+    /** Adds the slots of those entries of a strip that are within reach of a place on both axes, and returns the new size. */
+    int list(int first, int end, int x, int y, int reach, int[] slots, int size) {
+        long west = entry(place(Math.max(0, x - reach), 0), 0);
+        long east = entry(place(Math.min(SIDE - 1, x + reach), SIDE - 1), SlotKeys.slot(-1));
+        int south = y - reach;
+        for (int i = first; i < end && entries[i] <= east; i++) {
+            long entry = entries[i];
+            int above = y(placeOf(entry)) - south;
+            slots[size] = SlotKeys.slot(entry);
+            size += (int) (~((entry - west) | above | (2 * reach - above)) >>> 63);
+        }
+        return size;
+    }
+
     int[] slots(int from, int to) {
         int[] slots = new int[to - from];
         Arrays.setAll(slots, i -> SlotKeys.slot(entries[from + i]));

@@ -40,6 +40,7 @@ final class Table {
     }
 
     /** The section is not freed before this. */
+    @SuppressWarnings("ReachabilityFenceUsage") // A read that throws has read nothing.
     void keep() {
         Reference.reachabilityFence(section);
     }
