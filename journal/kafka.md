@@ -84,12 +84,12 @@ So they are upper bounds. These are single runs with `-Ddevices=30000 -Dseconds=
 | --- | --- | --- | --- |
 | Connector paused | 0.5 s | 1.5 s | |
 | The same for 150 s, 4.5 million records | 0.9 s | 11.9 s | Five servers, and a compiler on the same cores |
-| Worker frozen | 0.7 s | 1.7 s | Before the second fix below |
-| Worker killed, from its task's start | 2.7 s | 9.7 s | The same. A cold worker has little to spare. |
+| Worker frozen | 0.9 s | 3.9 s | |
+| Worker killed, from its task's start | 1.3 s | 3.3 s | An earlier run had 2.7 and 9.7 s |
 | All servers frozen | 1.8 s | 3.8 s | |
-| All servers killed, from the first one's readiness | 0.7 s | 0.7 s | Before the second fix |
+| All servers killed, from the first one's readiness | 0.7 s | 14.7 s | Three empty ticks followed the first, so it saved steadily only from 4.7 s. An earlier run lost nothing. The cause is not known; the servers were cold. |
 | Broker killed, from its start | 2.6 s | 4.6 s | |
-| One of two workers killed, from its death | no gap | 6.8 s | Before the second fix. The example's session timeout is 6 s. |
+| One of two workers killed, from its death | no gap | 6.4 s | The example's session timeout is 6 s. |
 | A shard lost, from the start of its successor's first tick | 3.0 s | 3.0 s | Five servers. That first tick was whole. |
 
 The 0.3 s above had hidden three faults, since that test has three live devices.
