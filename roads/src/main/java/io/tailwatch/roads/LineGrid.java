@@ -21,7 +21,7 @@ final class LineGrid {
         }
     }
 
-    static final int LEVELS = 5;
+    private static final int LEVELS = 5;
 
     /** Far more than rounding can take from a difference of coordinates. */
     static final double SLACK_DEGREES = 1e-9;
@@ -58,6 +58,10 @@ final class LineGrid {
      * the graph, where each costs several cache misses.
      */
     private final long[] entries;
+
+    private double westmost = Double.MAX_VALUE;
+    private double eastmost = -Double.MAX_VALUE;
+    private int levels;
 
     LineGrid(RoadGraph graph) {
         Arrays.setAll(bounds, i -> i % 4 < 2 ? Double.MAX_VALUE : -Double.MAX_VALUE);
@@ -99,6 +103,16 @@ final class LineGrid {
                 && lon + east >= bounds[4 * level + 1]
                 && lat - north <= bounds[4 * level + 2]
                 && lon - east <= bounds[4 * level + 3];
+    }
+
+    /** Whether any level may have a line within so many degrees of this longitude. */
+    boolean reaches(double lon, double east) {
+        return lon + east >= westmost && lon - east <= eastmost;
+    }
+
+    /** The levels from this one on are empty. */
+    int levels() {
+        return levels;
     }
 
     /** Where the entries of a cell are, among others. */
@@ -173,7 +187,8 @@ final class LineGrid {
             double alongY = (short) (sketch >> 16) - (short) (sketch >> 48);
             double alongX = ((short) sketch - (short) (sketch >> 32)) * narrowing;
             double beyond = -(startX * alongX + startY * alongY) / (alongX * alongX + alongY * alongY + 1e-9);
-            double share = Math.min(1, Math.max(0, beyond));
+            // Clamped to 0..1, without the tests for NaN and -0 that min and max make.
+            double share = (Math.abs(beyond) - Math.abs(beyond - 1) + 1) / 2;
             double x = startX + share * alongX;
             double y = startY + share * alongY;
             return x * x + y * y;
@@ -193,6 +208,9 @@ final class LineGrid {
         while (level < LEVELS - 1 && Math.max(north - south, east - west) > cellDegrees(level + 1)) {
             level++;
         }
+        levels = Math.max(levels, level + 1);
+        westmost = Math.min(westmost, west);
+        eastmost = Math.max(eastmost, east);
         bounds[4 * level] = Math.min(bounds[4 * level], south);
         bounds[4 * level + 1] = Math.min(bounds[4 * level + 1], west);
         bounds[4 * level + 2] = Math.max(bounds[4 * level + 2], north);

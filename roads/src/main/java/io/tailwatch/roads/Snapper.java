@@ -149,7 +149,7 @@ public final class Snapper {
             }
             for (int turns = -1; turns <= 1; turns++) {
                 lon = fix.lon() + 360 * turns;
-                for (int level = 0; level < LineGrid.LEVELS; level++) {
+                for (int level = 0; level < grid.levels() && grid.reaches(lon, limitEast); level++) {
                     if (grid.isNear(level, lat, lon, limitNorth, limitEast)) {
                         visit(level, turns == 0 ? guessed : -1, turns == 0 && level == 0);
                     }
