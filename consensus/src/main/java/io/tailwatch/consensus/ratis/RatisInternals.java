@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.ratis;
 
+import org.apache.ratis.util.JvmPauseMonitor;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -41,6 +42,15 @@ final class RatisInternals {
             return Objects.requireNonNull(thread.getAndSet(null));
         } catch (ReflectiveOperationException e) {
             throw new IOException("cannot find the cache evictor of " + log, e);
+        }
+    }
+
+    /** Each replica would have a thread that asks for the collectors' figures twice a second. The failure detector notices pauses. */
+    static void stopPauseMonitor(RaftServer server) throws IOException {
+        try {
+            ((JvmPauseMonitor) field(server, "pauseMonitor")).stop();
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("cannot find the pause monitor of " + server, e);
         }
     }
 

@@ -98,6 +98,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
                 RatisInternals.pauseElections(server.getDivision(groupId), true);
             }
             server.start();
+            RatisInternals.stopPauseMonitor(server);
             division = server.getDivision(groupId);
             RatisInternals.useVoteFile(log(), new VoteFile(folder.vote(), log().loadMetadata(), machine::fail));
             long first = division.getRaftLog().getStartIndex();
