@@ -124,7 +124,7 @@ class MemoryAccountTest {
         var config =
                 new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, SHARDS, window, Schedule.WALL, "cost");
         var account = new MemoryAccount(network.ends.getFirst(), config, CITY_EDGES, SMALL_MACHINE);
-        long each = PredictingEngine.mostBytesPerPath(window) + Trails.MOST_BYTES_PER_PATH;
+        long each = (long) PredictingEngine.mostBytesPerPath(window) + Trails.MOST_BYTES_PER_PATH;
 
         assertThat(account.mostRegionPaths() * each
                         + Footprint.of(network.members, config, CITY_EDGES).fixedBytes())
