@@ -461,7 +461,7 @@ class PositionsApiTest {
     void aFloodForClosedTicksIsRefusedByItsTickAloneAndKeepsNoOpenTickOut() {
         String past =
                 "{'tick':1,'pad':'" + "x".repeat(2 * (int) Floods.MOST_DEBT_BYTES) + "','positions':[" + GOOD + "]}";
-        api.cluster.now += 10_000;
+        api.cluster.now = Schedule.WALL.closeMillis(10);
         api.cluster.disk = new CompletableFuture<>();
         CompletableFuture<Reply> first = CompletableFuture.supplyAsync(() -> post(past), Thread::startVirtualThread);
         TestGateway.await("it is under way", () -> api.cluster.senders.size() == 1);
