@@ -52,5 +52,24 @@ One run a row, as above. The flood's own JVM starts cold at that moment, which m
 The price is a real fleet that joins through a new program: it loses its own first seconds. A sender that fails over is looked at vehicle by vehicle for 20 s, and may wait once for a round.
 A debt now ends one request past its limit, not 1 MiB past it, so that such a fleet is not shut out for 4 s at a time.
 
-**What is left.** A flood from a program that is known already is not paced. A flood of positions for closed ticks is still decoded, and bounded
-only at the leaders. A sender that changes its headers for each request gets past, and meets those same limits.
+## A known program, and closed ticks
+
+Two floods still got past: one from a program that was known already, and one for closed or expired ticks, whose refusals are no sender's fault. That one was decoded, and answered with 4.7 MB a batch, ahead of matching.
+
+| Option | Verdict |
+| --- | --- |
+| Pace any sudden growth at the shard's leader | Reasoned. A fleet that returns after its vehicles have expired looks the same there. |
+| Put a program on trial again at four times its busiest second | Built first. In one run two whole batches got in unpaced, probably since repeats at the start had raised that peak. |
+| **At four times its mean over about ten seconds in which it was heard** | Built. Until something of its is saved, a sender on trial also has only 4 MiB under way. |
+| Hold closed ticks to a rate | Reasoned. A sender that must work through a backlog in order might never reach the present. |
+| **Answer them at matching's priority, 1 MiB at once, and refuse the rest by the tick alone** | Built: `Backlogs`. It begins after 4 MiB that saved positions have not paid off, so stragglers never meet it. |
+
+3M positions a second for 25 s, from the fleet's own address and headers. The flood and three servers shared three cores. One run a cell: results exact and on time, over 30 ticks.
+
+| Version | New vehicles | 20 ticks back | Expired |
+| --- | ---: | ---: | ---: |
+| By the busiest second. Another cluster ran on these cores, so this overstates the harm. | 22% | 46% | 30% |
+| With the bound of 4 MiB, and `Backlogs` | 96%; 92% in a second run, with 0.3% of the fleet's positions lost | 100% | 100% |
+| By the mean | 100%, the latest 160 ms after its close | | |
+
+**What is left.** A known program that changes its ids without sending more is not paced. A sender that changes its headers for each request gets past, and meets only the leaders' limits.

@@ -40,6 +40,17 @@ Nanjing, three servers in each cluster, 700 MB heaps, and all six with the load 
 In the simulation, seeds 0 to 1999 made 2,599 switches under 8,483 faults, in 10 minutes on five cores. 31 limits were dropped, and in 70 runs a successor lacked recent ticks. One seed failed, for a
 cause given below. Both clusters there have one map, window and close delay, and no switch is forced. A run whose successor lacks recent ticks is not checked for the reasons given to positions.
 
+## Behind nginx
+
+`pinned.py --balancer` runs the manual's configuration with TLS. One run a row: two servers in each cluster, 2,000 vehicles, one attempt a batch, and 20 subscribers that reconnect after 3 s.
+
+| Configuration | Positions lost | Results lost by each subscriber |
+| --- | --- | --- |
+| As it was: the standby counts as failed for up to 3 s after its last 503, so for a while no server is left | 0.76 ticks' worth | 2 |
+| With no server left, a write goes to the group that counts no failures | None | 2 |
+
+The price is that while a whole cluster answers 503, a body goes to up to eight servers. Streams had three tries, and six of 20 needed all three with only two servers to get past. They have eight.
+
 ## What went wrong
 
 - **A wrong `exact`, found by reading.** `TakeOver` fixes T − 1 before the last copies are in. If they are given up, a shard with the newer view seals them while a region still has the old `knownFrom`. A region now waits until its own view has settled the copy.
