@@ -31,11 +31,7 @@ final class CoarseReadings {
 
     /** Reads many at a time, so that their cache misses overlap. */
     void read(int count) {
-        long words = 0;
-        for (int i = 0; i < count; i++) {
-            words += landmarks.touch(points[i]);
-        }
-        prefetch.keep(words);
+        prefetch.readings(landmarks, points, 0, count);
         landmarks.read(points, count, shift, values);
     }
 

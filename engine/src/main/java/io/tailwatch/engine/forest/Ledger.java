@@ -61,15 +61,18 @@ final class Ledger {
             count += oldest[entry] == NO_PAGE ? 0 : 1;
         }
         int[] old = pages;
-        pages = suits(old.length / PAGE, count) ? old : new int[roomFor(count) * PAGE];
+        boolean resized = !suits(old.length / PAGE, count);
+        if (resized) {
+            pages = new int[roomFor(count) * PAGE];
+        }
         spare.clear();
-        for (int entry = 0; pages == old && entry < size; entry++) {
+        for (int entry = 0; !resized && entry < size; entry++) {
             if (oldest[entry] >= 0) {
                 spare.set(oldest[entry] / PAGE);
             }
         }
         for (int entry = 0, page = -1; entry < size; entry++) {
-            if (oldest[entry] < NO_PAGE || (oldest[entry] >= 0 && pages != old)) {
+            if (oldest[entry] < NO_PAGE || (oldest[entry] >= 0 && resized)) {
                 page = spare.nextClearBit(page + 1);
                 movePage(entry, oldest[entry] >= 0 ? old : search.pages, page);
             }

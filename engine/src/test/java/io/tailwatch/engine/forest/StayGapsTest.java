@@ -36,8 +36,9 @@ class StayGapsTest {
                         ? twins.get(twin)
                                 .siftRows(rider, lows, 0, 1 + round / 6 % 2, rows.pairSize, bar, floors, 2 * FAN_OUT)
                         : twins.get(twin).siftBoxes(rider, lows, highs, 0, bar, floors, 2 * FAN_OUT);
-                floors[FAN_OUT + 2] = Long.hashCode(twins.get(twin).gaps(highs, 4, 9, highs, 10, round % 2, floors));
-                floors[FAN_OUT + 3] = twins.get(twin).firstBeyond(highs, 4, 16, 17, floors[5]);
+                floors[FAN_OUT + 2] =
+                        Long.hashCode(twins.get(twin).gaps(highs, 6, 8 + round % 7, highs, 10, round % 2, floors));
+                floors[FAN_OUT + 3] = twins.get(twin).firstBeyond(highs, 7, 7 + round % 13, 6, floors[7]);
                 int children = round % 5 == 0 ? 1 + round % FAN_OUT : FAN_OUT;
                 int at = Rows.FIRST_PAIR * FAN_OUT;
                 long box = twins.get(twin)
