@@ -27,7 +27,7 @@ final class Outbox {
      */
     private static final Duration LINGER = Duration.ofMillis(20);
 
-    /** With time to spare it waits once so many are under way, since a request costs a server as much as 2,000 positions. */
+    /** With time to spare it waits once so many are under way, since a request costs a server as much as hundreds of positions. */
     private static final int BUSY_REQUESTS = 8;
 
     /** A tenth of the heap, and at least 400 MB, which is seven seconds of a city. */
