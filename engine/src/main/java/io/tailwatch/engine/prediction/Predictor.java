@@ -1,5 +1,6 @@
 package io.tailwatch.engine.prediction;
 
+import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.store.Rider;
@@ -27,6 +28,9 @@ public final class Predictor {
     private static final double STEP = 0.25;
 
     private static final long STEP_DM = 50;
+    /** After comparing so many sketches, it takes three steps at once. */
+    private static final int DEAR_COLLECTION = 4000;
+
     /** A cold watch guesses no more than this many steps. */
     private static final int MAX_COLD_STEPS = 60;
 
@@ -47,10 +51,11 @@ public final class Predictor {
         Horizon horizon = indexes.horizon;
         stepDm = STEP_DM * horizon.window();
         farthest = farthestDm * horizon.window();
-        reader = new TermReader(indexes);
+        Distances distances = indexes.roads.newDistances();
+        reader = new TermReader(indexes, distances);
         Sketcher sketcher = new Sketcher(indexes);
-        forecaster = new Forecaster(indexes, sketcher);
-        waker = new Waker(indexes.sketches, sketcher, reader);
+        forecaster = new Forecaster(indexes, sketcher, new ThrongTerms(indexes, distances));
+        waker = new Waker(indexes, sketcher, reader);
     }
 
     /** Between ticks, moves {@link Forecast#ordinary} forecasts to the newest index. */
@@ -83,7 +88,7 @@ public final class Predictor {
         }
         waker.wake(forecasts, bars, count);
         for (int i = 0; i < count; i++) {
-            settled[i] = forecasts[i].pairs.bar() <= bars[i] && !forecasts[i].crowded;
+            settled[i] = forecasts[i].pairs.bar() <= Math.min(bars[i], forecasts[i].guard) && !forecasts[i].crowded;
             if (settled[i]) {
                 conclude(forecasts[i], Forecast.HIGHEST);
             }
@@ -111,6 +116,7 @@ public final class Predictor {
      */
     private @Nullable Matches searchAlone(Forecast forecast, long limit) {
         Rider rider = forecast.question.rider;
+        forecast.lookForThrong();
         long guess = Math.min(limit, firstGuess(forecast));
         boolean newProbe = forecast.expected == Forecast.UNKNOWN && rider.slot() == Engine.ABSENT;
         boolean steady = forecast.ordinary();
@@ -126,6 +132,9 @@ public final class Predictor {
             if (Math.min(guess, pairs.bar()) > forecast.guard) {
                 forecaster.widen(forecast, guess);
             }
+            if (forecast.crowded) {
+                break;
+            }
             bars[0] = Math.min(Math.min(limit, pairs.bar()), forecast.guard);
             waker.wake(alone, bars, 1);
             long bar = Math.min(limit, pairs.bar());
@@ -133,7 +142,11 @@ public final class Predictor {
                 conclude(forecast, limit);
                 return forecast.best(limit);
             }
-            guess = Math.min(bar, step(forecast.guard));
+            if (forecast.guard == Forecast.UNKNOWN) {
+                guess = Math.min(bar, guess);
+                continue;
+            }
+            guess = Math.min(bar, step(forecast.examined > DEAR_COLLECTION ? step(step(forecast.guard)) : forecast.guard));
             boolean jumped = steady && pairs.bar() <= limit && bar > guess;
             if (!inspected && !forecast.isClose(jumped ? bar : guess)) {
                 inspected = true;
@@ -149,6 +162,7 @@ public final class Predictor {
         neighbourScore = Math.min(limit, forecast.pairs.bar());
         forecast.succeed(neighbourScore);
         forecaster.narrow(forecast);
+        forecaster.shed(forecast);
         forecast.crowded = forecast.hasTooMany();
     }
 

@@ -17,6 +17,7 @@ final class Costs {
     private static final float TERM = 30;
     private static final float DUE = 30;
     private static final float EXAMINED = 25;
+    private static final float TALLIED = 2.5f;
 
     /** Reading a probe and its rider's window, and writing the reply. */
     private static final float PROBE = 2500;
@@ -59,6 +60,7 @@ final class Costs {
         float upkeep = cursor == null
                 ? WATCH
                         + TERM * horizon.window() * forecast.newPairs()
+                        + TALLIED * forecast.tallied()
                         + DUE * forecast.due()
                         + EXAMINED * forecast.examined() / horizon.period()
                 : cursor.nanos();

@@ -38,6 +38,10 @@ public final class MemoryBudget {
         used.addAndGet(bytes);
     }
 
+    public long limit() {
+        return limit;
+    }
+
     public long used() {
         return used.get();
     }

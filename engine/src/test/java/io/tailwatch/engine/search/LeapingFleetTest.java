@@ -112,7 +112,7 @@ class LeapingFleetTest {
     @Test
     void aClosedWatchKeepsNothingThoughItIsSearchedAgain() {
         PathStore paths = new PathStore(12);
-        Indexes indexes = new Indexes(ROADS, Horizon.of(12), paths);
+        Indexes indexes = new Indexes(ROADS, Horizon.of(12), paths, new MemoryBudget(0));
         SplittableRandom random = new SplittableRandom(1);
         paths.moveTo(0, Workers.INLINE);
         for (int vehicle = 0; vehicle < 100; vehicle++) {

@@ -1,0 +1,128 @@
+package io.tailwatch.engine.prediction;
+
+import static io.tailwatch.engine.prediction.ThrongTick.LONGEST;
+import static io.tailwatch.engine.prediction.ThrongTick.OFFSET_BITS;
+import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
+
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.roads.distance.Distances;
+import io.tailwatch.roads.distance.Landmarks;
+
+/**
+ * Floors for the distances from a point to all members of a {@link Throng} in one tick, which are exact nearby. One thread at a time.
+ *
+ * <p>A way to a member comes through an end of its stretch, unless it stays on that stretch. So its distance is the least of three sums,
+ * and floors for the distances to the ends give a floor for it. Those are the readings' floors, and the distances themselves where the
+ * readings' are short. They depend only on the two points and on what counts as short, so taking a tick off undoes adding it.
+ */
+final class ThrongTerms {
+    /** The near table has nearly all distances whose floors are under this. */
+    private static final int NEAR_DM = 7000;
+
+    /** Between so few ends, all riders need the same far distances, and those are remembered. */
+    private static final int FEW_ENDS = 600;
+
+    /** With a stretch's length, this fits 16 bits. */
+    private static final int FARTHEST_DM = Character.MAX_VALUE - LONGEST;
+
+    private static final int TOGETHER = 1024;
+
+    private final PathStore paths;
+    private final Landmarks landmarks;
+    private final Distances distances;
+    private final long[] source = new long[1];
+    private final int[] own = new int[LANDMARKS];
+
+    // By end: the floor. Then the ends that are measured: their numbers, points and distances.
+    private int[] floors = {};
+    private int[] near = {};
+    private long[] nearPoints = {};
+    private long[] nearWays = {};
+
+    /** By stretch: the way to its last point plus its length, above the way to its first. */
+    private int[] ways = {};
+
+    // For some members. The compiler makes vector code of a loop only if all its arrays have the same index.
+    private final int[] places = new int[TOGETHER];
+    private final int[] terms = new int[TOGETHER];
+    private final int[] someSums = new int[TOGETHER];
+
+    ThrongTerms(Indexes indexes, Distances distances) {
+        this.distances = distances;
+        paths = indexes.paths;
+        landmarks = indexes.roads.landmarks();
+    }
+
+    /** The floor under which it is worth measuring the distance to an end. */
+    static int measuredDm(ThrongTick tick) {
+        return tick.ends.size() > FEW_ENDS ? NEAR_DM : 3 * NEAR_DM;
+    }
+
+    /** Adds some members' terms, times a sign, to their sums. */
+    void add(long point, ThrongTick tick, int measuredDm, int from, int to, int sign, int[] sums) {
+        findWays(point, tick, measuredDm);
+        for (int first = from; first < to; first += TOGETHER) {
+            int count = Math.min(TOGETHER, to - first);
+            tick.places.getElements(first, places, 0, count);
+            System.arraycopy(sums, first, someSums, 0, count);
+            lookUp(count);
+            addTerms(count, tick.stretchOf(point), ThrongTick.offsetOf(point), sign);
+            System.arraycopy(someSums, 0, sums, first, count);
+        }
+    }
+
+    private void lookUp(int count) {
+        int[] byStretch = ways;
+        for (int i = 0; i < count; i++) {
+            terms[i] = byStretch[places[i] >>> OFFSET_BITS];
+        }
+    }
+
+    private void addTerms(int count, int ownStretch, int ownOffset, int sign) {
+        for (int i = 0; i < count; i++) {
+            int offset = places[i] & LONGEST;
+            terms[i] = Math.min((terms[i] & Character.MAX_VALUE) + offset, (terms[i] >>> Character.SIZE) - offset);
+        }
+        for (int i = 0; ownStretch != Throng.NONE && i < count; i++) {
+            int elsewhere = Math.min(1, (places[i] >>> OFFSET_BITS) ^ ownStretch) << Character.SIZE;
+            terms[i] = Math.min(terms[i], Math.abs((places[i] & LONGEST) - ownOffset) | elsewhere);
+        }
+        for (int i = 0; i < count; i++) {
+            someSums[i] += sign * terms[i];
+        }
+    }
+
+    private void findWays(long point, ThrongTick tick, int measuredDm) {
+        int count = tick.ends.size();
+        long[] ends = tick.ends.elements();
+        if (count > floors.length) {
+            floors = new int[2 * count];
+            near = new int[2 * count];
+            nearPoints = new long[2 * count];
+            nearWays = new long[2 * count];
+            ways = new int[count];
+        }
+        source[0] = point;
+        landmarks.read(source, 1, 0, own);
+        int[] readings = tick.readings.elements();
+        int measured = 0;
+        for (int end = 0; end < count; end++) {
+            int floor = 0;
+            for (int landmark = 0; landmark < LANDMARKS; landmark++) {
+                floor = Math.max(floor, Math.abs(readings[end * LANDMARKS + landmark] - own[landmark]));
+            }
+            floors[end] = Math.min(floor, FARTHEST_DM);
+            near[measured] = end;
+            nearPoints[measured] = ends[end];
+            measured += (floor - measuredDm) >>> 31;
+        }
+        distances.between(point, nearPoints, measured, nearWays);
+        paths.lookups.add(measured);
+        for (int i = 0; i < measured; i++) {
+            floors[near[i]] = (int) Math.min(nearWays[i], FARTHEST_DM);
+        }
+        for (int end = 0; end < count; end += 2) {
+            ways[end / 2] = (floors[end + 1] + (int) (ends[end + 1] - ends[end])) << Character.SIZE | floors[end];
+        }
+    }
+}

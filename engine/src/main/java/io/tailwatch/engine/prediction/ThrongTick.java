@@ -1,0 +1,64 @@
+package io.tailwatch.engine.prediction;
+
+import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
+
+import io.tailwatch.roads.Point;
+import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** Where the members of a {@link Throng} were in one tick. They share a few <em>stretches</em>: edges, or 1.6 km of longer ones. */
+final class ThrongTick {
+    static final int OFFSET_BITS = 14;
+    static final int LONGEST = (1 << OFFSET_BITS) - 1;
+
+    /** With the room that lists keep for growing. */
+    private static final int BYTES_PER_STRETCH = 160;
+
+    /** By member: its stretch's number, above its offset there. */
+    final IntArrayList places = new IntArrayList();
+
+    /** Each stretch's first and last point. */
+    final LongArrayList ends = new LongArrayList();
+
+    /** Of those points. */
+    final IntArrayList readings = new IntArrayList();
+
+    private final RoadIndex roads;
+    private final Long2IntOpenHashMap stretches = new Long2IntOpenHashMap();
+
+    ThrongTick(RoadIndex roads) {
+        this.roads = roads;
+        stretches.defaultReturnValue(Throng.NONE);
+    }
+
+    /** Takes the next member's point. */
+    void add(long point) {
+        int stretch = stretchOf(point);
+        if (stretch == Throng.NONE) {
+            stretch = stretches.size();
+            long edgeEnd = Point.of(Point.edge(point), roads.graph().lengthDm(Point.edge(point)));
+            long[] own = {point & ~LONGEST, Math.min(point | LONGEST, edgeEnd)};
+            int[] read = new int[own.length * LANDMARKS];
+            roads.landmarks().read(own, own.length, 0, read);
+            stretches.put(own[0], stretch);
+            ends.addElements(ends.size(), own);
+            readings.addElements(readings.size(), read);
+        }
+        places.add(stretch << OFFSET_BITS | offsetOf(point));
+    }
+
+    /** Or {@link Throng#NONE}. */
+    int stretchOf(long point) {
+        return stretches.get(point & ~LONGEST);
+    }
+
+    static int offsetOf(long point) {
+        return (int) point & LONGEST;
+    }
+
+    long bytes() {
+        return (long) Integer.BYTES * places.elements().length + (long) BYTES_PER_STRETCH * stretches.size();
+    }
+}
