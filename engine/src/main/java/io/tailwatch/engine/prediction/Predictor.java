@@ -1,9 +1,9 @@
 package io.tailwatch.engine.prediction;
 
-import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.store.Rider;
+import io.tailwatch.roads.distance.Distances;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -146,7 +146,8 @@ public final class Predictor {
                 guess = Math.min(bar, guess);
                 continue;
             }
-            guess = Math.min(bar, step(forecast.examined > DEAR_COLLECTION ? step(step(forecast.guard)) : forecast.guard));
+            guess = Math.min(
+                    bar, step(forecast.examined > DEAR_COLLECTION ? step(step(forecast.guard)) : forecast.guard));
             boolean jumped = steady && pairs.bar() <= limit && bar > guess;
             if (!inspected && !forecast.isClose(jumped ? bar : guess)) {
                 inspected = true;

@@ -47,7 +47,10 @@ final class Tally {
     /** Moves on to the loaded tick. False if it cannot, and is then of no more use. */
     boolean catchUp(ThrongTerms terms) {
         long passed = paths.tick() - tick;
-        if (generation != throng.generation() || sums.length == 0 || passed < 0 || passed > Math.min(points.length, Throng.LEFT_TICKS)) {
+        if (generation != throng.generation()
+                || sums.length == 0
+                || passed < 0
+                || passed > Math.min(points.length, Throng.LEFT_TICKS)) {
             return false;
         }
         add(terms, 0, (int) passed, 0, -1);

@@ -1,8 +1,8 @@
 package io.tailwatch.engine.prediction;
 
-import io.tailwatch.engine.store.Rider;
 import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Rider;
 import io.tailwatch.engine.store.SlotKeys;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -81,7 +81,8 @@ final class Throng {
                 ThrongTick newest = new ThrongTick(roads);
                 slots.forEach(slot -> newest.add(slot == NONE ? 0 : paths.latest(slot)));
                 ticks.addFirst(newest);
-                ticks.subList(Math.min(ticks.size(), window + LEFT_TICKS), ticks.size()).clear();
+                ticks.subList(Math.min(ticks.size(), window + LEFT_TICKS), ticks.size())
+                        .clear();
             }
         }
         charge();
@@ -176,7 +177,8 @@ final class Throng {
     }
 
     private void charge() {
-        long held = ticks.stream().mapToLong(ThrongTick::bytes).sum() + (long) Integer.BYTES * (members.length + slots.elements().length);
+        long held = ticks.stream().mapToLong(ThrongTick::bytes).sum()
+                + (long) Integer.BYTES * (members.length + slots.elements().length);
         budget.take(held - bytes);
         bytes = held;
     }

@@ -11,7 +11,7 @@ import io.tailwatch.engine.store.PathStore;
 final class Costs {
     // Nanoseconds, from profiles of the city. Only their ratios steer the partitioning.
     private static final float PATH = 65;
-    private static final float PATH_IN_FOREST = 150;
+    private static final float PATH_IN_FOREST = 110;
     private static final float WATCH = 1000;
     private static final float PAIR = 120;
     private static final float TERM = 30;
@@ -64,7 +64,7 @@ final class Costs {
                         + DUE * forecast.due()
                         + EXAMINED * forecast.examined() / horizon.period()
                 : cursor.nanos();
-        float each = PAIR;
+        float each = cursor == null ? PAIR : 0;
         if (tracker.rider.slot() != Engine.ABSENT) {
             costs[tracker.rider.slot()] += upkeep;
         } else if (count == 0) {

@@ -48,7 +48,15 @@ class TallyTest {
         road.addEdge(0, road.addNode(0, 0, 0), middle, lengthDm);
         road.addEdge(1, road.addNode(2, 0, 0.02), middle, lengthDm);
         SplittableRandom random = new SplittableRandom(window);
-        check(road.build(), window, true, () -> Point.of(random.nextInt(2), random.nextBoolean() ? lengthDm - random.nextInt(4000) : ThrongTick.LONGEST + random.nextInt(-1, 3)));
+        check(
+                road.build(),
+                window,
+                true,
+                () -> Point.of(
+                        random.nextInt(2),
+                        random.nextBoolean()
+                                ? lengthDm - random.nextInt(4000)
+                                : ThrongTick.LONGEST + random.nextInt(-1, 3)));
     }
 
     private static void check(RoadGraph graph, int window, boolean exact, LongSupplier points) {
@@ -71,9 +79,11 @@ class TallyTest {
                 paths.remove(leaver);
             }
             int[] stayers = held(paths);
-            paths.append(stayers, LongStream.generate(points).limit(stayers.length).toArray(), stayers.length);
+            paths.append(
+                    stayers, LongStream.generate(points).limit(stayers.length).toArray(), stayers.length);
             while (paths.pathCount() < PATHS) {
-                paths.add(new VehiclePath(vehicles++, LongStream.generate(points).limit(window).toArray(), 0));
+                paths.add(new VehiclePath(
+                        vehicles++, LongStream.generate(points).limit(window).toArray(), 0));
             }
             indexes.update(paths.endLoad(), Workers.INLINE);
             if (tick > lastTick || random.nextInt(3) == 0 || tick % 20 > 16) {
@@ -86,12 +96,21 @@ class TallyTest {
                 tally = new Tally(indexes, rider);
             }
             int[] slots = held(paths);
-            assertThat(tally.cover(throngTerms, Arrays.stream(slots).asLongStream().toArray(), slots.length)).isZero();
+            assertThat(tally.cover(
+                            throngTerms, Arrays.stream(slots).asLongStream().toArray(), slots.length))
+                    .isZero();
             long[] keys = new long[tally.size()];
             keys = Arrays.copyOf(keys, tally.list(Long.MAX_VALUE, keys));
-            assertThat(Arrays.stream(keys).mapToInt(SlotKeys::slot).sorted().toArray()).isEqualTo(slots);
+            assertThat(Arrays.stream(keys).mapToInt(SlotKeys::slot).sorted().toArray())
+                    .isEqualTo(slots);
             for (long key : keys) {
-                distances.between(paths.path(0).points(), 0, paths.path(SlotKeys.slot(key)).points(), 0, window, terms);
+                distances.between(
+                        paths.path(0).points(),
+                        0,
+                        paths.path(SlotKeys.slot(key)).points(),
+                        0,
+                        window,
+                        terms);
                 long score = Arrays.stream(terms).sum();
                 assertThat(SlotKeys.floor(key)).isBetween(exact ? score : 0, score);
             }

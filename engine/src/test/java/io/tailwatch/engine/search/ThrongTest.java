@@ -46,7 +46,9 @@ class ThrongTest {
         Engine engine = regions.engine(0);
         Oracle oracle = new Oracle(TOWN.graph(), WINDOW);
         long[] riders = traffic.riders();
-        List<Watch> watches = Arrays.stream(riders).mapToObj(rider -> engine.watch(10, new long[] {rider})).toList();
+        List<Watch> watches = Arrays.stream(riders)
+                .mapToObj(rider -> engine.watch(10, new long[] {rider}))
+                .toList();
         int settledTick = 32;
         int ticks = 10;
         long lookups = 0;
@@ -55,9 +57,14 @@ class ThrongTest {
             PositionBatch batch = traffic.next(tick);
             oracle.add(batch);
             regions.advance(batch, _ -> false);
-            int[] live = IntStream.range(0, riders.length).filter(i -> regions.owner(riders[i]) == 0).toArray();
-            List<long[]> found = Arrays.stream(live).parallel()
-                    .mapToObj(i -> watches.get(i).search(engine.slotOf(riders[i]), Watch.NO_LIMIT).vehicles())
+            int[] live = IntStream.range(0, riders.length)
+                    .filter(i -> regions.owner(riders[i]) == 0)
+                    .toArray();
+            List<long[]> found = Arrays.stream(live)
+                    .parallel()
+                    .mapToObj(i -> watches.get(i)
+                            .search(engine.slotOf(riders[i]), Watch.NO_LIMIT)
+                            .vehicles())
                     .toList();
             for (int i = 0; i < live.length; i++) {
                 Query query = new Query(i, riders[live[i]], 10, "", List.of(), 0, Query.FOREVER);
