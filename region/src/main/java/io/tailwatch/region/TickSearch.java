@@ -3,6 +3,7 @@ package io.tailwatch.region;
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
+import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -83,6 +84,7 @@ public final class TickSearch {
 
     private final int size;
     private final Findings findings;
+    private final Prefetch prefetch = new Prefetch();
     private final Queue<PendingMerge> unsent = new ConcurrentLinkedQueue<>();
     /** The indexes of the queries whose riders' trails have yet to be asked for. */
     private final Queue<Integer> trailless = new ConcurrentLinkedQueue<>();
@@ -317,6 +319,11 @@ public final class TickSearch {
     private void searchAll(IntList indexes) {
         Batch batch = batchFor(indexes);
         List<Watch> watches = new ArrayList<>(indexes.size());
+        long words = 0;
+        for (int i = 0; i < indexes.size(); i++) {
+            words += queries[indexes.getInt(i)].touch();
+        }
+        prefetch.keep(words);
         for (int i = 0; i < indexes.size(); i++) {
             Watch watch = queries[indexes.getInt(i)].watch();
             if (watch != null) {
