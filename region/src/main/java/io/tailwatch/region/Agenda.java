@@ -27,6 +27,8 @@ public final class Agenda {
     private static final int COLD_SEARCH = 3;
 
     private static final int[] RUN_BY_RANK = {64, 16, 1};
+    private static final long COSTLY_STEP_NANOS = 1 << 19;
+    private static final int LONGEST_COSTLY_RUN = 8;
 
     /** More than any rank within a tier. */
     private static final int RANKS_PER_TIER = 256;
@@ -62,7 +64,12 @@ public final class Agenda {
 
     /** How many searches of that rank make a step: enough to share caches, and a few milliseconds' work. */
     static int runLength(int rank) {
-        return RUN_BY_RANK[Math.min(rank % RANKS_PER_TIER, RUN_BY_RANK.length - 1)];
+        int inTier = rank % RANKS_PER_TIER;
+        if (inTier < RUN_BY_RANK.length) {
+            return RUN_BY_RANK[inTier];
+        }
+        int bitsOfNanos = (inTier - FIRST_COSTLY_RANK) / 2;
+        return Math.clamp(COSTLY_STEP_NANOS >> bitsOfNanos, 1, LONGEST_COSTLY_RUN);
     }
 
     void addMerge(Runnable job) {
@@ -107,7 +114,7 @@ public final class Agenda {
     }
 
     /**
-     * Takes steps until told to stop, or until ordinary ones begin or end. After a search it also ends once there
+     * Takes steps until told to stop, or until ordinary ones that go first begin or end. After a search it also ends once there
      * has been enough, since that search's probes are waiting to be sent.
      */
     public void work(BooleanSupplier stop, BooleanSupplier enough) {
@@ -120,7 +127,7 @@ public final class Agenda {
             boolean ends = stop.getAsBoolean() || (searched && enough.getAsBoolean());
             step = ends
                     ? null
-                    : take(next -> turn == MERGING
+                    : take(next -> longestFirst || turn == MERGING
                             || next.turn == turn
                             || (turn >= 2 * FIRST_COSTLY_RANK && next.turn != ORDINARY_SEARCH));
         }
