@@ -127,7 +127,8 @@ public final class Agenda {
             boolean ends = stop.getAsBoolean() || (searched && enough.getAsBoolean());
             step = ends
                     ? null
-                    : take(next -> longestFirst || turn == MERGING
+                    : take(next -> longestFirst
+                            || turn == MERGING
                             || next.turn == turn
                             || (turn >= 2 * FIRST_COSTLY_RANK && next.turn != ORDINARY_SEARCH));
         }

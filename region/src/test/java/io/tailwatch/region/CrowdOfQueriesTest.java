@@ -3,6 +3,7 @@ package io.tailwatch.region;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QuerySet;
+import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -28,6 +29,15 @@ class CrowdOfQueriesTest {
     private static final int CROWD = 3 * LocalQueries.MOST_USUAL_STARTS;
     private static final long FIRST = 35;
     private static final long LAST = FIRST + LocalQuery.CROWD_TICKS + 1;
+
+    @Test
+    void aCrowdThatThereWasNoTimeForStaysBehind() {
+        LocalQuery unsearched = new LocalQuery(Query.of(1, 2, 3), 0, FIRST, WINDOW.size());
+        unsearched.joinCrowd();
+        Watches watches = new Watches(new PredictingEngine(RoadIndexes.build(GRAPH), WINDOW));
+
+        assertThat(unsearched.rankAt(watches, LAST)).isGreaterThan(Agenda.costlyRank(Long.MAX_VALUE, Long.MAX_VALUE));
+    }
 
     @Test
     void aCrowdWaitsForEvenTheCostliestOfThoseBeforeItAndIsExactFromItsFirstTickToItsLast() {
