@@ -1,6 +1,7 @@
 package io.tailwatch.engine.search;
 
 import io.tailwatch.engine.Engine;
+import io.tailwatch.engine.Watch;
 import io.tailwatch.engine.forest.Forest;
 import io.tailwatch.engine.forest.ForestCursor;
 import io.tailwatch.engine.prediction.Forecast;
@@ -24,6 +25,10 @@ final class Costs {
 
     /** A probe that takes longer has scored some paths. */
     private static final float MOST_DISMISSED = 20_000;
+
+    // Above an ordinary rider's first search too.
+    private static final float MOST_ORDINARY = 80_000;
+    private static final float MOST_ORDINARY_A_MATCH = 4000;
 
     private Costs() {}
 
@@ -52,18 +57,30 @@ final class Costs {
         return costs;
     }
 
+    /** See {@link Watch#extraNanos}. A rider in a dense crowd is predicted, and may yet cost more than any in the forest. */
+    static int extraNanos(Tracker tracker, Horizon horizon) {
+        ForestCursor cursor = tracker.cursor;
+        if (cursor != null) {
+            return cursor.nanos();
+        }
+        float nanos = upkeep(tracker.forecast, horizon) + PAIR * tracker.forecast.pairCount();
+        return nanos > MOST_ORDINARY + MOST_ORDINARY_A_MATCH * tracker.forecast.question.k ? (int) nanos : 0;
+    }
+
+    private static float upkeep(Forecast forecast, Horizon horizon) {
+        return WATCH
+                + TERM * horizon.window() * forecast.newPairs()
+                + TALLIED * forecast.tallied()
+                + DUE * forecast.due()
+                + EXAMINED * forecast.examined() / horizon.period();
+    }
+
     /** A rider in another region leaves its upkeep to the paths that it came here for. Returns it if there are none. */
     private static float charge(Tracker tracker, Horizon horizon, float[] costs) {
         Forecast forecast = tracker.forecast;
         ForestCursor cursor = tracker.cursor;
         int count = cursor == null ? forecast.pairCount() : cursor.keptCount();
-        float upkeep = cursor == null
-                ? WATCH
-                        + TERM * horizon.window() * forecast.newPairs()
-                        + TALLIED * forecast.tallied()
-                        + DUE * forecast.due()
-                        + EXAMINED * forecast.examined() / horizon.period()
-                : cursor.nanos();
+        float upkeep = cursor == null ? upkeep(forecast, horizon) : cursor.nanos();
         float each = cursor == null ? PAIR : 0;
         if (tracker.rider.slot() != Engine.ABSENT) {
             costs[tracker.rider.slot()] += upkeep;

@@ -40,6 +40,30 @@ class ThrongTest {
     }
 
     @Test
+    void aRiderAmongTensOfThousandsIsCostlyThoughItIsPredicted() {
+        WrongPlace place = new WrongPlace(100, 100, 500, 150, 0, 6, 40);
+        Traffic traffic = new Traffic(TOWN.graph(), Scenario.WRONG_PLACE, 60_000, 12, 6, Followers.DEFAULT, 0, place);
+        TwoRegions regions = new TwoRegions(TOWN, WINDOW);
+        Engine engine = regions.engine(0);
+        long[] riders = traffic.riders();
+        List<Watch> watches = Arrays.stream(riders)
+                .mapToObj(rider -> engine.watch(10, new long[] {rider}))
+                .toList();
+        long[] costly = new long[32];
+        for (int tick = 0; tick < costly.length; tick++) {
+            regions.advance(traffic.next(tick), _ -> false);
+            IntStream.range(0, riders.length)
+                    .filter(i -> regions.owner(riders[i]) == 0)
+                    .forEach(i -> watches.get(i).search(engine.slotOf(riders[i]), Watch.NO_LIMIT));
+            costly[tick] =
+                    watches.stream().filter(watch -> watch.extraNanos() > 0).count();
+        }
+
+        assertThat(costly[5]).isLessThan(3);
+        assertThat(costly[31]).isGreaterThan(3);
+    }
+
+    @Test
     void ridersShareItFromManyThreadsAndReadFewDistances() {
         Traffic traffic = traffic(6, 150, 0);
         TwoRegions regions = new TwoRegions(TOWN, WINDOW);
