@@ -1,5 +1,7 @@
 # A trail's terms from shared rows
 
+> **Partly overturned.** Paths are not charged for outlines in advance: see [a-day-on-four](a-day-on-four.md#the-account).
+
 ## The problem
 
 With every query a trail query, the everyday city should take at most 1.5 times the plain one's process CPU. [The first search](trail.md) took three times its matching, while the plain one was getting cheaper. Four fifths was reading terms, at about 500 ns each:
