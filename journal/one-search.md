@@ -1,5 +1,7 @@
 # One search a tick in place of shortlists
 
+> **Partly overturned.** Kept scores and dozers became [ledgers](ledgers.md).
+
 This overturns [shortlists](shortlists.md), whose last release is `e565b5a`. The aim was to take costly riders and the forest's upkeep from 2.7 core-seconds a tick to 0.9.
 **We halved them, which misses the aim, and more of the work follows the close.**
 

@@ -34,4 +34,4 @@ The index takes about 6 s longer to build.
 - Keeping each new reading that helped at all still made Nanjing's far floors worse. The new set is taken only if it raises floors within towns by 2.5%, so Nanjing keeps its old one.
 - Replacing more readings gained nothing in town, and took the error between towns to 35 km.
 
-Floors between towns are weaker, so a rider split between two of them is dearer. Riders on the motorways were 4% of the searching. No real country's map has been tried.
+Floors between towns are weaker, which [gates](ledgers.md) later made up for. Riders on the motorways were 4% of the searching. No real country's map has been tried.
