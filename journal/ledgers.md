@@ -1,6 +1,6 @@
 # Ledgers and gates
 
-The aim was to halve the forest on five regions. **We took off a quarter in one city, and a third or more in a country.** That includes the shorter labels of road index 7, which gave up to half of it.
+The aim was to halve the forest on five regions. **We took off a quarter in one city, and a third or more in a country.** That includes the shorter labels of road index 7, which gave about half of it.
 
 We recorded every call to the five engines of a `PartitionBenchmark`, and played those to two builds at once on five cores of a very busy AMD EPYC. Times are CPU ms a tick under `engine.forest`, over 27 ticks.
 They compare only within a row, so small changes were judged by counts. Every answer equalled the recording's.
@@ -29,7 +29,7 @@ The old forest, in ms a tick. Upkeep was another 320 in the city and 370 in the 
 - The city's searches returned 108,000 matches a tick. For those they kept 863,000 scores, at two distances each, and measured 242,000 windows.
   A floor from each tick's readings would have ruled out two thirds of the first and half of the second. So the slack lets through more than the landmarks do.
 - The last row is a few riders. One that leapt among three places on the motorways let 55,000 loose rows through in one region: a whole town on its way.
-- Giving every search the true k-th score as its limit saved only a fifth to a third of the kept scores, centres and windows, and 7% of the nodes.
+- Giving every search the true k-th score as its limit saved only a sixth of the centres, a third of the kept scores and windows, and 5% of the nodes.
 
 ## What each change gave
 

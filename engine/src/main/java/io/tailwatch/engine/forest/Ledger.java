@@ -1,5 +1,6 @@
 package io.tailwatch.engine.forest;
 
+import io.tailwatch.engine.store.PathStore;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -18,9 +19,14 @@ final class Ledger {
 
     static final int NO_PAGE = -1;
 
+    // Marks above a slot: whether its new terms are floors, whether all of them are,
+    // and the searches since the trees last failed to rule it out.
+    static final int DOZING = 1 << PathStore.SLOT_BITS;
+    static final int UNMEASURED = DOZING << 1;
+    static final int IDLE = DOZING << 2;
+
     int size;
 
-    /** Each under marks of the {@link Scores}. */
     int[] slots = IntArrays.EMPTY_ARRAY;
 
     /** Without the oldest term. */
@@ -30,6 +36,10 @@ final class Ledger {
     int[] oldest = IntArrays.EMPTY_ARRAY;
 
     int[] pages = IntArrays.EMPTY_ARRAY;
+
+    static boolean dozes(int markedSlot) {
+        return (markedSlot & DOZING) != 0;
+    }
 
     /** It is its own inverse. */
     static int inOwnPages(int place) {

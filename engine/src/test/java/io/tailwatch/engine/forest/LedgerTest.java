@@ -97,8 +97,8 @@ class LedgerTest {
             distances.between(
                     rider, 1, paths.path(SlotKeys.slot(ledger.slots[i])).points(), 1, terms.length, terms);
             long sum = Arrays.stream(terms).sum();
-            assertThat(ledger.sums[i]).isBetween(Scores.dozes(ledger.slots[i]) ? 0 : sum, sum);
-            dozers += Scores.dozes(ledger.slots[i]) ? 1 : 0;
+            assertThat(ledger.sums[i]).isBetween(Ledger.dozes(ledger.slots[i]) ? 0 : sum, sum);
+            dozers += Ledger.dozes(ledger.slots[i]) ? 1 : 0;
         }
         return dozers;
     }
