@@ -4,6 +4,7 @@ import static io.tailwatch.engine.prediction.ThrongTick.LONGEST;
 import static io.tailwatch.engine.prediction.ThrongTick.OFFSET_BITS;
 import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 
+import java.util.Arrays;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.Landmarks;
@@ -92,6 +93,13 @@ final class ThrongTerms {
         }
     }
 
+    private void raiseFloors(int[] readings, int reading, int count) {
+        int[] raised = floors;
+        for (int end = 0; end < count; end++) {
+            raised[end] = Math.max(raised[end], Math.min(Math.abs(readings[end] - reading), FARTHEST_DM));
+        }
+    }
+
     private void findWays(long point, ThrongTick tick, int measuredDm) {
         int count = tick.ends.size();
         long[] ends = tick.ends.elements();
@@ -104,17 +112,17 @@ final class ThrongTerms {
         }
         source[0] = point;
         landmarks.read(source, 1, 0, own);
-        int[] readings = tick.readings.elements();
+        Arrays.fill(floors, 0, count, 0);
+        for (int landmark = 0; landmark < LANDMARKS; landmark++) {
+            raiseFloors(tick.readings.get(landmark).elements(), own[landmark], count);
+        }
         int measured = 0;
         for (int end = 0; end < count; end++) {
-            int floor = 0;
-            for (int landmark = 0; landmark < LANDMARKS; landmark++) {
-                floor = Math.max(floor, Math.abs(readings[end * LANDMARKS + landmark] - own[landmark]));
-            }
-            floors[end] = Math.min(floor, FARTHEST_DM);
             near[measured] = end;
-            nearPoints[measured] = ends[end];
-            measured += (floor - measuredDm) >>> 31;
+            measured += (floors[end] - measuredDm) >>> 31;
+        }
+        for (int i = 0; i < measured; i++) {
+            nearPoints[i] = ends[near[i]];
         }
         distances.between(point, nearPoints, measured, nearWays);
         paths.lookups.add(measured);

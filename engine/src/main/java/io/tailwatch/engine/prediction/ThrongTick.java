@@ -2,6 +2,8 @@ package io.tailwatch.engine.prediction;
 
 import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 
+import java.util.List;
+import java.util.stream.Stream;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,8 +24,8 @@ final class ThrongTick {
     /** Each stretch's first and last point. */
     final LongArrayList ends = new LongArrayList();
 
-    /** Of those points. */
-    final IntArrayList readings = new IntArrayList();
+    /** By landmark, those points' readings. */
+    final List<IntArrayList> readings = Stream.generate(IntArrayList::new).limit(LANDMARKS).toList();
 
     private final RoadIndex roads;
     private final Long2IntOpenHashMap stretches = new Long2IntOpenHashMap();
@@ -44,7 +46,9 @@ final class ThrongTick {
             roads.landmarks().read(own, own.length, 0, read);
             stretches.put(own[0], stretch);
             ends.addElements(ends.size(), own);
-            readings.addElements(readings.size(), read);
+            for (int i = 0; i < read.length; i++) {
+                readings.get(i % LANDMARKS).add(read[i]);
+            }
         }
         places.add(stretch << OFFSET_BITS | offsetOf(point));
     }
