@@ -73,12 +73,16 @@ final class Tally {
         });
     }
 
-    /** Covers the paths of some {@link SlotKeys}, as far as the throng has room. Keeps the keys of the rest, and returns their number. */
-    int cover(ThrongTerms terms, long[] keys, int count) {
-        throng.enlist(keys, count);
+    /** Covers the paths of some {@link SlotKeys}, as far as the throng has room. */
+    void cover(ThrongTerms terms, long[] keys) {
+        throng.enlist(keys);
         int known = sums.length;
         sums = Arrays.copyOf(sums, throng.read(throng::size));
         add(terms, 0, sums.length > known ? points.length : 0, known, 1);
+    }
+
+    /** Keeps the {@link SlotKeys} of the paths that it does not cover, and returns their number. */
+    int dropCovered(long[] keys, int count) {
         return throng.read(() -> {
             int kept = 0;
             for (int i = 0; i < count; i++) {
@@ -89,7 +93,7 @@ final class Tally {
         });
     }
 
-    /** Keeps the slots that it does not cover, and returns their number. */
+    /** The same for slots. */
     int dropCovered(int[] slots, int count) {
         return throng.read(() -> {
             int kept = 0;

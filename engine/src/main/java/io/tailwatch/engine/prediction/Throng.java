@@ -116,13 +116,13 @@ final class Throng {
     }
 
     /** Makes members of the paths of some {@link SlotKeys}, as far as there is room. */
-    void enlist(long[] keys, int count) {
-        if (!hasStrangers(keys, count)) {
+    void enlist(long[] keys) {
+        if (!hasStrangers(keys)) {
             return;
         }
         long stamp = lock.writeLock();
         try {
-            for (int i = 0; i < count && hasRoom(); i++) {
+            for (int i = 0; i < keys.length && hasRoom(); i++) {
                 if (isStranger(SlotKeys.slot(keys[i]))) {
                     add(SlotKeys.slot(keys[i]));
                 }
@@ -133,8 +133,8 @@ final class Throng {
         }
     }
 
-    private boolean hasStrangers(long[] keys, int count) {
-        return read(() -> Arrays.stream(keys, 0, count).anyMatch(key -> isStranger(SlotKeys.slot(key))) ? 1 : 0) > 0;
+    private boolean hasStrangers(long[] keys) {
+        return read(() -> Arrays.stream(keys).anyMatch(key -> isStranger(SlotKeys.slot(key))) ? 1 : 0) > 0;
     }
 
     /** Whether a rider is on a member's stretch, and was so half a window ago. */

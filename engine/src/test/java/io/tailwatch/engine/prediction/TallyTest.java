@@ -96,9 +96,7 @@ class TallyTest {
                 tally = new Tally(indexes, rider);
             }
             int[] slots = held(paths);
-            assertThat(tally.cover(
-                            throngTerms, Arrays.stream(slots).asLongStream().toArray(), slots.length))
-                    .isZero();
+            tally.cover(throngTerms, Arrays.stream(slots).asLongStream().toArray());
             long[] keys = new long[tally.size()];
             keys = Arrays.copyOf(keys, tally.list(Long.MAX_VALUE, keys));
             assertThat(Arrays.stream(keys).mapToInt(SlotKeys::slot).sorted().toArray())
