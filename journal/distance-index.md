@@ -1,5 +1,7 @@
 # The distance index
 
+> Labels have since got [another order and layout](packed-labels.md).
+
 ## The problem
 
 A tick needs millions of exact distances between points a few hundred metres apart, and some between points anywhere in

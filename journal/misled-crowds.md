@@ -1,5 +1,7 @@
 # Riders that leap with a crowd
 
+> The first option below was built later, for [throngs](throngs.md).
+
 > **Partly overturned.** Sketches that cover the whole window replaced the floors for pairs' ends: see [running-scores](running-scores.md).
 
 ## The problem

@@ -116,7 +116,6 @@ public final class Predictor {
      */
     private @Nullable Matches searchAlone(Forecast forecast, long limit) {
         Rider rider = forecast.question.rider;
-        forecast.lookForThrong();
         long guess = Math.min(limit, firstGuess(forecast));
         boolean newProbe = forecast.expected == Forecast.UNKNOWN && rider.slot() == Engine.ABSENT;
         boolean steady = forecast.ordinary();

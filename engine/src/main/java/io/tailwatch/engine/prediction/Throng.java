@@ -2,7 +2,6 @@ package io.tailwatch.engine.prediction;
 
 import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
-import io.tailwatch.engine.store.Rider;
 import io.tailwatch.engine.store.SlotKeys;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -135,20 +134,6 @@ final class Throng {
 
     private boolean hasStrangers(long[] keys) {
         return read(() -> Arrays.stream(keys).anyMatch(key -> isStranger(SlotKeys.slot(key))) ? 1 : 0) > 0;
-    }
-
-    /** Whether a rider is on a member's stretch, and was so half a window ago. */
-    boolean surrounds(Rider rider) {
-        return read(() -> isAmong(rider, 0) && isAmong(rider, window / 2) ? 1 : 0) > 0;
-    }
-
-    private boolean isAmong(Rider rider, int back) {
-        if (ticks.isEmpty()) {
-            return false;
-        }
-        long[] point = new long[1];
-        rider.copy(window - 1 - back, 1, point, 0);
-        return ticks.get(back).stretchOf(point[0]) != NONE;
     }
 
     private boolean isStranger(int slot) {

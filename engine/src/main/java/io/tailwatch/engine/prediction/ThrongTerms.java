@@ -4,10 +4,10 @@ import static io.tailwatch.engine.prediction.ThrongTick.LONGEST;
 import static io.tailwatch.engine.prediction.ThrongTick.OFFSET_BITS;
 import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 
-import java.util.Arrays;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.Landmarks;
+import java.util.Arrays;
 
 /**
  * Floors for the distances from a point to all members of a {@link Throng} in one tick, which are exact nearby. One thread at a time.

@@ -2,13 +2,13 @@ package io.tailwatch.engine.prediction;
 
 import static io.tailwatch.roads.distance.Landmarks.LANDMARKS;
 
-import java.util.List;
-import java.util.stream.Stream;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Where the members of a {@link Throng} were in one tick. They share a few <em>stretches</em>: edges, or 1.6 km of longer ones. */
 final class ThrongTick {
@@ -25,7 +25,8 @@ final class ThrongTick {
     final LongArrayList ends = new LongArrayList();
 
     /** By landmark, those points' readings. */
-    final List<IntArrayList> readings = Stream.generate(IntArrayList::new).limit(LANDMARKS).toList();
+    final List<IntArrayList> readings =
+            Stream.generate(IntArrayList::new).limit(LANDMARKS).toList();
 
     private final RoadIndex roads;
     private final Long2IntOpenHashMap stretches = new Long2IntOpenHashMap();
