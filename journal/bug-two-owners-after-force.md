@@ -31,9 +31,26 @@ After a start, or 10 s without having asked, it serves nobody until they have an
 
 Only the last was built. The list is in each server's own file and not in the control log, since a server that is starting has an old view of that.
 
-**What is left.** A site that is cut off from its successor both ways cannot tell that from a dead standby, and goes on. So the manual has its addresses taken away first.
+## A server without the list
+
+The next check found the gap again when one server returned with an empty disk. It knew of no standby, so it forwarded positions to shard leaders that refused only in their own gateways. It accepted 22, and 76 of the successor's results lacked one.
+
+The list travels with the heartbeats, in place of a message of its own. A request reads them directly, so a server that has a majority knows all that the majority knows.
+A server is *settled* once it has been ready and has asked every standby. Until then each standby that it hears of makes it refuse, since its first majority may have known of none. Afterwards none does.
+A position or change that is under way when a standby comes to light gets an unknown outcome, as it may have waited for the very server that knew.
+
+| Instead of | Why not |
+| --- | --- |
+| Each server announces its doubt, and all refuse while one doubts | With a dead standby, each restart would stop the whole cluster for 4 s. |
+| A shard leader refuses while it doubts | The leader may be the server without the list. |
+| Every server refuses for each standby that is new to it | One old disk that names a dead standby would stop the others. |
+
+The simulation showed nothing at first, since `Yield` was committed before any shard had a leader. It needed a successor that takes 2 s to answer.
+It then found another bug: a site that had yielded, but had fixed later ticks while it asked, gave them to a resumed stream in one batch with its own. The dispatcher stops at the cluster's last tick.
+
+**What is left.** Servers that can run the cluster among themselves, and were all away whenever the standby spoke, do not ask it. A site that is cut off from its successor both ways cannot tell that from a dead standby, and goes on. So the manual has its addresses taken away first.
 A site that never stopped also serves on for the moment between the end of such a cut and the next question.
 
 A Java client that sees the takeover [shuns the old site](bug-last-tick-sent-to-the-successor.md).
 
-**Tests.** `SwitchCommandTest`, `SuccessionTest`, and the seeds of `SwitchSeedsTest` that lose a site. There, `aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner` is expected to fail.
+**Tests.** `SwitchCommandTest`, `SuccessionTest`, `OwnershipApiTest`, and the seeds of `SwitchSeedsTest` that lose a site. There, `aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner` is expected to fail.

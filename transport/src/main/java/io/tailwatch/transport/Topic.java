@@ -26,8 +26,7 @@ public enum Topic {
     IS_RETIRED(false),
     BRIDGED(false),
     BULK_BRIDGED(true),
-    COPY_REPORT(false),
-    STANDBY(false);
+    COPY_REPORT(false);
 
     private final boolean bulk;
 

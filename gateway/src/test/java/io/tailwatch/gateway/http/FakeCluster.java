@@ -30,12 +30,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     public volatile long noRoomFor = -1;
+
+    volatile BooleanSupplier doubt = () -> false;
 
     public record Collect(long tick, int queries) {}
 
@@ -250,7 +253,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public boolean mayBeReplaced() {
-        return false;
+        return doubt.getAsBoolean();
     }
 
     @Override

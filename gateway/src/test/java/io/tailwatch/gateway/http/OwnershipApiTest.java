@@ -113,6 +113,27 @@ class OwnershipApiTest {
     }
 
     @Test
+    void aReplacedClusterStreamsNoneOfItsSuccessorsTicksThoughItHasFixedThem() throws IOException {
+        for (long tick = 1001; tick < T + 5; tick++) {
+            cluster.publish(tick);
+        }
+        cluster.book.tenure = Tenure.FOUNDER.yielding(T, "new", List.of());
+        EventStream stream = api.stream("/v1/feeds/default/results?from=" + (T - 1));
+
+        assertThat(stream.next().tick()).isEqualTo(T - 1);
+        assertThat(stream.next()).isNull();
+    }
+
+    @Test
+    void whatWasUnderWayWhenAStandbyCameToLightIsNotAcknowledged() {
+        cluster.doubt = () -> !cluster.senders.isEmpty();
+        assertThat(reasonOf(post(1001, 17))).isEqualTo("unknown");
+
+        cluster.doubt = () -> !cluster.book.lives(8).isEmpty();
+        api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(504, "may have taken over");
+    }
+
+    @Test
     void theRoutesOfASwitchCheckTheirBodies() {
         String claim = "{'cluster':'a','successor':'b','urls':[%s],'confirms':%s}";
 

@@ -146,6 +146,11 @@ public final class Follower {
                 .register(registry);
     }
 
+    /** Before this server's replicas vote, so that others hear of its standbys first. */
+    public void recallStandbys() {
+        standbys.recall();
+    }
+
     public void start() {
         standbys.start();
         Fence fence = new Fence(parts, loop);

@@ -4,20 +4,21 @@ import io.tailwatch.control.Command;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
-import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
-import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Topic;
+import io.tailwatch.transport.Liveness;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Asks this cluster's standbys whether one has taken over by force, so that a site which returns serves nobody as a second owner.
- * One that does not answer is taken to be dead, since its death must not stop its cluster. On its loop. See
- * journal/bug-two-owners-after-force.md.
+ * One that does not answer is taken to be dead, since its death must not stop its cluster. Their list travels with the
+ * heartbeats, for servers whose disks lack it. On its loop. See journal/bug-two-owners-after-force.md.
  */
 public final class StandbyWatch {
     /** A cluster that has said that it follows this one. */
@@ -46,126 +47,132 @@ public final class StandbyWatch {
         void save(List<Standby> standbys);
     }
 
-    private record Known(Standby standby, OtherCluster calls, long heardNanos) {}
+    /** As heartbeats carry it. */
+    private record Listed(Standby standby, long heardMillis) {}
 
+    private static final String SUBJECT = "standbys";
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
-    /** Twice a round with a dead standby, so only a server that was paused or had no majority is overdue. */
+    /** Twice a question to a dead standby, so only a server that was paused or had no majority is overdue. */
     private static final Duration OVERDUE_AFTER =
             PAUSE.plus(Switchover.PATIENCE).multipliedBy(2);
 
-    private static final Duration FORGET_AFTER = Duration.ofHours(1);
+    private static final long FORGET_MILLIS = Duration.ofHours(1).toMillis();
     private static final int MOST_STANDBYS = 8;
 
     private final Follower.Parts parts;
+    private final Liveness liveness;
     private final Loop loop;
+    private final Map<Standby, Asker> askers = new ConcurrentHashMap<>();
+    private List<Standby> saved = List.of();
 
-    /** By id, the longest unheard first. */
-    private final SequencedMap<String, Known> known = new LinkedHashMap<>();
+    /**
+     * A server is settled once it has seen its cluster work and has asked every standby, and until it is overdue. Before that, a
+     * standby that is new to it may be one that its disk has missed. After that, none is a reason to refuse anything.
+     */
+    private volatile long settledNanos;
 
-    private volatile boolean watching;
-    private volatile long askedNanos;
     private volatile long forcedAt = -1;
 
     StandbyWatch(Follower.Parts parts, Loop loop) {
         this.parts = parts;
         this.loop = loop;
+        liveness = parts.liveness();
+        settledNanos = longAgo();
     }
 
     /** Before the server takes any request, on any thread. */
+    void recall() {
+        saved = parts.abroad().standbys().load();
+        if (!saved.isEmpty()) {
+            liveness.announce(
+                    SUBJECT,
+                    Json.write(saved.stream()
+                            .map(standby -> new Listed(standby, 0))
+                            .toList()));
+        }
+    }
+
     void start() {
-        parts.peers().serve(Topic.STANDBY, (_, message) -> {
-            Standby standby = Json.read(message, Standby.class);
-            loop.execute(() -> note(standby));
-            return CompletableFuture.completedFuture(new byte[0]);
-        });
-        List<Standby> remembered = parts.abroad().standbys().load();
-        if (!remembered.isEmpty()) {
-            askedNanos = parts.platform().nanos() - OVERDUE_AFTER.toNanos();
-            watching = true;
-            loop.execute(() -> {
-                remembered.forEach(this::put);
-                askAll();
-            });
-        }
+        liveness.onAnnouncement(SUBJECT, () -> loop.execute(this::review));
+        liveness.onVerdict(() -> loop.execute(this::review));
+        loop.every(PAUSE, this::review);
     }
 
-    /** For any thread. */
+    /** For any thread. It reads the heartbeats itself, since the loop may not have seen the latest. */
     boolean mayBeReplaced() {
-        return watching && (parts.platform().nanos() - askedNanos >= OVERDUE_AFTER.toNanos() || ownsBefore(forcedAt));
+        return (isOverdue(settledNanos) && !hasAskedAll()) || ownsBefore(forcedAt);
     }
 
-    /** Tells every server, since each asks for itself. The standby repeats its word for those that miss it. For any thread. */
-    void announce(Standby standby) {
-        for (Member member : parts.liveness().members()) {
-            var _ = parts.peers().call(member.id(), Topic.STANDBY, Json.write(standby), Switchover.PATIENCE);
-        }
+    /** A standby has said that it follows. For any thread. */
+    void note(Standby standby) {
+        loop.execute(() ->
+                adopt(newest(Stream.concat(announced(), Stream.of(new Listed(standby, liveness.nowMillis()))))));
     }
 
-    private void note(Standby standby) {
-        if (put(standby)) {
-            save();
-        }
-        if (known.size() > MOST_STANDBYS) {
-            forget(known.firstEntry().getValue());
-        }
-        if (!watching) {
-            askedNanos = parts.platform().nanos();
-            watching = true;
-            askAll();
-        }
-    }
-
-    /** Returns whether that is news. */
-    private boolean put(Standby standby) {
-        Known before = known.get(standby.id);
-        long now = parts.platform().nanos();
-        if (before != null && before.standby.equals(standby)) {
-            known.putLast(standby.id, new Known(standby, before.calls, now));
-            return false;
-        }
-        if (before != null) {
-            before.calls.close();
-        }
-        known.putLast(standby.id, new Known(standby, parts.abroad().others().at(standby.id, standby.urls), now));
-        return true;
-    }
-
-    private void forget(Known one) {
-        known.remove(one.standby.id);
-        one.calls.close();
-        save();
-    }
-
-    private void save() {
-        parts.abroad()
-                .standbys()
-                .save(known.values().stream().map(Known::standby).toList());
-    }
-
-    private void askAll() {
-        long now = parts.platform().nanos();
-        known.values().stream()
-                .filter(one -> now - one.heardNanos > FORGET_AFTER.toNanos())
-                .toList()
-                .forEach(this::forget);
-        if (known.isEmpty()) {
-            watching = false;
-        } else if (!parts.liveness().hasMajority()) {
+    private void review() {
+        if (!liveness.hasMajority()) {
             // The site's network may not be up yet, so silence would mean nothing.
-            loop.after(Follower.PERIOD, this::askAll);
-        } else {
-            loop.when(Futures.all(known.values().stream().map(this::ask).toList()), (_, _) -> {
-                askedNanos = parts.platform().nanos();
-                loop.after(PAUSE, this::askAll);
-            });
+            return;
+        }
+        long nanos = parts.platform().nanos();
+        boolean settled = !isOverdue(settledNanos);
+        long now = liveness.nowMillis();
+        adopt(newest(announced()).stream()
+                // A standby could not be heard while this site was away.
+                .map(one -> settled || now - one.heardMillis < FORGET_MILLIS / 2 ? one : new Listed(one.standby, now))
+                .filter(one -> now - one.heardMillis < FORGET_MILLIS)
+                .toList());
+        saved.forEach(standby -> askers.computeIfAbsent(standby, Asker::new).ask());
+        if (settled || (parts.ready().getAsBoolean() && hasAskedAll())) {
+            settledNanos = nanos;
         }
     }
 
-    private CompletableFuture<Boolean> ask(Known one) {
-        return Switchover.inTime(one.calls.describe(), loop)
-                .thenAcceptAsync(other -> yieldIfForced(one.standby, other.tenure()), loop)
-                .handle((_, failure) -> failure == null);
+    private void adopt(List<Listed> list) {
+        if (list.isEmpty() && saved.isEmpty()) {
+            return;
+        }
+        liveness.mention(SUBJECT, Json.write(list));
+        List<Standby> standbys = list.stream().map(Listed::standby).toList();
+        if (!Set.copyOf(standbys).equals(Set.copyOf(saved))) {
+            saved.stream()
+                    .filter(standby -> !standbys.contains(standby))
+                    .flatMap(standby -> Stream.ofNullable(askers.remove(standby)))
+                    .forEach(asker -> asker.calls.close());
+            saved = standbys;
+            parts.abroad().standbys().save(standbys);
+        }
+    }
+
+    /** By any server, this one too. */
+    private Stream<Listed> announced() {
+        return liveness.members().stream()
+                .flatMap(member -> liveness.announced(member.id(), SUBJECT).stream())
+                .flatMap(list -> Stream.of(Json.read(list, Listed[].class)));
+    }
+
+    /** A standby that has changed its addresses counts as two, since an old disk cannot tell which are the later. */
+    private static List<Listed> newest(Stream<Listed> all) {
+        Map<Standby, Listed> newest = new LinkedHashMap<>();
+        all.sorted(Comparator.comparingLong(Listed::heardMillis).reversed())
+                .forEachOrdered(one -> newest.putIfAbsent(one.standby, one));
+        return newest.values().stream().limit(MOST_STANDBYS).toList();
+    }
+
+    private boolean hasAskedAll() {
+        return newest(announced()).stream().allMatch(one -> {
+            Asker asker = askers.get(one.standby);
+            return asker != null && !isOverdue(asker.askedNanos);
+        });
+    }
+
+    private boolean isOverdue(long nanos) {
+        return nanos - longAgo() <= 0;
+    }
+
+    private long longAgo() {
+        return parts.platform().nanos() - OVERDUE_AFTER.toNanos();
     }
 
     private void yieldIfForced(Standby standby, LogDescription.Tenure theirs) {
@@ -184,5 +191,34 @@ public final class StandbyWatch {
     private boolean ownsBefore(long tick) {
         Tenure tenure = parts.tenure();
         return tenure.role() == Tenure.Role.OWNING && tenure.firstTick() < tick;
+    }
+
+    private final class Asker {
+        private final Standby standby;
+        private final OtherCluster calls;
+        private boolean asking;
+
+        /** When the last question that is over began, so that one which a pause cut short does not count. */
+        private volatile long askedNanos = longAgo();
+
+        Asker(Standby standby) {
+            this.standby = standby;
+            calls = parts.abroad().others().at(standby.id, standby.urls);
+        }
+
+        void ask() {
+            if (asking) {
+                return;
+            }
+            asking = true;
+            long began = parts.platform().nanos();
+            loop.when(
+                    Switchover.inTime(calls.describe(), loop)
+                            .thenAcceptAsync(other -> yieldIfForced(standby, other.tenure()), loop),
+                    (_, _) -> {
+                        askedNanos = began;
+                        asking = false;
+                    });
+        }
     }
 }

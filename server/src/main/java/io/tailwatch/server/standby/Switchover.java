@@ -45,7 +45,7 @@ public final class Switchover {
     public CompletableFuture<Long> answer(Switch.Claim claim) {
         requireSelf(claim.cluster());
         if (claim.onlyFollows()) {
-            follower.standbys().announce(new StandbyWatch.Standby(claim.successor(), claim.urls()));
+            follower.standbys().note(new StandbyWatch.Standby(claim.successor(), claim.urls()));
             return CompletableFuture.completedFuture(firstBeyondTheLease());
         }
         Long forced = claim.forced();

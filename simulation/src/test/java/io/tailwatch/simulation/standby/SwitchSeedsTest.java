@@ -6,6 +6,7 @@ import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.simulation.standby.TwoClusters.Cut;
+import io.tailwatch.simulation.standby.TwoClusters.Disks;
 import io.tailwatch.simulation.standby.TwoClusters.Outcome;
 import io.tailwatch.simulation.standby.TwoClusters.Plan;
 import java.util.Arrays;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dswitches=100-199} on all cores. {@code -Dtrace} prints all that happens. */
@@ -59,9 +62,10 @@ class SwitchSeedsTest {
         assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
     }
 
-    @Test
-    void aSiteThatRestartsAsksItsStandbyBeforeItServes() {
-        LongStream.range(0, 6).parallel().forEach(seed -> assertOneOwner(seed, Cut.FROM_THE_SUCCESSOR));
+    @ParameterizedTest
+    @EnumSource
+    void aSiteThatRestartsAsksItsStandbyBeforeItServes(Disks disks) {
+        LongStream.range(0, 6).parallel().forEach(seed -> assertOneOwner(seed, Cut.FROM_THE_SUCCESSOR, disks));
     }
 
     @Test
@@ -69,11 +73,11 @@ class SwitchSeedsTest {
             value = "A site cannot tell a successor that it cannot reach from a standby that has died",
             withExceptions = AssertionError.class)
     void aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner() {
-        assertOneOwner(0, Cut.BOTH_WAYS);
+        assertOneOwner(0, Cut.BOTH_WAYS, Disks.INTACT);
     }
 
-    private static void assertOneOwner(long seed, Cut cut) {
-        Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(cut), UnaryOperator.identity());
+    private static void assertOneOwner(long seed, Cut cut, Disks disks) {
+        Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(cut, disks), UnaryOperator.identity());
 
         assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
         assertThat(outcome.forced()).isTrue();
@@ -84,6 +88,11 @@ class SwitchSeedsTest {
         assertThat(TwoClusters.refusalsWithoutTheStandby(0))
                 .isNotEmpty()
                 .allSatisfy(millis -> assertThat(millis).isBetween(0L, 5000L));
+    }
+
+    @Test
+    void aServerThatRestartsWithAnOldListStopsNoOther() {
+        assertThat(TwoClusters.doubtersOfAnOldList(0)).containsExactly(0);
     }
 
     public static void main(String[] arguments) {

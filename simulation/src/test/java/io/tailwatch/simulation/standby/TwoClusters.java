@@ -66,11 +66,11 @@ final class TwoClusters {
      * @param faultChance at each step
      * @param losesSite whether the old site fails or is cut off, and the operator then uses force
      * @param viewsLag whether some of a successor's servers are slow to learn what became of the last copies
-     * @param returns unless null, the site that is lost restarts after the takeover, cut off so, and is excused nothing from then on
+     * @param returns unless null, the site that is lost restarts so after the takeover, and is excused nothing from then on
      */
-    record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag, Cut returns) {
-        static Plan siteReturns(Cut cut) {
-            return new Plan(0, false, true, false, cut);
+    record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag, Return returns) {
+        static Plan siteReturns(Cut cut, Disks disks) {
+            return new Plan(0, false, true, false, new Return(cut, disks));
         }
 
         static Plan plain(double faultChance) {
@@ -81,6 +81,16 @@ final class TwoClusters {
             var random = new SplittableRandom(seed);
             return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0, null);
         }
+    }
+
+    record Return(Cut cut, Disks disks) {}
+
+    enum Disks {
+        INTACT,
+        ONE_EMPTY,
+        ONE_OLD,
+        /** One is empty and one was away while the standby followed. They start first, and may be a majority. */
+        TWO_UNAWARE
     }
 
     enum Cut {
@@ -227,6 +237,27 @@ final class TwoClusters {
                 .toList();
     }
 
+    /** Server 0 restarts with a dead standby on its disk that the others never knew. Gives the servers that ever doubted. */
+    static Set<Integer> doubtersOfAnOldList(long seed) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        run.world.run(20_000);
+        run.clusters.getLast().servers().forEach(server -> server.stop(true));
+        List<SimulatedServer> servers = run.clusters.getFirst().servers();
+        servers.getFirst().stop(false);
+        run.standbyFiles
+                .get(servers.getFirst().host)
+                .save(List.of(new StandbyWatch.Standby("gone", List.of("http://gone"))));
+        servers.getFirst().start();
+        Set<Integer> doubters = new HashSet<>();
+        run.world.every(
+                10,
+                () -> servers.stream()
+                        .filter(server -> server.running().core().mayBeReplaced())
+                        .forEach(server -> doubters.add(server.host.id)));
+        run.world.run(30_000);
+        return doubters;
+    }
+
     private Outcome outcome(long seed, Set<Rule> broken, String report) {
         return new Outcome(
                 seed,
@@ -253,6 +284,10 @@ final class TwoClusters {
                 world.fail("the switch never ended: " + tenures(), null);
             }
             world.run(world.spread(10, 8000));
+        }
+        if (plan.returns != null && plan.returns.disks == Disks.TWO_UNAWARE) {
+            // Healing would start all servers together.
+            world.run(25_000);
         }
         injectors.forEach(Injector::heal);
         long healedMillis = Math.max(world.millis(), links.getLast().cutUntilMillis);
@@ -334,7 +369,8 @@ final class TwoClusters {
                     strike();
                     if (step == Step.FOLLOWING && plan.losesSite && switches.isEmpty()) {
                         world.after(
-                                world.between(0, 40_000),
+                                // After 30 s the switch may have ended in order.
+                                world.between(0, plan.returns == null ? 40_000 : 30_000),
                                 plan.returns == null ? this::loseSite : this::loseSiteAndItsLink);
                     } else if (step == Step.TAKEN_OVER && plan.viewsLag) {
                         freezeViews(cluster);
@@ -375,8 +411,23 @@ final class TwoClusters {
 
     private void loseSiteAndItsLink() {
         faults++;
-        clusters.getFirst().servers().forEach(server -> injectors.getFirst().inject(Fault.POWER_CUT, server, 15_000));
-        (plan.returns == Cut.BOTH_WAYS ? links : List.of(links.getLast()))
+        List<Fault> ofUnaware = switch (plan.returns.disks) {
+            case INTACT -> List.of();
+            case ONE_EMPTY -> List.of(Fault.EMPTY_DISK);
+            case ONE_OLD -> List.of(Fault.ROLLED_BACK_DISK);
+            case TWO_UNAWARE -> List.of(Fault.EMPTY_DISK, Fault.POWER_CUT);
+        };
+        var servers = clusters.getFirst().servers().iterator();
+        for (Fault fault : ofUnaware) {
+            SimulatedServer server = servers.next();
+            injectors.getFirst().inject(fault, server, 15_000);
+            standbyFiles.remove(server.host);
+            // The successor answers in time, but only after the shards have leaders.
+            links.getFirst().oneWayMillis = 1000;
+        }
+        double lasts = plan.returns.disks == Disks.TWO_UNAWARE ? 27_000 : 15_000;
+        servers.forEachRemaining(server -> injectors.getFirst().inject(Fault.POWER_CUT, server, lasts));
+        (plan.returns.cut == Cut.BOTH_WAYS ? links : List.of(links.getLast()))
                 .forEach(link -> link.cutUntilMillis = world.millis() + 45_000);
         mayForce = true;
     }

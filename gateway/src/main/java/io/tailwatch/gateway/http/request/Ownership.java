@@ -4,6 +4,7 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.roads.Point;
 import io.tailwatch.transport.ClusterConfig;
@@ -40,6 +41,12 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
     public <T> CompletableFuture<T> change(Supplier<CompletableFuture<T>> change) {
         require();
         return change.get()
+                .whenComplete((_, failure) -> {
+                    if (failure == null && mayBeLost(Query.FOREVER)) {
+                        throw new ChangeException(
+                                ChangeException.Kind.UNKNOWN, "a standby may have taken over meanwhile");
+                    }
+                })
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         Failures.cause(failure) instanceof ChangeException refused
                                         && refused.kind() == ChangeException.Kind.NOT_OWNER
@@ -67,7 +74,10 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
     public CompletableFuture<byte[]> save(long tick, long[] points, Supplier<CompletableFuture<byte[]>> save) {
         Tenure tenure = undoubtedTenure();
         if (tenure.owns(tick)) {
-            return save.get();
+            return save.get()
+                    .thenApply(outcomes -> mayBeLost(tick)
+                            ? replacing(outcomes, Outcome.UNKNOWN, Outcome.ACCEPTED, Outcome.CONFLICT, Outcome.LATE)
+                            : outcomes);
         }
         if (tenure.role() == Tenure.Role.FOLLOWING || tick > tenure.lastToClose()) {
             throw refusal(tenure);
@@ -75,7 +85,21 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
         CompletableFuture<byte[]> outcomes =
                 tick < tenure.knownFrom() ? CompletableFuture.completedFuture(expired(points)) : save.get();
         Tenure.Copy copy = tenure.copy();
-        return copy == null || copy.alike() ? outcomes : outcomes.thenApply(Ownership::withoutVerdicts);
+        // On its own roads the predecessor may have accepted what is refused on these.
+        return copy == null || copy.alike()
+                ? outcomes
+                : outcomes.thenApply(
+                        codes -> replacing(codes, Outcome.EXPIRED, Outcome.INVALID, Outcome.CONFLICT, Outcome.LATE));
+    }
+
+    /** Of what has just been committed for the ticks up to that one. It may have waited for the very server that knew of a standby. */
+    private boolean mayBeLost(long tick) {
+        boolean doubted = mayBeReplaced.getAsBoolean();
+        Tenure tenure = book.tenure();
+        Tenure.Limit limit = tenure.limit();
+        return tenure.role() == Tenure.Role.OWNING
+                ? doubted
+                : limit != null && !limit.confirmed() && tick >= limit.tick();
     }
 
     private Tenure undoubtedTenure() {
@@ -96,13 +120,12 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
         return outcomes;
     }
 
-    /** On its own roads the predecessor may have accepted what is refused on these. */
-    private static byte[] withoutVerdicts(byte[] outcomes) {
-        for (int i = 0; i < outcomes.length; i++) {
-            if (outcomes[i] == Outcome.INVALID.code()
-                    || outcomes[i] == Outcome.CONFLICT.code()
-                    || outcomes[i] == Outcome.LATE.code()) {
-                outcomes[i] = Outcome.EXPIRED.code();
+    private static byte[] replacing(byte[] outcomes, Outcome with, Outcome... verdicts) {
+        for (Outcome verdict : verdicts) {
+            for (int i = 0; i < outcomes.length; i++) {
+                if (outcomes[i] == verdict.code()) {
+                    outcomes[i] = with.code();
+                }
             }
         }
         return outcomes;
