@@ -10,9 +10,12 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Servers' newest {@link TickTrace traces}, as their heartbeats carry them. Times are milliseconds after a tick's scheduled close. */
 public record TraceNews(TickTrace trace, Liveness liveness, Schedule schedule) {
+    private static final Logger LOG = LoggerFactory.getLogger(TraceNews.class);
     private static final String SUBJECT = "trace";
 
     /** Each tick is told with the next ones too, as a server may hear only the newest of several mentions. */
@@ -42,6 +45,7 @@ public record TraceNews(TickTrace trace, Liveness liveness, Schedule schedule) {
             }
         }
         if (out.size() > 0) {
+            LOG.debug("Tick {}: {}", newest - 1, own(newest - 1));
             liveness.mention(SUBJECT, out.toArray());
         }
     }
