@@ -11,6 +11,7 @@ public enum Topic {
     REGION_DONE(false),
     SERVER_STATUS(false),
     SAVE_POSITIONS(false),
+    LAST_WORD(false),
     READ_VEHICLE(false),
     REPLICA_SEEDS(true),
     READ_PATHS(true),

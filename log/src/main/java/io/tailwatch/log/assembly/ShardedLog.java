@@ -1,5 +1,7 @@
 package io.tailwatch.log.assembly;
 
+import io.tailwatch.log.leader.AwaitedGateways;
+import io.tailwatch.log.batch.LastWord;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.log.PositionLog;
@@ -94,6 +96,7 @@ public final class ShardedLog implements PositionLog {
     private final Loop answers;
 
     private final DiskWatch disks;
+    private final AwaitedGateways gateways;
     private final Absence absence;
     private final ByGroup<LeaderCalls> calls;
     private final Forwarder forwarder;
@@ -133,8 +136,9 @@ public final class ShardedLog implements PositionLog {
         forwarder = new Forwarder(parts, calls);
         var entries = new BytesInFlight(platform.heapBytes());
         var lookups = new BytesInFlight(platform.heapBytes());
-        leaders = new ByGroup<>(
-                group -> new ShardLeader(group, parts, room, Retention.secondsKept(config), disks, entries, lookups));
+        gateways = new AwaitedGateways(parts);
+leaders = new ByGroup<>(
+                group -> new ShardLeader(group, parts, room, Retention.secondsKept(config), disks, gateways, entries, lookups));
         vehicleReads = new VehicleReads(parts, leaders, config.window());
         reader = new PathReader(shards, absence, peers, loop);
         service = new PathService(replicas, absence, clock, platform, loop);
@@ -153,6 +157,10 @@ public final class ShardedLog implements PositionLog {
         parts.peers().serve(Topic.SAVE_POSITIONS, (_, message) -> {
             SaveRequest request = SaveRequest.read(message);
             return leaders.get(request.group()).offer(request).thenApply(Outcomes::writeAll);
+        });
+        parts.peers().serve(Topic.LAST_WORD, (_, word) -> {
+            gateways.hear(LastWord.read(word));
+            return CompletableFuture.completedFuture(new byte[0]);
         });
         parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
         parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));

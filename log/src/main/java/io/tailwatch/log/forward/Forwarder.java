@@ -33,6 +33,7 @@ public final class Forwarder {
 
     private final LogParts parts;
     private final Splitter splitter;
+    private final LastWords lastWords;
     private final Lull lull = new Lull();
     private final ByGroup<LeaderCalls> leaders;
 
@@ -44,6 +45,7 @@ public final class Forwarder {
     public Forwarder(LogParts parts, ByGroup<LeaderCalls> leaders) {
         this.parts = parts;
         splitter = new Splitter(parts.shards());
+        lastWords = new LastWords(parts);
         this.leaders = leaders;
         timely = new Holding(true);
         closing = new Holding(true);
@@ -68,6 +70,7 @@ public final class Forwarder {
                 : sendBy < parts.rounds().endMillis(now) ? closing : timely;
         var held = new Held(sender, save, new CompletableFuture<>());
         holding.held.add(held, sendBy, now);
+        lastWords.notePositions(save.tick(), now);
         return held.outcomes;
     }
 

@@ -34,8 +34,8 @@ import java.util.function.Supplier;
  *
  * <p>On the wall clock it accepts and seals only what its {@link Lease} lets it.
  *
- * <p>A leader that has not been listening puts off its seal for a moment. After an election gateways are holding positions
- * that came in time, and after a stall such positions lie in its sockets.
+ * <p>A seal is put off for a moment if positions that came in time may still be on their way: after an election or a stall, and while
+ * some {@link AwaitedGateways gateway is awaited}.
  */
 public final class ShardLeader {
     /** @param timely whether it reached its gateway before its tick closed */
@@ -52,6 +52,7 @@ public final class ShardLeader {
     private final ShardAdmission admission;
     private final OpenTickLimit openTicks;
     private final DiskWatch disks;
+    private final AwaitedGateways gateways;
     private final ConflictRation conflicts;
     private final Rounds rounds;
     private final Gathering<Offer> offers;
@@ -66,7 +67,9 @@ public final class ShardLeader {
     private long ledSinceTick = TickClock.NEVER;
 
     private long noticedClose = -1;
+    private long noticedCloseNanos;
     private long sealFromNanos;
+    private boolean sealIsPutOff;
 
     // What has been proposed. Forgotten when a proposal fails.
     private long sealed = -1;
@@ -78,13 +81,13 @@ public final class ShardLeader {
             LogParts parts,
             VehicleRoom room,
             long secondsKept,
-            DiskWatch disks,
-            BytesInFlight entries,
+            DiskWatch disks, AwaitedGateways gateways, BytesInFlight entries,
             BytesInFlight lookups) {
         this.entries = entries;
         this.lookups = lookups;
         openTicks = new OpenTickLimit(room, parts.clock());
         this.disks = disks;
+this.gateways = gateways;
         this.group = group;
         this.parts = parts;
         admission = new ShardAdmission(room, secondsKept, !parts.clock().manual(), parts::nanos);
@@ -197,7 +200,7 @@ public final class ShardLeader {
     /** A seal that is due goes ahead of what a stall has left for the open ticks. */
     private List<Offer> takeOffers(long closed, boolean sealing) {
         List<Offer> all = offers.take();
-        boolean sealIsNear = sealing || (leading && sealed < closed && parts.nanos() - sealFromNanos < 0);
+        boolean sealIsNear = sealing || (leading && sealed < closed && sealIsPutOff);
         if (!sealIsNear || parts.clock().manual()) {
             return all;
         }
@@ -322,11 +325,16 @@ public final class ShardLeader {
                 && parts.clock().millisSinceClose(closed) > rounds.gathering().toMillis()) {
             putOffSeal(rounds.gathering());
         }
-        noticedClose = Math.max(noticedClose, closed);
+        if (closed > noticedClose) {
+            noticedClose = closed;
+            noticedCloseNanos = parts.nanos();
+        }
+        sealIsPutOff = parts.nanos() - sealFromNanos < 0
+                || (parts.nanos() - noticedCloseNanos < rounds.lastWordWait().toNanos() && gateways.anyFor(closed));
         leading = leads();
         return leading
                 && !parts.liveness().mayBeAhead()
-                && parts.nanos() - sealFromNanos >= 0
+                && !sealIsPutOff
                 && ((awaitsSeal(closed) && sealed < closed) || parts.clock().published() - RELEASE_TICKS >= published);
     }
 

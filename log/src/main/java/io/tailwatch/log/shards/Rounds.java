@@ -46,6 +46,21 @@ public record Rounds(Schedule schedule) {
                 : millis + gathering().toMillis();
     }
 
+    /** Whether a pause could keep a position that comes at this time from its seal. */
+    public boolean isNearClose(long tick, long millis) {
+        return isClosing(tick, millis, 2 * lengthMillis());
+    }
+
+    /** When a gateway says that it has answered the last call. */
+    public long lastWordMillis(long tick) {
+        return schedule.closeMillis(tick) - LAST_CALL_MILLIS * 4 / 5;
+    }
+
+    /** The longest that a seal waits for that. It outlasts a collection, which holds up that server's region as long. */
+    public Duration lastWordWait() {
+        return Duration.ofMillis(lengthMillis());
+    }
+
     private boolean isClosing(long tick, long millis, long withinMillis) {
         return !schedule.manual()
                 && millis < schedule.closeMillis(tick)

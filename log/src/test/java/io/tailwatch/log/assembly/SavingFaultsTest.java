@@ -126,6 +126,36 @@ class SavingFaultsTest {
     }
 
     @Test
+    void aSealWaitsForWhatAGatewayThatLagsForAMomentTookInTime() {
+        var cluster = new SimulatedLog(10, 3, 1, Schedule.WALL);
+        var sender = new Sender(cluster, UNLIMITED).plan(0, 300, 3, () -> 470);
+        var late = new Sender(cluster, UNLIMITED).plan(300_000, 1, 3, () -> 1502);
+        cluster.advance(3400);
+        cluster.servers.get(2).lagMillis = 90;
+        cluster.advance(3000);
+
+        assertThat(sender.outcomes()).containsExactly(ACCEPTED);
+        assertThat(late.outcomes()).containsExactly(LATE);
+    }
+
+    @Test
+    void aGatewayThatLagsTooMuchPutsOffOneSealOnly() {
+        var cluster = new SimulatedLog(11, 3, 1, Schedule.WALL);
+        new Sender(cluster, UNLIMITED).plan(0, 300, 8, () -> 470);
+        cluster.advance(3400);
+        cluster.servers.get(2).lagMillis = 300;
+        cluster.advance(130);
+        assertThat(cluster.log(0).sealedThrough(0)).isEqualTo(cluster.tick() - 2);
+        cluster.advance(100);
+        assertThat(cluster.log(0).sealedThrough(0)).isEqualTo(cluster.tick() - 1);
+
+        for (int wait : new int[] {885, 1000, 1000}) {
+            cluster.advance(wait);
+            assertThat(cluster.log(0).sealedThrough(0)).isEqualTo(cluster.tick() - 1);
+        }
+    }
+
+    @Test
     void aServerWithoutAMajoritySavesAndSealsNothing() {
         var cluster = new SimulatedLog(2, 3, 3, Schedule.WALL);
         cluster.cutOff(0);

@@ -171,6 +171,11 @@ public final class SimulatedLog {
         public final TickClock clock;
         long freeBytes = LogCluster.DISK_BYTES;
         long scratchBytes;
+
+/** Added each way to the calls that it makes. */
+long lagMillis;
+
+
         public long clockError;
         boolean clockHasLeapt;
 
@@ -253,7 +258,7 @@ public final class SimulatedLog {
                 arrival.run();
             } else if (!cut && !other.cut) {
                 world.after(
-                        hop().plusMillis(Math.max(
+                        hop().plusMillis(lagMillis + Math.max(
                                 0, other.stalledUntil - time.wall().millis())),
                         arrival);
             }
