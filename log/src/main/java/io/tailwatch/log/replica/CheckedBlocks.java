@@ -74,13 +74,45 @@ final class CheckedBlocks implements Scratch.Copy {
     @Override
     public long longAt(int at) {
         try {
-            return checkedLongAt(at);
+            long value = uncheckedLongAt(at);
+checkAround(at, -1);
+return value;
         } catch (InternalError unreadablePage) {
             throw damaged.get();
         }
     }
 
-    private long checkedLongAt(int at) {
+    @Override
+    public void longsAt(int[] places, int count, long[] values) {
+        try {
+            // This loop does nothing but load both lines of each block, so that many of its cache misses overlap.
+            for (int i = 0; i < count; i++) {
+                int start = places[i] / PAYLOAD_BYTES * BLOCK_BYTES;
+                values[i] = blocks.getLong(start) + blocks.getLong(start + PAYLOAD_BYTES);
+            }
+            for (int i = 0; i < count; i++) {
+                values[i] = uncheckedLongAt(places[i]);
+            }
+            for (int i = 0, checked = -1; i < count; i++) {
+                checked = checkAround(places[i], checked);
+            }
+        } catch (InternalError unreadablePage) {
+            throw damaged.get();
+        }
+    }
+
+    /** Checks the one or two blocks of the int64 at this place, but for one that has just been, and gives the last. */
+    private int checkAround(int at, int checked) {
+        int last = (at + Long.BYTES - 1) / PAYLOAD_BYTES;
+        for (int block = at / PAYLOAD_BYTES; block <= last; block++) {
+            if (block != checked) {
+                check(block);
+            }
+        }
+        return last;
+    }
+
+    private long uncheckedLongAt(int at) {
         int block = at / PAYLOAD_BYTES;
         int ownBytes = (block + 1) * PAYLOAD_BYTES - at;
         int place = at + block * Long.BYTES;
@@ -89,10 +121,8 @@ final class CheckedBlocks implements Scratch.Copy {
             // The rest lies beyond the check.
             long rest = -1L << (ownBytes * Byte.SIZE);
             value = (value & ~rest) | (blocks.getLong(place + Long.BYTES) & rest);
-            check(block + 1);
-        }
-        check(block);
-        return value;
+            }
+return value;
     }
 
     @Override

@@ -108,6 +108,16 @@ class ScratchFilesTest {
                 }
             }
             assertThat(scratch.damage()).isPresent();
+            for (int at = trial % 7; at < 19_800; at += 7) {
+                int[] places = {at, at + 4, at + 150};
+                long[] values = new long[places.length];
+                try {
+                    damaged.copy.longsAt(places, places.length, values);
+                    assertThat(values).isEqualTo(IntStream.of(places).mapToLong(truth::getLong).toArray());
+                } catch (Scratch.DamagedException found) {
+                    assertThat(scratch.damage()).contains(found);
+                }
+            }
             assertThatThrownBy(() -> checkAndRelease(damaged)).isInstanceOf(Scratch.DamagedException.class);
             checkAndRelease(kept.getLast());
             file.close();

@@ -219,7 +219,7 @@ public final class PathRoster {
         }
         workers.run(asked.length, i -> {
             if (step < replies[i].steps().size()) {
-                shards[asked[i]].append(replies[i].steps().get(step), sink);
+                shards[asked[i]].append(replies[i].steps().get(step), sink, workers);
             }
             if (last) {
                 shards[asked[i]].addArrivals(replies[i], sink);

@@ -1,5 +1,6 @@
 package io.tailwatch.paths.handoff;
 
+import io.tailwatch.paths.Workers;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.paths.VehiclePath;
 import java.util.Arrays;
@@ -63,11 +64,15 @@ final class ShardRoster {
         return slots;
     }
 
-    void append(Steps steps, PathSink sink) {
-        int[] slots = new int[Math.min(steps.count(), APPENDED_AT_ONCE)];
+    void append(Steps steps, PathSink sink, Workers workers) {
+        workers.inBatches(steps.count(), Steps.PATHS_A_TASK, (first, end) -> append(steps, first, end, sink));
+    }
+
+    private void append(Steps steps, int first, int end, PathSink sink) {
+        int[] slots = new int[Math.min(end - first, APPENDED_AT_ONCE)];
         long[] points = new long[slots.length];
-        for (int from = 0; from < steps.count(); from += slots.length) {
-            int length = Math.min(slots.length, steps.count() - from);
+        for (int from = first; from < end; from += slots.length) {
+            int length = Math.min(slots.length, end - from);
             System.arraycopy(sinkSlots, from, slots, 0, length);
             steps.decode(from, length, points);
             sink.append(slots, points, length);

@@ -1,5 +1,6 @@
 package io.tailwatch.paths.handoff;
 
+import io.tailwatch.paths.Workers;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.store.Column;
@@ -13,9 +14,12 @@ record Steps(PointCode code, int count, byte[] source, int from) {
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    static Steps of(int[] slots, Column now) {
+    /** Under half a millisecond's work. */
+static final int PATHS_A_TASK = 32_768;
+
+static Steps of(int[] slots, Column now, Workers workers) {
         byte[] codes = new byte[slots.length * now.code().bytes() + PointCode.SLACK];
-        now.copyCodes(slots, codes);
+        workers.inBatches(slots.length, PATHS_A_TASK, (from, to) -> now.copyCodes(slots, from, to, codes));
         return new Steps(now.code(), slots.length, codes, 0);
     }
 

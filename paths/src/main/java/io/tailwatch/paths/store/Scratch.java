@@ -25,6 +25,13 @@ public interface Scratch {
         /** Little-endian. */
         long longAt(int at);
 
+        /** The same at the first {@code count} places, whose cache misses then overlap. */
+        default void longsAt(int[] places, int count, long[] values) {
+            for (int i = 0; i < count; i++) {
+                values[i] = longAt(places[i]);
+            }
+        }
+
         void read(int from, byte[] into, int at, int length);
 
         /** Gives the room back. The bytes must not be read again. */

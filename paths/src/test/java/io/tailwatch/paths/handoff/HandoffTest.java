@@ -97,6 +97,28 @@ class HandoffTest {
     }
 
     @Test
+    void aLargeReplyIsTheSameWhicheverOfItsTasksEndsLast() {
+        Window window = new Window(3);
+        PositionTable table = new PositionTable(window);
+        SplittableRandom random = new SplittableRandom(1);
+        long[] vehicles = random.longs(2 * Steps.PATHS_A_TASK + 77, 0, Long.MAX_VALUE).toArray();
+        for (int tick = 0; tick < 2; tick++) {
+            long[] points = LongStream.of(vehicles).map(_ -> Point.of(random.nextInt(1 << 23), random.nextInt(1 << 15))).toArray();
+            table.store(tick, vehicles, points, vehicles.length, new byte[vehicles.length]);
+        }
+        table.seal(1);
+        Workers backwards = (count, task) -> IntStream.range(0, count).forEach(i -> task.accept(count - 1 - i));
+        PathServer server = new PathServer(table, window, new Samples.Grid(1 << 10), backwards);
+        PathRoster roster = new PathRoster(window, 1, 0);
+        ListSink sink = new ListSink();
+        for (int tick = 0; tick < 2; tick++) {
+            RegionView view = new RegionView(tick, tick, RegionMap.even(0, new int[] {0}));
+            var _ = sink.load(() -> roster.apply(view, new byte[][] {server.answer(roster.request(0, view))}, sink, backwards));
+        }
+        assertThat(sink.paths().values()).hasSize(vehicles.length).allSatisfy(path -> assertThat(path.points()[2]).isEqualTo(table.positions(path.vehicle(), 1).get(1L)));
+    }
+
+    @Test
     void pathsAreKeyedOnceAnEpochWhateverTicksAndMapsAreAskedFor() {
         Window window = new Window(60);
         PositionTable table = new PositionTable(window);
@@ -111,9 +133,18 @@ class HandoffTest {
         }
         table.seal(99);
         AtomicLong keyings = new AtomicLong();
-        PathServer server = new PathServer(table, window, new Samples.Grid(1 << 10), (count, task) -> {
-            keyings.addAndGet(count);
-            Workers.INLINE.run(count, task);
+        Plane grid = new Samples.Grid(1 << 10);
+        PathServer server = new PathServer(table, window, new Plane() {
+            @Override
+            public long locate(long point) {
+                keyings.incrementAndGet();
+                return grid.locate(point);
+            }
+
+            @Override
+            public int side() {
+                return grid.side();
+            }
         });
         PathRoster roster = new PathRoster(window, 1, 0);
         // Every map gives this server the same paths, by other bounds.
@@ -123,7 +154,7 @@ class HandoffTest {
                 new RegionMap(tick, new int[] {0, 1}, new long[] {0, Curve.END - tick}, new long[2], new int[] {0, 1}));
         assertThat(loadUnlessExpired(server, roster, view.apply(88), new ListSink()))
                 .isTrue();
-        keyings.set(0);
+        assertThat(keyings.getAndSet(0)).isPositive();
         for (long tick : new long[] {89, 92, 95}) {
             roster.apply(
                     view.apply(tick),

@@ -1,5 +1,6 @@
 package io.tailwatch.paths.handoff;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.paths.VehiclePath;
@@ -16,7 +17,8 @@ import java.util.stream.Collectors;
 final class ListSink implements PathSink {
     private final Map<Integer, VehiclePath> bySlot = new HashMap<>();
     private final Set<Integer> touched = new HashSet<>();
-    private int added;
+    private final BitSet used = new BitSet();
+private int added;
 
     /** Runs one load, and returns the number of paths that it added. */
     int load(Runnable load) {
@@ -34,14 +36,13 @@ final class ListSink implements PathSink {
     public void remove(int slot) {
         assertThat(touched).as("removals come first").isEmpty();
         assertThat(bySlot.remove(slot)).isNotNull();
+used.clear(slot);
     }
 
     @Override
     public synchronized int add(VehiclePath path) {
-        int slot = 0;
-        while (bySlot.containsKey(slot)) {
-            slot++;
-        }
+        int slot = used.nextClearBit(0);
+used.set(slot);
         bySlot.put(slot, new VehiclePath(path.vehicle(), path.points().clone(), path.silentTicks()));
         touched.add(slot);
         added++;
