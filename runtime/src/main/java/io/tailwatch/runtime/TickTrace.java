@@ -15,7 +15,7 @@ public final class TickTrace {
         START,
         /** A shard's leader has applied the seal. */
         SEAL,
-        /** A replica has made a region's reply. */
+        /** A replica has made the reply to a region that had asked before the seal. */
         SERVE,
         /** The region has applied all replies. */
         LOAD,

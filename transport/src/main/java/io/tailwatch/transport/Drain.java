@@ -34,7 +34,8 @@ public record Drain(Cause cause, Set<Work> givenUp) {
         SLOW_CORES("gets far less of its cores than the others"),
         FAILING_DISK("cannot write or read its disk"),
         LEFT_BEHIND("gets no news from the control group"),
-        SLOW_LEADS("answers far later than the others");
+        SLOW_LEADS("answers far later than the others"),
+ SLOW_REGION("loads its region far later than the others");
 
         private final String symptom;
 
@@ -45,6 +46,11 @@ public record Drain(Cause cause, Set<Work> givenUp) {
         /** Whether it slows all that the server does. */
         public boolean isUrgent() {
             return this == SLOW_LINK || this == SLOW_CORES || this == LEFT_BEHIND;
+        }
+
+        /** Whether it is known only by lateness, which is no reason to move replicas. */
+        public boolean isLateness() {
+            return this == SLOW_LEADS || this == SLOW_REGION;
         }
 
         /** Whether it is a fault, which no operator asked for. */

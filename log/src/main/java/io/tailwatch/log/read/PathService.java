@@ -50,6 +50,11 @@ public final class PathService {
         final ShardMachine machine;
         final CompletableFuture<byte[]> reply = new CompletableFuture<>();
         final long arrivedAt;
+
+        /** A region that asks later is late by its own doing, and must not make every leader seem so. */
+        final boolean awaitedSeal;
+
+
         long lastSeenOpenAt;
 
         Read(int group, PathQuestion question, ShardMachine machine, long now) {
@@ -57,6 +62,7 @@ public final class PathService {
             this.question = question;
             this.machine = machine;
             arrivedAt = now;
+awaitedSeal = !isSealed();
             lastSeenOpenAt = now;
         }
 
@@ -194,7 +200,7 @@ public final class PathService {
 
     private void answer(Read read, Function<PathQuestion, PathAnswer> answers) {
         byte[] reply = answers.apply(read.question).write();
-        if (read.question.isFor(Purpose.STEP)) {
+        if (read.awaitedSeal && read.question.isFor(Purpose.STEP)) {
             platform.trace().mark(Step.SERVE, read.question.tick());
         }
         read.reply.complete(reply);

@@ -1,5 +1,6 @@
 package io.tailwatch.server.drain;
 
+import java.util.function.ToLongFunction;
 import io.tailwatch.runtime.TickTrace.Step;
 import io.tailwatch.server.trace.TraceNews;
 import io.tailwatch.transport.Drain;
@@ -19,7 +20,7 @@ final class SlowLeads {
     /** One stall delays a tick or two. */
     private static final int TICKS = 3;
 
-    private static final int SERVES_LATER_BY = 2;
+    private static final int ENDS_LATER_BY = 2;
     private static final int WAKES_LATER_BY = 3;
 
     /** A change of leader costs about as much. */
@@ -30,6 +31,9 @@ final class SlowLeads {
 
     /** Until then it may be running code that is not compiled. */
     private static final long FIRST_TICKS = 30;
+
+    /** More than such code explains. */
+    private static final long FIRST_LAG_MILLIS = 250;
 
     private final int self;
     private final TraceNews news;
@@ -58,9 +62,21 @@ final class SlowLeads {
         firstLedTick = Math.min(firstLedTick, newest);
         wakes.add(lateNanos);
         wokeWellMillis = wakesLate() ? wokeWellMillis : now;
-        return newest - firstLedTick >= FIRST_TICKS
-                && (now - wokeWellMillis >= NEWS_MILLIS || servesLate(newest))
-                && othersHaveRoom();
+        boolean slow = newest - firstLedTick < FIRST_TICKS
+                ? endsLate(SlowLeads::servedAt, newest, FIRST_LAG_MILLIS)
+                : now - wokeWellMillis >= NEWS_MILLIS || endsLate(SlowLeads::servedAt, newest, LEAST_LAG_MILLIS);
+        return slow && othersHaveRoom();
+    }
+
+    /** Whether its region keeps being loaded far later than the others', and they have the time to take it over. */
+    boolean loadsLate() {
+        if (news.schedule().manual() || !liveness.hasMajority()) {
+            return false;
+        }
+        long newest = news.schedule().lastClosedAt(liveness.nowMillis()) - 1;
+        return endsLate(ends -> regionEnded(Step.LOAD, ends), newest, LEAST_LAG_MILLIS)
+                && usualSince(newest - TICKS + 1, ends -> regionEnded(Step.SEARCH, ends)).stream()
+                        .anyMatch(usual -> usual <= news.schedule().searchMillis() * 2 / 3);
     }
 
     private boolean wakesLate() {
@@ -69,19 +85,29 @@ final class SlowLeads {
                 && usual(wakes::tenthsOf).stream().anyMatch(usual -> own >= WAKES_LATER_BY * usual);
     }
 
-    private boolean servesLate(long newest) {
+    private boolean endsLate(ToLongFunction<Map<Step, Long>> end, long newest, long leastLagMillis) {
         long first = newest - TICKS + 1;
         long best = LongStream.rangeClosed(first, newest)
-                .map(tick -> servedAt(news.own(tick)))
+                .mapToObj(news::own)
+                .mapToLong(end)
                 .min()
                 .orElseThrow();
-        IntToLongFunction worst = server -> news.toldBy(server).tailMap(first).values().stream()
-                .mapToLong(SlowLeads::servedAt)
+        return best > leastLagMillis
+                && usualSince(first, end).stream()
+                        .anyMatch(usual -> best >= Math.max(ENDS_LATER_BY * usual, usual + leastLagMillis));
+    }
+
+    /** Of each server's worst tick. */
+    private OptionalLong usualSince(long first, ToLongFunction<Map<Step, Long>> end) {
+        return usual(server -> news.toldBy(server).tailMap(first).values().stream()
+                .mapToLong(end)
                 .max()
-                .orElse(0);
-        return best > LEAST_LAG_MILLIS
-                && usual(worst).stream()
-                        .anyMatch(usual -> best >= Math.max(SERVES_LATER_BY * usual, usual + LEAST_LAG_MILLIS));
+                .orElse(0));
+    }
+
+    /** 0 for a server that has no region. */
+    private long regionEnded(Step step, Map<Step, Long> ends) {
+        return ends.containsKey(Step.START) ? ends.getOrDefault(step, news.schedule().tickMillis()) : 0;
     }
 
     /** 0 for a server that led nothing. */
