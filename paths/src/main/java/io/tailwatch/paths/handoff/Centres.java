@@ -1,5 +1,6 @@
 package io.tailwatch.paths.handoff;
 
+import java.util.BitSet;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.map.PathKeys;
@@ -107,7 +108,7 @@ final class Centres {
         long firstTick = tick + 1 - (long) count * period;
         try {
             for (long next = firstTick; starting != null && next <= tick; next++) {
-                startTrips(ticks.column(next), starting.apply(next));
+                startTrips(ticks, next, starting.apply(next));
             }
             workers.inBatches(live.length, SLOTS_PER_TASK, (from, to) -> {
                 Batch batch = new Batch(ticks, live, Math.min(SealedTicks.BATCH, to - from));
@@ -128,14 +129,32 @@ final class Centres {
     }
 
     /** A trip's first position fills all of the window before it. */
-    private void startTrips(Column column, int[] slots) {
-        for (int slot : slots) {
-            latest[slot] = column.point(slot);
-            long place = keys.plane().locate(latest[slot]);
+    private void startTrips(SealedTicks ticks, long tick, int[] starting) {
+        BitSet set = new BitSet();
+        Arrays.stream(starting).forEach(set::set);
+        int[] slots = SealedTicks.toArray(set);
+        long[] points = ticks.points(tick, slots);
+        long[] places = placesOf(points, keys.plane());
+        for (int i = 0; i < slots.length; i++) {
+            latest[slots[i]] = points[i];
             for (long[] mean : means) {
-                mean[slot] = place;
+                mean[slots[i]] = places[i];
             }
         }
+    }
+
+    /** In runs whose edges stay in the cache. */
+    static long[] placesOf(long[] points, Plane plane) {
+        long[] places = new long[points.length];
+        long[] run = new long[Math.min(SealedTicks.BATCH, points.length)];
+        long[] located = new long[run.length];
+        for (int from = 0; from < points.length; from += run.length) {
+            int count = Math.min(run.length, points.length - from);
+            System.arraycopy(points, from, run, 0, count);
+            plane.locate(run, count, located);
+            System.arraycopy(located, 0, places, from, count);
+        }
+        return places;
     }
 
     private void makeRoom(int slots) {

@@ -13,7 +13,7 @@ import java.util.Arrays;
  * A whole path in about a byte and a half a slot.
  *
  * <pre>
- * the silent ticks | the bits of the widest offset | a byte for each slot | the escapes
+ * the silent ticks | the bits of the widest offset | how many first slots equal the next | a byte for each other slot | the escapes
  * </pre>
  *
  * <p>A slot's byte is its change of speed, if that is small. Otherwise it is the length of an escape, from 1 to 8, which holds the
@@ -32,23 +32,31 @@ public final class WindowCodec {
 
     /** The paths of trips that start in the tick, whose windows repeat one point. */
     static byte[] writeNewTrips(Column now, int[] slots, int size) {
-        ByteWriter out = new ByteWriter(slots.length * (size + 2 * Long.BYTES));
-        long[] path = new long[size];
+        ByteWriter out = new ByteWriter(slots.length * 2 * Long.BYTES);
+        long[] point = new long[1];
         for (int slot : slots) {
-            Arrays.fill(path, now.point(slot));
-            write(path, 0, size, 0, out);
+            point[0] = now.point(slot);
+            write(point, 0, 1, size - 1, 0, out);
         }
         return Arrays.copyOf(out.array(), out.size());
     }
 
     /** Writes the {@code size} points from {@code start} on. */
     public static void write(long[] points, int start, int size, int silentTicks, ByteWriter out) {
+        int repeats = 0;
+        while (repeats + 1 < size && points[start + repeats + 1] == points[start]) {
+            repeats++;
+        }
+        write(points, start + repeats, size - repeats, repeats, silentTicks, out);
+    }
+
+    private static void write(long[] points, int start, int size, int repeats, int silentTicks, ByteWriter out) {
         long offsets = 0;
         for (int i = start; i < start + size; i++) {
             offsets |= points[i];
         }
         int offsetBits = Integer.SIZE - Integer.numberOfLeadingZeros(Point.offset(offsets));
-        int first = out.unsigned(silentTicks).unsigned(offsetBits).extend(size * (1 + Long.BYTES));
+        int first = out.unsigned(silentTicks).unsigned(offsetBits).unsigned(repeats).extend(size * (1 + Long.BYTES));
         byte[] bytes = out.array();
         int end = first + size;
         long previous = 0;
@@ -78,12 +86,13 @@ public final class WindowCodec {
     public static int read(ByteReader in, long[] points) {
         int silentTicks = in.unsignedInt();
         int offsetBits = in.unsignedInt();
-        int first = in.skip(points.length);
+        int repeats = in.unsignedInt();
+int first = in.skip(points.length - repeats) - repeats;
         byte[] bytes = in.array();
         int end = first + points.length;
         long point = 0;
         long speed = 0;
-        for (int i = 0; i < points.length; i++) {
+        for (int i = repeats; i < points.length; i++) {
             int token = bytes[first + i] & 0xFF;
             if (token >= Long.BYTES) {
                 speed += token - STEADY;
@@ -99,7 +108,8 @@ public final class WindowCodec {
             }
             points[i] = point;
         }
-        in.skip(end - first - points.length);
+        Arrays.fill(points, 0, repeats, points[repeats]);
+in.skip(end - first - points.length);
         return silentTicks;
     }
 }
