@@ -78,7 +78,12 @@ public final class ThreadPlatform implements Platform {
     }
 
     @Override
-    public TickTrace trace() {
+public MachineTime machineTime() {
+return MachineTime.read();
+}
+
+@Override
+public TickTrace trace() {
         return trace;
     }
 

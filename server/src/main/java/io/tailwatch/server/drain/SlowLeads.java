@@ -1,6 +1,5 @@
 package io.tailwatch.server.drain;
 
-import java.util.function.ToLongFunction;
 import io.tailwatch.runtime.TickTrace.Step;
 import io.tailwatch.server.trace.TraceNews;
 import io.tailwatch.transport.Drain;
@@ -20,7 +19,7 @@ final class SlowLeads {
     /** One stall delays a tick or two. */
     private static final int TICKS = 3;
 
-    private static final int ENDS_LATER_BY = 2;
+    private static final int SERVES_LATER_BY = 2;
     private static final int WAKES_LATER_BY = 3;
 
     /** A change of leader costs about as much. */
@@ -56,27 +55,20 @@ final class SlowLeads {
         }
         long now = liveness.nowMillis();
         long newest = news.schedule().lastClosedAt(now);
-        if (firstLedTick > newest && servedAt(news.own(newest)) == 0) {
+        wakes.add(lateNanos);
+if (firstLedTick > newest && servedAt(news.own(newest)) == 0) {
             return false;
         }
         firstLedTick = Math.min(firstLedTick, newest);
-        wakes.add(lateNanos);
         wokeWellMillis = wakesLate() ? wokeWellMillis : now;
-        boolean slow = newest - firstLedTick < FIRST_TICKS
-                ? endsLate(SlowLeads::servedAt, newest, FIRST_LAG_MILLIS)
-                : now - wokeWellMillis >= NEWS_MILLIS || endsLate(SlowLeads::servedAt, newest, LEAST_LAG_MILLIS);
-        return slow && othersHaveRoom();
+        return newest - firstLedTick < FIRST_TICKS
+                ? servesLate(newest, FIRST_LAG_MILLIS)
+                : now - wokeWellMillis >= NEWS_MILLIS || servesLate(newest, LEAST_LAG_MILLIS);
     }
 
-    /** Whether its region keeps being loaded far later than the others', and they have the time to take it over. */
-    boolean loadsLate() {
-        if (news.schedule().manual() || !liveness.hasMajority()) {
-            return false;
-        }
-        long newest = news.schedule().lastClosedAt(liveness.nowMillis()) - 1;
-        return endsLate(ends -> regionEnded(Step.LOAD, ends), newest, LEAST_LAG_MILLIS)
-                && usualSince(newest - TICKS + 1, ends -> regionEnded(Step.SEARCH, ends)).stream()
-                        .anyMatch(usual -> usual <= news.schedule().searchMillis() * 2 / 3);
+    /** Its own matching never does that to it. */
+    boolean isOftenStopped() {
+        return wakes.ownTenths() >= WAKES_LATER_BY;
     }
 
     private boolean wakesLate() {
@@ -85,29 +77,19 @@ final class SlowLeads {
                 && usual(wakes::tenthsOf).stream().anyMatch(usual -> own >= WAKES_LATER_BY * usual);
     }
 
-    private boolean endsLate(ToLongFunction<Map<Step, Long>> end, long newest, long leastLagMillis) {
+    private boolean servesLate(long newest, long leastLagMillis) {
         long first = newest - TICKS + 1;
         long best = LongStream.rangeClosed(first, newest)
-                .mapToObj(news::own)
-                .mapToLong(end)
+                .map(tick -> servedAt(news.own(tick)))
                 .min()
                 .orElseThrow();
-        return best > leastLagMillis
-                && usualSince(first, end).stream()
-                        .anyMatch(usual -> best >= Math.max(ENDS_LATER_BY * usual, usual + leastLagMillis));
-    }
-
-    /** Of each server's worst tick. */
-    private OptionalLong usualSince(long first, ToLongFunction<Map<Step, Long>> end) {
-        return usual(server -> news.toldBy(server).tailMap(first).values().stream()
-                .mapToLong(end)
+        IntToLongFunction worst = server -> news.toldBy(server).tailMap(first).values().stream()
+                .mapToLong(SlowLeads::servedAt)
                 .max()
-                .orElse(0));
-    }
-
-    /** 0 for a server that has no region. */
-    private long regionEnded(Step step, Map<Step, Long> ends) {
-        return ends.containsKey(Step.START) ? ends.getOrDefault(step, news.schedule().tickMillis()) : 0;
+                .orElse(0);
+        return best > leastLagMillis
+                && usual(worst).stream()
+                        .anyMatch(usual -> best >= Math.max(SERVES_LATER_BY * usual, usual + leastLagMillis));
     }
 
     /** 0 for a server that led nothing. */
@@ -116,7 +98,7 @@ final class SlowLeads {
     }
 
     /** One that has taken over leads is slower for that, and must not pass them on until few servers have them all. */
-    private boolean othersHaveRoom() {
+    boolean othersHaveRoom() {
         long out = others().filter(server -> !Drain.accepts(liveness, server, Drain.Work.LEADS))
                 .count();
         return out <= liveness.members().size() / 10;

@@ -1,0 +1,31 @@
+package io.tailwatch.runtime;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+
+/** The time for which this machine's cores have had work, and the part of it that its host gave to others, in the kernel's units. */
+public record MachineTime(long wanted, long stolen) {
+    public static final MachineTime UNKNOWN = new MachineTime(0, 0);
+
+    private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");
+
+    /** It never waits for a disk. Only Linux tells. */
+    static MachineTime read() {
+        try (BufferedReader stat = Files.newBufferedReader(Path.of("/proc/stat"))) {
+            return parse(String.valueOf(stat.readLine()));
+        } catch (IOException notLinux) {
+            return UNKNOWN;
+        }
+    }
+
+    /** The line has user, nice, system, idle, iowait, irq, softirq and steal. */
+    static MachineTime parse(String line) {
+        long[] times = NUMBER.matcher(line).results().mapToLong(number -> Long.parseLong(number.group())).toArray();
+        return times.length < 8
+                ? UNKNOWN
+                : new MachineTime(times[0] + times[1] + times[2] + times[5] + times[6] + times[7], times[7]);
+    }
+}

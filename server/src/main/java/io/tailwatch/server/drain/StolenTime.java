@@ -1,0 +1,57 @@
+package io.tailwatch.server.drain;
+
+import io.tailwatch.runtime.MachineTime;
+import io.tailwatch.transport.Liveness;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Supplier;
+
+/** Whether this server's host takes far more of its time than the others' hosts do. On busy machines all wakes are late, and only the kernel can tell. */
+final class StolenTime {
+    private static final String SUBJECT = "stolen";
+    private static final long READ_EVERY_MILLIS = 500;
+    private static final int KEPT = 6;
+    private static final int LEAST_TENTHS = 4;
+    private static final int MORE_BY = 2;
+
+    /** Half a core-second. An idle machine loses much of its little time in waking. */
+    private static final int LEAST_WANTED = 50;
+
+    private final Liveness liveness;
+    private final Supplier<MachineTime> machine;
+    private final Deque<MachineTime> readings = new ArrayDeque<>();
+    private long readMillis;
+    private boolean excessive;
+
+    StolenTime(Liveness liveness, Supplier<MachineTime> machine) {
+        this.liveness = liveness;
+        this.machine = machine;
+    }
+
+    /** Called many times a second. */
+    void review() {
+        if (Math.abs(liveness.nowMillis() - readMillis) < READ_EVERY_MILLIS) {
+            return;
+        }
+        readMillis = liveness.nowMillis();
+        readings.addLast(machine.get());
+        MachineTime first = readings.size() < KEPT ? readings.getFirst() : readings.removeFirst();
+        long wanted = Math.max(LEAST_WANTED, readings.getLast().wanted() - first.wanted());
+        int tenths = Math.clamp(Math.round(10.0 * (readings.getLast().stolen() - first.stolen()) / wanted), 0, 10);
+        liveness.mention(SUBJECT, new byte[] {(byte) tenths});
+        excessive = tenths >= LEAST_TENTHS && tenths > MORE_BY * medianTenths();
+    }
+
+    boolean isExcessive() {
+        return excessive;
+    }
+
+    private int medianTenths() {
+        int[] all = liveness.members().stream()
+                .flatMap(member -> liveness.announced(member.id(), SUBJECT).stream())
+                .mapToInt(told -> told[0])
+                .sorted()
+                .toArray();
+        return all.length == 0 ? 10 : all[all.length / 2];
+    }
+}
