@@ -33,7 +33,8 @@ class WindowTest {
                         ? Samples.anyPoint(random)
                         : Point.of(Point.edge(path[i - 1]), Math.clamp(offset, 0, Integer.MAX_VALUE));
             }
-            ByteWriter out = new ByteWriter(0);
+            Arrays.fill(path, 0, round % 2 * random.nextInt(path.length + 1), path[0]);
+ByteWriter out = new ByteWriter(0);
             WindowCodec.write(path, 0, path.length, round, out);
             ByteReader in = new ByteReader(Arrays.copyOf(out.array(), out.size() + WindowCodec.SLACK));
             long[] read = new long[path.length];

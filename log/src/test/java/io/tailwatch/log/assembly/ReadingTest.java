@@ -1,5 +1,10 @@
 package io.tailwatch.log.assembly;
 
+import io.tailwatch.runtime.TickTrace.Step;
+import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.paths.map.RegionMap;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.paths.handoff.PathSink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +40,21 @@ class ReadingTest {
         assertThat(read).isNotDone();
         cluster.advance(10);
         assertThat(read).isCompleted();
+    }
+
+    @Test
+    void aRegionThatAsksLateDoesNotMakeItsLeaderSeemLate() {
+        save(FIRST, 0, FLEET);
+        var roster = new PathRoster(window, 1, 0);
+        RegionMap map = RegionMap.even(1, new int[] {0});
+        var held = new RegionView(FIRST, window.epochOf(FIRST), map);
+        roster.apply(held, new byte[][] {cluster.await(log.readPaths(0, FIRST, roster.request(0, held)))}, PathSink.DISCARD, Workers.INLINE);
+        byte[] step = roster.request(0, new RegionView(FIRST + 1, window.epochOf(FIRST + 1), map));
+        byte[] reply = cluster.await(log.readPaths(0, FIRST + 1, step));
+        cluster.advance(600);
+
+        assertThat(cluster.await(log.readPaths(0, FIRST + 1, step))).isEqualTo(reply);
+        assertThat(cluster.trace.millisSinceEnds(FIRST + 1).get(Step.SERVE)).isGreaterThanOrEqualTo(600);
     }
 
     @Test

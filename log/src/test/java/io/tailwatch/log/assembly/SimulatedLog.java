@@ -1,5 +1,6 @@
 package io.tailwatch.log.assembly;
 
+import io.tailwatch.runtime.TickTrace;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.log.VehicleRoom;
@@ -62,6 +63,7 @@ public final class SimulatedLog {
 
     final SimulatedTime time;
     final Loop world;
+final TickTrace trace;
     public final SplittableRandom random;
     final ClusterConfig config;
     public final List<Server> servers = new ArrayList<>();
@@ -100,6 +102,7 @@ public final class SimulatedLog {
         time = new SimulatedTime(seed, Instant.ofEpochMilli(FIRST_TICK * schedule.tickMillis()));
         platform = withHeap(time, heapBytes);
         world = time.newLoop("world");
+trace = new TickTrace(time::nanos);
         random = new SplittableRandom(seed);
         List<Member> members = IntStream.range(0, serverCount)
                 .mapToObj(id -> new Member(id, "host", 0, 0))
@@ -110,12 +113,16 @@ public final class SimulatedLog {
         servers.forEach(server -> server.log.start());
     }
 
-    private static Platform withHeap(Platform platform, long heapBytes) {
+    private Platform withHeap(Platform platform, long heapBytes) {
         return (Platform) Proxy.newProxyInstance(
                 Platform.class.getClassLoader(),
                 new Class<?>[] {Platform.class},
                 (_, method, arguments) ->
-                        method.getName().equals("heapBytes") ? heapBytes : method.invoke(platform, arguments));
+                        switch (method.getName()) {
+case "heapBytes" -> heapBytes;
+case "trace" -> trace;
+default -> method.invoke(platform, arguments);
+});
     }
 
     public long tick() {

@@ -59,8 +59,8 @@ final class SteppedCores {
     final ResultCollector collector;
 
     private final Traffic traffic;
-    private final Oracle oracle = new Oracle(ROADS.graph(), WINDOW);
-    private final Oracle withoutShardZero = new Oracle(ROADS.graph(), WINDOW);
+    private final Oracle oracle;
+    private final Oracle withoutShardZero;
     private final List<Query> queries;
     private long reported;
 
@@ -83,11 +83,17 @@ final class SteppedCores {
     }
 
     SteppedCores(int servers, Schedule schedule, long seed, long heapBytes, OptionalLong knownFrom, Measure measure) {
-        time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
+this(servers, schedule, seed, heapBytes, knownFrom, measure, WINDOW);
+}
+
+SteppedCores(int servers, Schedule schedule, long seed, long heapBytes, OptionalLong knownFrom, Measure measure, int window) {
+oracle = new Oracle(ROADS.graph(), window);
+withoutShardZero = new Oracle(ROADS.graph(), window);
+time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
         network = new SteppedNetwork(time, servers);
         Origin origin = knownFrom.isPresent() ? new Origin("first", "first", List.of()) : null;
         var config = new ClusterConfig(
-                ClusterConfig.FORMAT, "test", network.members, SHARDS, WINDOW, schedule, "cost", origin);
+                ClusterConfig.FORMAT, "test", network.members, SHARDS, window, schedule, "cost", origin);
         ShardedLog.Storage storage =
                 new ShardedLog.Storage(() -> new DiskWatch.Disk(1L << 40, 1L << 40), _ -> Scratch.NONE);
 

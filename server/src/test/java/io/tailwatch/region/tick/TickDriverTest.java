@@ -1,5 +1,7 @@
 package io.tailwatch.region.tick;
 
+import io.tailwatch.model.Measure;
+import java.util.OptionalLong;
 import static io.tailwatch.region.tick.SteppedCores.QUERIES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -32,7 +34,11 @@ class TickDriverTest {
         long tick;
 
         Live(int servers, long seed) {
-            cores = new SteppedCores(servers, WALL, seed);
+this(new SteppedCores(servers, WALL, seed));
+}
+
+Live(SteppedCores cores) {
+this.cores = cores;
             clock = cores.time.newLoop("test");
             tick = WALL.tickAt(cores.nowMillis());
             report(tick);
@@ -150,6 +156,16 @@ class TickDriverTest {
             live.at(WALL.closeMillis(live.tick) + 50, late::clear);
 
             assertThat(live.certainBy(lateMillis + 60)).isEqualTo(QUERIES);
+        }
+    }
+
+    @Test
+    void aSlowFetchLeavesTimeToPlanInEveryPauseButAnEpochsLast() {
+        Live live = new Live(new SteppedCores(3, WALL, 1, 4L << 30, OptionalLong.empty(), Measure.SAME_TICK, 60));
+        live.cores.platforms.getFirst().jobTimes.put(Priority.BACKGROUND, Duration.ofSeconds(5));
+        for (int i = 0; i < 16; i++) {
+            assertThat(live.certainBy(800)).isEqualTo(QUERIES);
+            assertThat(live.cores.cores.get(1).ticks().livePhase()).isEqualTo(live.tick % 8 == 0 ? Phase.HANDING_OVER : Phase.READING);
         }
     }
 

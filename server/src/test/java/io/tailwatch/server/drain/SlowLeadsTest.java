@@ -1,5 +1,6 @@
 package io.tailwatch.server.drain;
 
+import java.util.function.IntUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
@@ -24,7 +25,8 @@ class SlowLeadsTest {
 
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(Schedule.WALL.closeMillis(0)));
     private final Loop world = time.newLoop("world");
-    private Set<Integer> robbed = Set.of();
+    private IntUnaryOperator firstServed = _ -> 60;
+private Set<Integer> robbed = Set.of();
 
     @Test
     void aServerThatIsFarLaterThanTheOthersKnowsItInItsThirdTick() {
@@ -35,6 +37,12 @@ class SlowLeadsTest {
     void aServerThatAloneLosesHalfOfItsTimeKnowsItSooner() {
         robbed = Set.of(3);
         assertThat(firstVerdicts((_, _) -> 60)).isEqualTo(Map.of(3, 1L));
+    }
+
+    @Test
+    void inItsFirstTicksOnlyAMuchLongerLagCounts() {
+        firstServed = server -> server == 1 ? 200 : server == 2 ? 700 : 60;
+        assertThat(firstVerdicts((_, _) -> 60)).containsOnlyKeys(2).allSatisfy((_, tick) -> assertThat(tick + HEALTHY_TICKS).isLessThan(4));
     }
 
     @Test
@@ -77,7 +85,7 @@ class SlowLeadsTest {
                 }
             });
             IntStream.range(0, 2 * HEALTHY_TICKS).forEach(tick -> {
-                int millis = tick < HEALTHY_TICKS ? 60 : served.applyAsInt(server, tick - HEALTHY_TICKS);
+                int millis = tick < 10 ? firstServed.applyAsInt(server) : tick < HEALTHY_TICKS ? 60 : served.applyAsInt(server, tick - HEALTHY_TICKS);
                 world.after(Duration.ofMillis(1000L * tick + millis / 2), () -> trace.mark(Step.SEAL, tick));
                 world.after(Duration.ofMillis(1000L * tick + millis), () -> trace.mark(Step.SERVE, tick));
             });
