@@ -1,13 +1,14 @@
 package io.tailwatch.runtime;
 
+import java.util.Arrays;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
-/** The time for which this machine's cores have had work, and the part of it that its host gave to others, in the kernel's units. */
-public record MachineTime(long wanted, long stolen) {
+/** The time of all this machine's cores, and the part of it in which they had work but its host ran others, in the kernel's units. */
+public record MachineTime(long all, long stolen) {
     public static final MachineTime UNKNOWN = new MachineTime(0, 0);
 
     private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");
@@ -26,6 +27,6 @@ public record MachineTime(long wanted, long stolen) {
         long[] times = NUMBER.matcher(line).results().mapToLong(number -> Long.parseLong(number.group())).toArray();
         return times.length < 8
                 ? UNKNOWN
-                : new MachineTime(times[0] + times[1] + times[2] + times[5] + times[6] + times[7], times[7]);
+                : new MachineTime(Arrays.stream(times, 0, 8).sum(), times[7]);
     }
 }

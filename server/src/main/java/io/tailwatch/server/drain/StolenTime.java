@@ -10,12 +10,11 @@ import java.util.function.Supplier;
 final class StolenTime {
     private static final String SUBJECT = "stolen";
     private static final long READ_EVERY_MILLIS = 500;
-    private static final int KEPT = 6;
-    private static final int LEAST_TENTHS = 4;
+    private static final int KEPT = 5;
     private static final int MORE_BY = 2;
 
-    /** Half a core-second. An idle machine loses much of its little time in waking. */
-    private static final int LEAST_WANTED = 50;
+    /** Of all its time, since an idle machine loses much of its busy time in waking. */
+    private static final int LEAST_TENTHS = 3;
 
     private final Liveness liveness;
     private final Supplier<MachineTime> machine;
@@ -35,11 +34,14 @@ final class StolenTime {
         }
         readMillis = liveness.nowMillis();
         readings.addLast(machine.get());
-        MachineTime first = readings.size() < KEPT ? readings.getFirst() : readings.removeFirst();
-        long wanted = Math.max(LEAST_WANTED, readings.getLast().wanted() - first.wanted());
-        int tenths = Math.clamp(Math.round(10.0 * (readings.getLast().stolen() - first.stolen()) / wanted), 0, 10);
+        if (readings.size() < KEPT) {
+            return;
+        }
+        MachineTime first = readings.removeFirst();
+        MachineTime last = readings.getLast();
+        int tenths = Math.clamp(10 * (last.stolen() - first.stolen()) / Math.max(1, last.all() - first.all()), 0, 10);
         liveness.mention(SUBJECT, new byte[] {(byte) tenths});
-        excessive = tenths >= LEAST_TENTHS && tenths > MORE_BY * medianTenths();
+        excessive = tenths >= LEAST_TENTHS && tenths >= MORE_BY * (medianTenths() + 1);
     }
 
     boolean isExcessive() {

@@ -108,10 +108,10 @@ class LateServerTest {
     private Platform platform(int server, TickTrace trace) {
         long startMillis = time.wall().millis();
         return (Platform) Proxy.newProxyInstance(Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, method, arguments) -> {
-            long wanted = (time.wall().millis() - startMillis) / 4;
+            long all = (time.wall().millis() - startMillis) / 4;
             return switch (method.getName()) {
                 case "trace" -> trace;
-                case "machineTime" -> new MachineTime(wanted, wanted * stolenPercent.applyAsInt(server) / 100);
+                case "machineTime" -> new MachineTime(all, all * stolenPercent.applyAsInt(server) / 100);
                 default -> method.invoke(time, arguments);
             };
         });
