@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.proof;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.LogPlace;
@@ -27,16 +28,13 @@ class ProofTest {
     private static final long TERM = 3;
     private static final Proof.Survey WIDE = new Proof.Survey(Set.of(1, 2, 3, 4), true);
 
-    /** An open follower on server 0, which has heard from no leader. */
+    /** An open follower on server 0, which has heard from no leader. It is empty if its status is absent. */
     private record Open(ReplicaStatus own) implements OwnReplica {
-        @Override
-        public boolean isOpen() {
-            return true;
-        }
+@Override
+public boolean isOpen() { return !isEmpty(); }
 
-        @Override
-        public boolean isEmpty() {
-            return false;
+@Override
+public boolean isEmpty() { return own.equals(ReplicaStatus.ABSENT);
         }
 
         @Override
@@ -144,6 +142,23 @@ class ProofTest {
         proof.restartWait(1);
         assertThat(proof.tend(restarted, false, 9_000)).isEmpty();
         assertThat(proof.state()).isEqualTo(State.UNDONE);
+    }
+
+    @Test
+    void anEmptiedVoterThatTheGroupWasLeavingFindsOutInSecondsAndAStrangerAsksOnce() {
+        var placement = new TargetPlacement(CONFIG, liveness, Duration.ofSeconds(25));
+        int holder = placement.of(1).getFirst();
+        int self = IntStream.range(0, 5).filter(id -> !placement.of(1).contains(id)).findFirst().orElseThrow();
+        OwnReplica empty = new Open(ReplicaStatus.ABSENT);
+        for (List<Integer> voters : List.of(List.of(self, holder), placement.of(1))) {
+            var own = new Proof(self, 1, liveness, new LeaderDirectory(CONFIG, liveness), placement, Duration.ofSeconds(1), 0);
+            var word = new ReplicaStatus(Doubt.NONE, TERM, TERM, 9, List.of(voters), 5, true, true, false, true, false, List.of());
+            assertThat(own.tend(empty, false, 1_500)).isEmpty();
+            Proof.Survey first = own.tend(empty, false, 2_000).orElseThrow();
+            assertThat(first.servers()).containsExactlyInAnyOrderElementsOf(placement.of(1));
+            assertThat(own.weigh(empty, first, Map.of(holder, word), 2_010)).isEmpty();
+            assertThat(own.tend(empty, false, 2_050).isPresent()).isEqualTo(voters.contains(self));
+        }
     }
 
     @Test
