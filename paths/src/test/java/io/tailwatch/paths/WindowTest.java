@@ -34,7 +34,7 @@ class WindowTest {
                         : Point.of(Point.edge(path[i - 1]), Math.clamp(offset, 0, Integer.MAX_VALUE));
             }
             Arrays.fill(path, 0, round % 2 * random.nextInt(path.length + 1), path[0]);
-ByteWriter out = new ByteWriter(0);
+            ByteWriter out = new ByteWriter(0);
             WindowCodec.write(path, 0, path.length, round, out);
             ByteReader in = new ByteReader(Arrays.copyOf(out.array(), out.size() + WindowCodec.SLACK));
             long[] read = new long[path.length];

@@ -78,12 +78,12 @@ public final class ThreadPlatform implements Platform {
     }
 
     @Override
-public MachineTime machineTime() {
-return MachineTime.read();
-}
+    public MachineTime machineTime() {
+        return MachineTime.read();
+    }
 
-@Override
-public TickTrace trace() {
+    @Override
+    public TickTrace trace() {
         return trace;
     }
 

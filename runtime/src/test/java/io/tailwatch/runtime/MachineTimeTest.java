@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class MachineTimeTest {
     @Test
     void guestsTimeIsNotCountedTwice() {
-        assertThat(MachineTime.parse("cpu  1 20 300 9000000 8000000 4000 50000 600000 7 7")).isEqualTo(new MachineTime(17_654_321, 600_000));
+        assertThat(MachineTime.parse("cpu  1 20 300 9000000 8000000 4000 50000 600000 7 7"))
+                .isEqualTo(new MachineTime(17_654_321, 600_000));
     }
 
     @Test

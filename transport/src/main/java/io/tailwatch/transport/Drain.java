@@ -35,7 +35,7 @@ public record Drain(Cause cause, Set<Work> givenUp) {
         FAILING_DISK("cannot write or read its disk"),
         LEFT_BEHIND("gets no news from the control group"),
         SLOW_LEADS("answers far later than the others"),
- SLOW_REGION("runs far more slowly than the others");
+        SLOW_REGION("runs far more slowly than the others");
 
         private final String symptom;
 

@@ -96,8 +96,8 @@ public final class Proof {
     private long contentAt;
     private long askAllAt;
     private long resumingSince;
-private boolean askedIfItVotes;
-private boolean namedAsVoter;
+    private boolean askedIfItVotes;
+    private boolean namedAsVoter;
     private volatile @Nullable String problem;
     private List<Integer> awaited = List.of();
 
@@ -134,8 +134,8 @@ private boolean namedAsVoter;
             moveTo(State.CONTENT);
             contentAt = now;
             askAllAt = now + vouchWait.toMillis();
-askedIfItVotes = false;
-namedAsVoter = false;
+            askedIfItVotes = false;
+            namedAsVoter = false;
             problem = null;
         }
     }
@@ -153,7 +153,10 @@ namedAsVoter = false;
         }
         // A server that should hold no replica waits before it asks. At the start of a large cluster no leader is
         // known yet, and every server would otherwise ask every other about every group.
-        boolean stranger = own.isEmpty() && !namedAsVoter && !placement.of(group).contains(self) && now - contentAt < STRANGER_MILLIS;
+        boolean stranger = own.isEmpty()
+                && !namedAsVoter
+                && !placement.of(group).contains(self)
+                && now - contentAt < STRANGER_MILLIS;
         // It may yet be an emptied voter that the group was about to leave, so once it asks those that should hold one.
         if (stranger && !busy && !askedIfItVotes && now - contentAt >= LEADERLESS_MILLIS) {
             askedIfItVotes = true;
@@ -184,8 +187,9 @@ namedAsVoter = false;
             return List.of();
         }
         seek();
-        namedAsVoter |= answers.values().stream().anyMatch(other -> other.voters().contains(self));
-Optional<ReplicaStatus> status = own.status();
+        namedAsVoter |=
+                answers.values().stream().anyMatch(other -> other.voters().contains(self));
+        Optional<ReplicaStatus> status = own.status();
         Optional<UnprovenRestart> undoing = UnprovenRestart.firstToUndo(
                 answers.values().stream()
                         .flatMap(other -> other.restarts().stream())

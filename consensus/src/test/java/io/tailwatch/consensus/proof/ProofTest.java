@@ -1,6 +1,5 @@
 package io.tailwatch.consensus.proof;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.LogPlace;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ProofTest {
@@ -30,11 +30,14 @@ class ProofTest {
 
     /** An open follower on server 0, which has heard from no leader. It is empty if its status is absent. */
     private record Open(ReplicaStatus own) implements OwnReplica {
-@Override
-public boolean isOpen() { return !isEmpty(); }
+        @Override
+        public boolean isOpen() {
+            return !isEmpty();
+        }
 
-@Override
-public boolean isEmpty() { return own.equals(ReplicaStatus.ABSENT);
+        @Override
+        public boolean isEmpty() {
+            return own.equals(ReplicaStatus.ABSENT);
         }
 
         @Override
@@ -148,11 +151,16 @@ public boolean isEmpty() { return own.equals(ReplicaStatus.ABSENT);
     void anEmptiedVoterThatTheGroupWasLeavingFindsOutInSecondsAndAStrangerAsksOnce() {
         var placement = new TargetPlacement(CONFIG, liveness, Duration.ofSeconds(25));
         int holder = placement.of(1).getFirst();
-        int self = IntStream.range(0, 5).filter(id -> !placement.of(1).contains(id)).findFirst().orElseThrow();
+        int self = IntStream.range(0, 5)
+                .filter(id -> !placement.of(1).contains(id))
+                .findFirst()
+                .orElseThrow();
         OwnReplica empty = new Open(ReplicaStatus.ABSENT);
         for (List<Integer> voters : List.of(List.of(self, holder), placement.of(1))) {
-            var own = new Proof(self, 1, liveness, new LeaderDirectory(CONFIG, liveness), placement, Duration.ofSeconds(1), 0);
-            var word = new ReplicaStatus(Doubt.NONE, TERM, TERM, 9, List.of(voters), 5, true, true, false, true, false, List.of());
+            var own = new Proof(
+                    self, 1, liveness, new LeaderDirectory(CONFIG, liveness), placement, Duration.ofSeconds(1), 0);
+            var word = new ReplicaStatus(
+                    Doubt.NONE, TERM, TERM, 9, List.of(voters), 5, true, true, false, true, false, List.of());
             assertThat(own.tend(empty, false, 1_500)).isEmpty();
             Proof.Survey first = own.tend(empty, false, 2_000).orElseThrow();
             assertThat(first.servers()).containsExactlyInAnyOrderElementsOf(placement.of(1));

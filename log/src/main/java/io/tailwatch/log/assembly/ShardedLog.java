@@ -1,17 +1,17 @@
 package io.tailwatch.log.assembly;
 
-import io.tailwatch.log.leader.AwaitedGateways;
-import io.tailwatch.log.batch.LastWord;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.VehicleRoom;
+import io.tailwatch.log.batch.LastWord;
 import io.tailwatch.log.batch.Outcomes;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.batch.Save;
 import io.tailwatch.log.batch.SaveRequest;
 import io.tailwatch.log.forward.Forwarder;
 import io.tailwatch.log.forward.LeaderCalls;
+import io.tailwatch.log.leader.AwaitedGateways;
 import io.tailwatch.log.leader.BytesInFlight;
 import io.tailwatch.log.leader.DiskWatch;
 import io.tailwatch.log.leader.ShardLeader;
@@ -137,8 +137,8 @@ public final class ShardedLog implements PositionLog {
         var entries = new BytesInFlight(platform.heapBytes());
         var lookups = new BytesInFlight(platform.heapBytes());
         gateways = new AwaitedGateways(parts);
-leaders = new ByGroup<>(
-                group -> new ShardLeader(group, parts, room, Retention.secondsKept(config), disks, gateways, entries, lookups));
+        leaders = new ByGroup<>(group ->
+                new ShardLeader(group, parts, room, Retention.secondsKept(config), disks, gateways, entries, lookups));
         vehicleReads = new VehicleReads(parts, leaders, config.window());
         reader = new PathReader(shards, absence, peers, loop);
         service = new PathService(replicas, absence, clock, platform, loop);

@@ -15,6 +15,10 @@ public record LastWord(int gateway, long tick, boolean goesOn) {
     }
 
     public byte[] write() {
-        return new ByteWriter(16).unsigned(gateway).signed(tick).unsigned(goesOn ? 1 : 0).toArray();
+        return new ByteWriter(16)
+                .unsigned(gateway)
+                .signed(tick)
+                .unsigned(goesOn ? 1 : 0)
+                .toArray();
     }
 }

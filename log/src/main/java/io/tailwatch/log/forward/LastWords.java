@@ -21,7 +21,7 @@ final class LastWords {
 
     /** From any thread. */
     void notePositions(long tick, long nowMillis) {
- if (parts.rounds().isNearClose(tick, nowMillis) && !hasSenders.getAndSet(true)) {
+        if (parts.rounds().isNearClose(tick, nowMillis) && !hasSenders.getAndSet(true)) {
             parts.loop().execute(() -> plan(nextToClose()));
         }
     }

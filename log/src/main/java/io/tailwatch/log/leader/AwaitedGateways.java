@@ -22,7 +22,8 @@ public final class AwaitedGateways {
     /** Call it after offering the positions that came before the word. */
     public void hear(LastWord word) {
         if (word.goesOn()
-                && parts.clock().millisSinceClose(word.tick()) < parts.rounds().lastWordWait().toMillis()) {
+                && parts.clock().millisSinceClose(word.tick())
+                        < parts.rounds().lastWordWait().toMillis()) {
             promised.put(word.gateway(), word.tick() + 1);
         } else {
             promised.remove(word.gateway());
@@ -33,6 +34,7 @@ public final class AwaitedGateways {
         return promised.entrySet().stream()
                 .filter(promise -> promise.getValue() == tick)
                 .map(Map.Entry::getKey)
-                .anyMatch(gateway -> parts.liveness().isUp(gateway) && !parts.liveness().isQuiet(gateway));
+                .anyMatch(gateway ->
+                        parts.liveness().isUp(gateway) && !parts.liveness().isQuiet(gateway));
     }
 }

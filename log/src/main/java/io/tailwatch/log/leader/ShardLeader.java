@@ -81,13 +81,15 @@ public final class ShardLeader {
             LogParts parts,
             VehicleRoom room,
             long secondsKept,
-            DiskWatch disks, AwaitedGateways gateways, BytesInFlight entries,
+            DiskWatch disks,
+            AwaitedGateways gateways,
+            BytesInFlight entries,
             BytesInFlight lookups) {
         this.entries = entries;
         this.lookups = lookups;
         openTicks = new OpenTickLimit(room, parts.clock());
         this.disks = disks;
-this.gateways = gateways;
+        this.gateways = gateways;
         this.group = group;
         this.parts = parts;
         admission = new ShardAdmission(room, secondsKept, !parts.clock().manual(), parts::nanos);

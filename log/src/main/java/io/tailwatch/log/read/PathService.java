@@ -54,7 +54,6 @@ public final class PathService {
         /** A region that asks later is late by its own doing, and must not make every leader seem so. */
         final boolean awaitedSeal;
 
-
         long lastSeenOpenAt;
 
         Read(int group, PathQuestion question, ShardMachine machine, long now) {
@@ -62,7 +61,7 @@ public final class PathService {
             this.question = question;
             this.machine = machine;
             arrivedAt = now;
-awaitedSeal = !isSealed();
+            awaitedSeal = !isSealed();
             lastSeenOpenAt = now;
         }
 

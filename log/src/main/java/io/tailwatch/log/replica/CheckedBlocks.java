@@ -75,8 +75,8 @@ final class CheckedBlocks implements Scratch.Copy {
     public long longAt(int at) {
         try {
             long value = uncheckedLongAt(at);
-checkAround(at, -1);
-return value;
+            checkAround(at, -1);
+            return value;
         } catch (InternalError unreadablePage) {
             throw damaged.get();
         }
@@ -121,8 +121,8 @@ return value;
             // The rest lies beyond the check.
             long rest = -1L << (ownBytes * Byte.SIZE);
             value = (value & ~rest) | (blocks.getLong(place + Long.BYTES) & rest);
-            }
-return value;
+        }
+        return value;
     }
 
     @Override

@@ -1,10 +1,5 @@
 package io.tailwatch.log.assembly;
 
-import io.tailwatch.runtime.TickTrace.Step;
-import io.tailwatch.paths.map.RegionView;
-import io.tailwatch.paths.map.RegionMap;
-import io.tailwatch.paths.Workers;
-import io.tailwatch.paths.handoff.PathSink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +8,12 @@ import io.tailwatch.log.replica.ShardMachine;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
+import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.handoff.PathRoster;
+import io.tailwatch.paths.handoff.PathSink;
+import io.tailwatch.paths.map.RegionMap;
+import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.runtime.TickTrace.Step;
 import io.tailwatch.testkit.ArrayBytes;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,7 +48,11 @@ class ReadingTest {
         var roster = new PathRoster(window, 1, 0);
         RegionMap map = RegionMap.even(1, new int[] {0});
         var held = new RegionView(FIRST, window.epochOf(FIRST), map);
-        roster.apply(held, new byte[][] {cluster.await(log.readPaths(0, FIRST, roster.request(0, held)))}, PathSink.DISCARD, Workers.INLINE);
+        roster.apply(
+                held,
+                new byte[][] {cluster.await(log.readPaths(0, FIRST, roster.request(0, held)))},
+                PathSink.DISCARD,
+                Workers.INLINE);
         byte[] step = roster.request(0, new RegionView(FIRST + 1, window.epochOf(FIRST + 1), map));
         byte[] reply = cluster.await(log.readPaths(0, FIRST + 1, step));
         cluster.advance(600);

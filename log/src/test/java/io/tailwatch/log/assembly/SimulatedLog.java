@@ -1,6 +1,5 @@
 package io.tailwatch.log.assembly;
 
-import io.tailwatch.runtime.TickTrace;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.log.VehicleRoom;
@@ -16,6 +15,7 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.paths.store.Scratch;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.runtime.TickTrace;
 import io.tailwatch.testkit.SimulatedTime;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
@@ -63,7 +63,7 @@ public final class SimulatedLog {
 
     final SimulatedTime time;
     final Loop world;
-final TickTrace trace;
+    final TickTrace trace;
     public final SplittableRandom random;
     final ClusterConfig config;
     public final List<Server> servers = new ArrayList<>();
@@ -102,7 +102,7 @@ final TickTrace trace;
         time = new SimulatedTime(seed, Instant.ofEpochMilli(FIRST_TICK * schedule.tickMillis()));
         platform = withHeap(time, heapBytes);
         world = time.newLoop("world");
-trace = new TickTrace(time::nanos);
+        trace = new TickTrace(time::nanos);
         random = new SplittableRandom(seed);
         List<Member> members = IntStream.range(0, serverCount)
                 .mapToObj(id -> new Member(id, "host", 0, 0))
@@ -117,12 +117,11 @@ trace = new TickTrace(time::nanos);
         return (Platform) Proxy.newProxyInstance(
                 Platform.class.getClassLoader(),
                 new Class<?>[] {Platform.class},
-                (_, method, arguments) ->
-                        switch (method.getName()) {
-case "heapBytes" -> heapBytes;
-case "trace" -> trace;
-default -> method.invoke(platform, arguments);
-});
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "heapBytes" -> heapBytes;
+                    case "trace" -> trace;
+                    default -> method.invoke(platform, arguments);
+                });
     }
 
     public long tick() {
@@ -179,9 +178,8 @@ default -> method.invoke(platform, arguments);
         long freeBytes = LogCluster.DISK_BYTES;
         long scratchBytes;
 
-/** Added each way to the calls that it makes. */
-long lagMillis;
-
+        /** Added each way to the calls that it makes. */
+        long lagMillis;
 
         public long clockError;
         boolean clockHasLeapt;
@@ -265,8 +263,8 @@ long lagMillis;
                 arrival.run();
             } else if (!cut && !other.cut) {
                 world.after(
-                        hop().plusMillis(lagMillis + Math.max(
-                                0, other.stalledUntil - time.wall().millis())),
+                        hop().plusMillis(lagMillis
+                                + Math.max(0, other.stalledUntil - time.wall().millis())),
                         arrival);
             }
         }

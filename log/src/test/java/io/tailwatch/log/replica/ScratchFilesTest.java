@@ -113,7 +113,10 @@ class ScratchFilesTest {
                 long[] values = new long[places.length];
                 try {
                     damaged.copy.longsAt(places, places.length, values);
-                    assertThat(values).isEqualTo(IntStream.of(places).mapToLong(truth::getLong).toArray());
+                    assertThat(values)
+                            .isEqualTo(IntStream.of(places)
+                                    .mapToLong(truth::getLong)
+                                    .toArray());
                 } catch (Scratch.DamagedException found) {
                     assertThat(scratch.damage()).contains(found);
                 }

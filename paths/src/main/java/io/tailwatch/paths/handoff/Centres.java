@@ -1,13 +1,12 @@
 package io.tailwatch.paths.handoff;
 
-import java.util.BitSet;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.map.PathKeys;
-import io.tailwatch.paths.store.Column;
 import io.tailwatch.paths.store.SealedTicks;
 import io.tailwatch.roads.distance.Plane;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 

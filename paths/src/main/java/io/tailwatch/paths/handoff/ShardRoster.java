@@ -1,8 +1,8 @@
 package io.tailwatch.paths.handoff;
 
-import io.tailwatch.paths.Workers;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Workers;
 import java.util.Arrays;
 import java.util.List;
 

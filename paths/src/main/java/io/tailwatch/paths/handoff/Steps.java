@@ -1,8 +1,8 @@
 package io.tailwatch.paths.handoff;
 
-import io.tailwatch.paths.Workers;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.Workers;
 import io.tailwatch.paths.store.Column;
 import io.tailwatch.paths.store.PointCode;
 import java.lang.invoke.MethodHandles;
@@ -15,9 +15,9 @@ record Steps(PointCode code, int count, byte[] source, int from) {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Under half a millisecond's work. */
-static final int PATHS_A_TASK = 32_768;
+    static final int PATHS_A_TASK = 32_768;
 
-static Steps of(int[] slots, Column now, Workers workers) {
+    static Steps of(int[] slots, Column now, Workers workers) {
         byte[] codes = new byte[slots.length * now.code().bytes() + PointCode.SLACK];
         workers.inBatches(slots.length, PATHS_A_TASK, (from, to) -> now.copyCodes(slots, from, to, codes));
         return new Steps(now.code(), slots.length, codes, 0);

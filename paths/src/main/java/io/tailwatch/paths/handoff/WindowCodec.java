@@ -56,7 +56,8 @@ public final class WindowCodec {
             offsets |= points[i];
         }
         int offsetBits = Integer.SIZE - Integer.numberOfLeadingZeros(Point.offset(offsets));
-        int first = out.unsigned(silentTicks).unsigned(offsetBits).unsigned(repeats).extend(size * (1 + Long.BYTES));
+        int first =
+                out.unsigned(silentTicks).unsigned(offsetBits).unsigned(repeats).extend(size * (1 + Long.BYTES));
         byte[] bytes = out.array();
         int end = first + size;
         long previous = 0;
@@ -87,7 +88,7 @@ public final class WindowCodec {
         int silentTicks = in.unsignedInt();
         int offsetBits = in.unsignedInt();
         int repeats = in.unsignedInt();
-int first = in.skip(points.length - repeats) - repeats;
+        int first = in.skip(points.length - repeats) - repeats;
         byte[] bytes = in.array();
         int end = first + points.length;
         long point = 0;
@@ -109,7 +110,7 @@ int first = in.skip(points.length - repeats) - repeats;
             points[i] = point;
         }
         Arrays.fill(points, 0, repeats, points[repeats]);
-in.skip(end - first - points.length);
+        in.skip(end - first - points.length);
         return silentTicks;
     }
 }

@@ -73,9 +73,9 @@ public final class PathKeys {
     }
 
     /** The key of a trip that starts at this place, no earlier than the last key tick: every slot holds its point. */
-public long keyOfNewTripAt(long place) {
-return key(periods == 0 ? 0 : place);
-}
+    public long keyOfNewTripAt(long place) {
+        return key(periods == 0 ? 0 : place);
+    }
 
     /** The centre, given the sums of the periods' means. A window of one tick has no periods, and one centre. */
     public long centreOfSums(long x, long y) {

@@ -101,9 +101,12 @@ class HandoffTest {
         Window window = new Window(3);
         PositionTable table = new PositionTable(window);
         SplittableRandom random = new SplittableRandom(1);
-        long[] vehicles = random.longs(2 * Steps.PATHS_A_TASK + 77, 0, Long.MAX_VALUE).toArray();
+        long[] vehicles =
+                random.longs(2 * Steps.PATHS_A_TASK + 77, 0, Long.MAX_VALUE).toArray();
         for (int tick = 0; tick < 2; tick++) {
-            long[] points = LongStream.of(vehicles).map(_ -> Point.of(random.nextInt(1 << 23), random.nextInt(1 << 15))).toArray();
+            long[] points = LongStream.of(vehicles)
+                    .map(_ -> Point.of(random.nextInt(1 << 23), random.nextInt(1 << 15)))
+                    .toArray();
             table.store(tick, vehicles, points, vehicles.length, new byte[vehicles.length]);
         }
         table.seal(1);
@@ -113,9 +116,13 @@ class HandoffTest {
         ListSink sink = new ListSink();
         for (int tick = 0; tick < 2; tick++) {
             RegionView view = new RegionView(tick, tick, RegionMap.even(0, new int[] {0}));
-            var _ = sink.load(() -> roster.apply(view, new byte[][] {server.answer(roster.request(0, view))}, sink, backwards));
+            var _ = sink.load(() ->
+                    roster.apply(view, new byte[][] {server.answer(roster.request(0, view))}, sink, backwards));
         }
-        assertThat(sink.paths().values()).hasSize(vehicles.length).allSatisfy(path -> assertThat(path.points()[2]).isEqualTo(table.positions(path.vehicle(), 1).get(1L)));
+        assertThat(sink.paths().values())
+                .hasSize(vehicles.length)
+                .allSatisfy(path -> assertThat(path.points()[2])
+                        .isEqualTo(table.positions(path.vehicle(), 1).get(1L)));
     }
 
     @Test

@@ -1,11 +1,11 @@
 package io.tailwatch.paths.handoff;
 
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.roads.Point;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -18,7 +18,7 @@ final class ListSink implements PathSink {
     private final Map<Integer, VehiclePath> bySlot = new HashMap<>();
     private final Set<Integer> touched = new HashSet<>();
     private final BitSet used = new BitSet();
-private int added;
+    private int added;
 
     /** Runs one load, and returns the number of paths that it added. */
     int load(Runnable load) {
@@ -36,13 +36,13 @@ private int added;
     public void remove(int slot) {
         assertThat(touched).as("removals come first").isEmpty();
         assertThat(bySlot.remove(slot)).isNotNull();
-used.clear(slot);
+        used.clear(slot);
     }
 
     @Override
     public synchronized int add(VehiclePath path) {
         int slot = used.nextClearBit(0);
-used.set(slot);
+        used.set(slot);
         bySlot.put(slot, new VehiclePath(path.vehicle(), path.points().clone(), path.silentTicks()));
         touched.add(slot);
         added++;

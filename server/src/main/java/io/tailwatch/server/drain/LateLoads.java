@@ -41,9 +41,11 @@ final class LateLoads {
                 .filter(ends -> ends.containsKey(Step.START))
                 .toList();
         // A region that is far behind skips ticks.
-        boolean hasRegion = news.own(tick).containsKey(Step.START) || news.own(tick + 1).containsKey(Step.START);
+        boolean hasRegion =
+                news.own(tick).containsKey(Step.START) || news.own(tick + 1).containsKey(Step.START);
         boolean isLate = hasRegion
-                && end(Step.LOAD, news.own(tick)) >= Math.max(schedule.tickMillis() / 2, LATER_BY * median(Step.LOAD, regions));
+                && end(Step.LOAD, news.own(tick))
+                        >= Math.max(schedule.tickMillis() / 2, LATER_BY * median(Step.LOAD, regions));
         late = shifted(late, isLate);
         easy = shifted(easy, median(Step.SEARCH, regions) <= schedule.searchMillis() * 3 / 4);
     }

@@ -58,7 +58,8 @@ final class Sickness {
                 work.addAll(Set.of(Work.REGION, Work.CLIENTS));
             }
         }
-        if (now - fullAt < FULL_DISK_MILLIS || (cause != Cause.NONE && !cause.isLateness() && lasted >= REPLICAS_AFTER_MILLIS)) {
+        if (now - fullAt < FULL_DISK_MILLIS
+                || (cause != Cause.NONE && !cause.isLateness() && lasted >= REPLICAS_AFTER_MILLIS)) {
             work.add(Work.REPLICAS);
         }
         return new Drain(cause, work);

@@ -56,7 +56,7 @@ final class SlowLeads {
         long now = liveness.nowMillis();
         long newest = news.schedule().lastClosedAt(now);
         wakes.add(lateNanos);
-if (firstLedTick > newest && servedAt(news.own(newest)) == 0) {
+        if (firstLedTick > newest && servedAt(news.own(newest)) == 0) {
             return false;
         }
         firstLedTick = Math.min(firstLedTick, newest);

@@ -83,13 +83,20 @@ final class SteppedCores {
     }
 
     SteppedCores(int servers, Schedule schedule, long seed, long heapBytes, OptionalLong knownFrom, Measure measure) {
-this(servers, schedule, seed, heapBytes, knownFrom, measure, WINDOW);
-}
+        this(servers, schedule, seed, heapBytes, knownFrom, measure, WINDOW);
+    }
 
-SteppedCores(int servers, Schedule schedule, long seed, long heapBytes, OptionalLong knownFrom, Measure measure, int window) {
-oracle = new Oracle(ROADS.graph(), window);
-withoutShardZero = new Oracle(ROADS.graph(), window);
-time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
+    SteppedCores(
+            int servers,
+            Schedule schedule,
+            long seed,
+            long heapBytes,
+            OptionalLong knownFrom,
+            Measure measure,
+            int window) {
+        oracle = new Oracle(ROADS.graph(), window);
+        withoutShardZero = new Oracle(ROADS.graph(), window);
+        time = new SimulatedTime(seed, Instant.ofEpochSecond(1000));
         network = new SteppedNetwork(time, servers);
         Origin origin = knownFrom.isPresent() ? new Origin("first", "first", List.of()) : null;
         var config = new ClusterConfig(

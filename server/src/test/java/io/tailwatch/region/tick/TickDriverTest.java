@@ -1,12 +1,11 @@
 package io.tailwatch.region.tick;
 
-import io.tailwatch.model.Measure;
-import java.util.OptionalLong;
 import static io.tailwatch.region.tick.SteppedCores.QUERIES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.tailwatch.control.Command;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
@@ -18,6 +17,7 @@ import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,11 +34,11 @@ class TickDriverTest {
         long tick;
 
         Live(int servers, long seed) {
-this(new SteppedCores(servers, WALL, seed));
-}
+            this(new SteppedCores(servers, WALL, seed));
+        }
 
-Live(SteppedCores cores) {
-this.cores = cores;
+        Live(SteppedCores cores) {
+            this.cores = cores;
             clock = cores.time.newLoop("test");
             tick = WALL.tickAt(cores.nowMillis());
             report(tick);
@@ -165,7 +165,8 @@ this.cores = cores;
         live.cores.platforms.getFirst().jobTimes.put(Priority.BACKGROUND, Duration.ofSeconds(5));
         for (int i = 0; i < 16; i++) {
             assertThat(live.certainBy(800)).isEqualTo(QUERIES);
-            assertThat(live.cores.cores.get(1).ticks().livePhase()).isEqualTo(live.tick % 8 == 0 ? Phase.HANDING_OVER : Phase.READING);
+            assertThat(live.cores.cores.get(1).ticks().livePhase())
+                    .isEqualTo(live.tick % 8 == 0 ? Phase.HANDING_OVER : Phase.READING);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tailwatch.server.drain;
 
-import io.tailwatch.server.trace.TraceNews;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.SoleVoter;
@@ -10,32 +9,27 @@ import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.testkit.SimulatedTime;
-import io.tailwatch.transport.Drain;
-import io.tailwatch.transport.Drain.Work;
-import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.Member;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-
+import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.MachineTime;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.TickTrace;
 import io.tailwatch.runtime.TickTrace.Step;
-import io.tailwatch.runtime.Loop;
 import io.tailwatch.server.trace.HealthyView;
+import io.tailwatch.server.trace.TraceNews;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Drain.Work;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** What ten servers give up when their hosts take their time or their regions are late. */
 class LateServerTest {
@@ -88,7 +82,9 @@ class LateServerTest {
         time.advance(Duration.ofSeconds(TICKS - 1));
         Map<Integer, Set<Work>> given = new HashMap<>();
         for (int server = 0; server < SERVERS; server++) {
-            given.put(server, Drain.of(new HealthyView(0, SERVERS, time, told), server).givenUp());
+            given.put(
+                    server,
+                    Drain.of(new HealthyView(0, SERVERS, time, told), server).givenUp());
         }
         given.values().removeIf(Set::isEmpty);
         return given;
@@ -97,23 +93,56 @@ class LateServerTest {
     private void start(int server) {
         var view = new HealthyView(server, SERVERS, time, told);
         var trace = new TickTrace(time::nanos);
-        var state = new ClusterState(-1, -1, 0, -1, List.of(), null, new Membership(0, view.members(), Set.of(), Set.of()), Generations.FIRST, Tenure.FOUNDER);
-        new Drainer(new Drainer.Parts(server, 1, platform(server, trace), view, new SoleVoter(0, 2), new TickClock(Schedule.WALL, view), () -> state, () -> false, () -> false, () -> CompletableFuture.completedFuture(null))).start();
-        world.after(Duration.ofMillis(95L * server), () -> world.every(Duration.ofSeconds(1), new TraceNews(trace, view, Schedule.WALL)::tell));
+        var state = new ClusterState(
+                -1,
+                -1,
+                0,
+                -1,
+                List.of(),
+                null,
+                new Membership(0, view.members(), Set.of(), Set.of()),
+                Generations.FIRST,
+                Tenure.FOUNDER);
+        new Drainer(new Drainer.Parts(
+                        server,
+                        1,
+                        platform(server, trace),
+                        view,
+                        new SoleVoter(0, 2),
+                        new TickClock(Schedule.WALL, view),
+                        () -> state,
+                        () -> false,
+                        () -> false,
+                        () -> CompletableFuture.completedFuture(null)))
+                .start();
+        world.after(
+                Duration.ofMillis(95L * server),
+                () -> world.every(Duration.ofSeconds(1), new TraceNews(trace, view, Schedule.WALL)::tell));
         int loaded = loadedAt.applyAsInt(server);
-        Map<Step, Integer> ends = Map.of(Step.START, 0, Step.SEAL, server == leadsLate ? 400 : 20, Step.LOAD, loaded, Step.SEARCH, loaded + searchMillis);
-        IntStream.range(0, TICKS).forEach(tick -> ends.forEach((step, end) -> world.after(Duration.ofMillis(1000L * tick + end), () -> trace.mark(step, tick))));
+        Map<Step, Integer> ends = Map.of(
+                Step.START,
+                0,
+                Step.SEAL,
+                server == leadsLate ? 400 : 20,
+                Step.LOAD,
+                loaded,
+                Step.SEARCH,
+                loaded + searchMillis);
+        IntStream.range(0, TICKS)
+                .forEach(tick -> ends.forEach((step, end) ->
+                        world.after(Duration.ofMillis(1000L * tick + end), () -> trace.mark(step, tick))));
     }
 
     private Platform platform(int server, TickTrace trace) {
         long startMillis = time.wall().millis();
-        return (Platform) Proxy.newProxyInstance(Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, method, arguments) -> {
-            long all = (time.wall().millis() - startMillis) / 4;
-            return switch (method.getName()) {
-                case "trace" -> trace;
-                case "machineTime" -> new MachineTime(all, all * stolenPercent.applyAsInt(server) / 100);
-                default -> method.invoke(time, arguments);
-            };
-        });
+        return (Platform) Proxy.newProxyInstance(
+                Platform.class.getClassLoader(), new Class<?>[] {Platform.class}, (_, method, arguments) -> {
+                    long all = (time.wall().millis() - startMillis) / 4;
+                    return switch (method.getName()) {
+                        case "trace" -> trace;
+                        case "machineTime" -> new MachineTime(all, all * stolenPercent.applyAsInt(server) / 100);
+                        default -> method.invoke(time, arguments);
+                    };
+                });
     }
 }

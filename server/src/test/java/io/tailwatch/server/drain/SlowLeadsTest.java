@@ -1,6 +1,5 @@
 package io.tailwatch.server.drain;
 
-import java.util.function.IntUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +26,7 @@ class SlowLeadsTest {
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(Schedule.WALL.closeMillis(0)));
     private final Loop world = time.newLoop("world");
     private IntUnaryOperator firstServed = _ -> 60;
-private Set<Integer> robbed = Set.of();
+    private Set<Integer> robbed = Set.of();
 
     @Test
     void aServerThatIsFarLaterThanTheOthersKnowsItInItsThirdTick() {
@@ -42,7 +42,9 @@ private Set<Integer> robbed = Set.of();
     @Test
     void inItsFirstTicksOnlyAMuchLongerLagCounts() {
         firstServed = server -> server == 1 ? 200 : server == 2 ? 700 : 60;
-        assertThat(firstVerdicts((_, _) -> 60)).containsOnlyKeys(2).allSatisfy((_, tick) -> assertThat(tick + HEALTHY_TICKS).isLessThan(4));
+        assertThat(firstVerdicts((_, _) -> 60))
+                .containsOnlyKeys(2)
+                .allSatisfy((_, tick) -> assertThat(tick + HEALTHY_TICKS).isLessThan(4));
     }
 
     @Test
@@ -85,7 +87,9 @@ private Set<Integer> robbed = Set.of();
                 }
             });
             IntStream.range(0, 2 * HEALTHY_TICKS).forEach(tick -> {
-                int millis = tick < 10 ? firstServed.applyAsInt(server) : tick < HEALTHY_TICKS ? 60 : served.applyAsInt(server, tick - HEALTHY_TICKS);
+                int millis = tick < 10
+                        ? firstServed.applyAsInt(server)
+                        : tick < HEALTHY_TICKS ? 60 : served.applyAsInt(server, tick - HEALTHY_TICKS);
                 world.after(Duration.ofMillis(1000L * tick + millis / 2), () -> trace.mark(Step.SEAL, tick));
                 world.after(Duration.ofMillis(1000L * tick + millis), () -> trace.mark(Step.SERVE, tick));
             });
