@@ -1,5 +1,7 @@
 # One city's trouble stays its own
 
+> **Partly overturned.** No region plans ahead in the first half of a tick: see [a-regions-cores](a-regions-cores.md).
+
 This overturns the barrier's part in [tick-driver.md](tick-driver.md), and its order of work under overload.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Following a hot spot on forty regions
 
-This goes on from [sharing-a-spot.md](sharing-a-spot.md). The aim is a busiest region within 1.4 times the mean over any 10 ticks. **It is missed.**
+This goes on from [sharing-a-spot.md](sharing-a-spot.md). The aim is a busiest region within 1.4 times the mean over any 10 ticks. **It is missed.** [the-cost-of-regions.md](the-cost-of-regions.md) goes on from here.
 
 ## The runs
 

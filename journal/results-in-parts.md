@@ -1,5 +1,7 @@
 # Results in parts, and one pass over the queries
 
+> **Partly overturned.** When the costliest go first is in [a-regions-cores](a-regions-cores.md).
+
 ## The problem
 
 The country by night may take 12 µs of CPU a result, and about 2 of those outside the engine and the positions. In a profile of one of its five servers that part took about 7:
