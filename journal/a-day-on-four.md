@@ -33,7 +33,7 @@ Of 293,000 late positions in 40 ticks, 234,000 were of one tick, whose acknowled
 
 **Pauses into untouched memory.** In the run with logs of the collector, the heap grew from 3 GB to 9.6 under load. Pauses took 130 to 570 ms just after it had grown, and 30 to 90 otherwise.
 A new server now touches the account's whole figure, not six tenths of it. `HeapGrowth` has the kernel populate whatever is added later, on a thread of its own. `AlwaysPreTouch` would do that inside the pause.
-The one full-size run since shared its cores with other work, so the gain is not measured.
+The gain is not measured: other work left the two full-size runs since 10 and 6 of their 20 cores, and they saved 97% and 76%. With 11, the old build saved 95%.
 
 **The client's wait.** A busy client let each bundle wait 20 ms for company, and a position counts as timely 25 ms before the close. [Fewer requests](fewer-requests.md) has the cure.
 
