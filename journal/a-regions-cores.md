@@ -50,6 +50,11 @@ A crowd's queries left their tier after 8 ticks, even those that had never been 
 
 On one server of 4 cores, 60,000 queries started and ended beside 10,000, which is a fifth of 300,000 on five. All were exact and on time from their first tick, with a p99 of 291 ms. The pause before it took 520 ms. One run.
 
+## One city's trouble
+
+Two servers of 2 shared cores had a small country, and 30,000 more queries in one city for 15 of 45 ticks. That city was 80% on time, eight others 100%, and four 97.8% to 99.6%. One run. **So 99.9% for all is still not shown.**
+In three ticks some events came up to 73 ms late, which would explain those four, since a feed waits for the troubled city until the searches stop. Stopping the higher tiers at 3/4 would have left that much slack. It is not built.
+
 ## A result outside the engine
 
 On five stepped regions by night, all but prediction and the forest is 31% of matching, about 1.5 µs a result, and no method has a tenth of that. A step fetches its queries' centres and entries together, which was not timed.
