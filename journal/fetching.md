@@ -1,6 +1,7 @@
 # What a cache miss costs in Java
 
-The aim was to halve each path's upkeep and the cost of ordinary riders. **We got RESULT.** Most of their loops were already near the limit below.
+The aim was to halve each path's upkeep and the cost of ordinary riders. **We missed it.** By day the slide fell by about a third and fetching sketches by a fifth. The night's tape took 356 ms beside 362, and Nanjing's 126 beside 131.
+Most of these loops were already near the limit below. The larger gains were faults of compiling and of garbage collection, which a tape seldom shows.
 
 Times are CPU ms a tick from `TapeBenchmark` on one thread of a very busy AMD EPYC, for a fifth of the country. Equal runs differ by a tenth, so parts were judged by the profile. Every answer was equal.
 
@@ -31,7 +32,7 @@ So a loop with any miss in it costs nearly a nanosecond an instruction, and a hi
 
 The last gained nothing by itself. It stays as it is less code.
 
-Two faults showed only in some processes, and both real servers that we profiled had the first.
+Two faults showed only in some processes, and the profiles of two real servers looked like the first.
 
 - **The compiler left the near table's reads as calls**, or left a segment's checks inside the loop. The table then took 114 ms by day in place of 43. Forcing the inlining mended only the calls.
   Reads now go through one constant segment, whose checks fold away, with our own check of the bounds.

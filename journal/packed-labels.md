@@ -14,7 +14,7 @@ By day `roads.distance` was 27% of a real server. On the tape the forest's far d
 | Windows, at 20 runs on one edge each | 171,000 | 95 |
 | Points looked up | 5.1M | 94 |
 
-An independent line takes 10 to 15 ns here, so labels were at three times their limit. The rest was arithmetic: 81 hubs a label, each with a lookup by rank and a vector.
+An independent line takes 10 to 15 ns here, so labels were at three or four times their limit. The rest was arithmetic: 81 hubs a label, each with a lookup by rank and a vector.
 
 ## Options
 
