@@ -43,3 +43,4 @@ Only the last row was run side by side. The machine was about half as slow again
 - Riders whose phones stand still all tie in one tick, and start their tallies together.
 - When a crowd breaks up, each rider compares every member's sketch again, which takes about 2 core-seconds once.
 - A region has one throng, so a rider pays for the members at another spot too.
+- The warm-up has no throng, so a server's first one meets code that is not yet compiled.
