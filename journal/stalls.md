@@ -1,5 +1,7 @@
 # Stalls, and the chain after a close
 
+> **Partly overturned.** A seal waits a moment for [a gateway's last word](the-last-word.md), and a slow server can [lose its region too](ten-cities.md).
+
 Ten cities on twenty machines were 94% on time with two thirds of the cores idle. The median server's steps took 230 ms, but each step waits for the slowest server, and the chain took 674.
 A stall cost far more than its length, and nothing in the product said why.
 
