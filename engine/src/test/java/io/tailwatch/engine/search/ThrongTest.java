@@ -33,7 +33,7 @@ class ThrongTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 400, 0", "3, 10, 0", "4, 100, 0"})
+    @CsvSource({"1, 150, 0", "2, 400, 0", "3, 10, 0", "4, 100, 0", "5, 20, 9"})
     void equalsTheOracle(int seed, double radius, double speed) {
         Traffic traffic = traffic(seed, radius, speed);
         new Trial(TOWN, WINDOW, traffic.riders(), seed).run(62, traffic::next);
