@@ -41,6 +41,10 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [running-scores](running-scores.md) | How can an ordinary rider cost less? | Sketches slide with the window, so few paths are read, and those keep exact running scores | Yes |
 | [towns](towns.md) | Why did a country cost more than its cities? | Its landmarks were all alike inside a city; each town now has its own | Yes |
 | [trail-rows](trail-rows.md) | How does a trail query get near a plain one's cost? | Each junction near the trail gets one row of terms, which all paths share | Yes |
+| [fetching](fetching.md) | What bounds each path's upkeep and ordinary riders? | Cache misses, and the instructions between them; little was left to gain | Yes |
+| [ledgers](ledgers.md) | Can the forest be halved on five regions? | By a quarter in a city and a third or more in a country: floors in place of most distances, and gates between cities | Yes |
+| [packed-labels](packed-labels.md) | How can far distances be cheaper? | Order hubs by the ways that they cover, and pack each in an int | Yes |
+| [throngs](throngs.md) | How are thousands of jittering phones on one spot scored? | Running sums for all of them, from the few edges that they share | Yes |
 
 ## Regions and the tick
 
@@ -61,6 +65,10 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [following-a-spot](following-a-spot.md) | Can the busiest of forty regions stay within 1.4 times the mean? | Not without raising the mean: stripes lost | Yes |
 | [own-results-first](own-results-first.md) | A warm second holder, or a cold takeover? | Cold, after the survivors' own results. A second holder costs a third more and saves little | Yes |
 | [stalls](stalls.md) | Why does a stall cost more than its length, and how is a late tick explained? | Followers keyed, and elections failed. Servers tell their steps with their heartbeats. | Yes |
+| [a-regions-cores](a-regions-cores.md) | Why do a region's cores idle, and when should searches stop? | Late probes and serial stretches of the pause; five sixths stays | Yes |
+| [ten-cities](ten-cities.md) | What makes ten cities late on twenty machines? | Robbed hosts and the start; 99.2% once slow servers drain | Yes |
+| [the-cost-of-regions](the-cost-of-regions.md) | Can probes and moves cost less? | Fewer maps and ranges save 5% of the forest's work; tighter limits next to nothing | Yes |
+| [the-last-word](the-last-word.md) | How does a seal avoid refusing positions on their way? | It waits up to 100 ms for gateways that promised a word | Yes |
 
 ## Saving positions
 
@@ -79,6 +87,8 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [one-senders-flood](one-senders-flood.md) | How is a flood kept from other senders? | A debt for each sender, checked before the body is read | Yes |
 | [two-forms](two-forms.md) | What if a request gives one value twice? | An empty form is absent, and forms that disagree are refused | Yes |
 | [the-way-in](the-way-in.md) | Can all but matching be halved? | No. A larger young generation and huge pages gain; batched reads and earlier compiling lost. | Yes |
+| [a-day-on-four](a-day-on-four.md) | Why did the day collapse with a server down? | A shared disk filled, and short disks fed each other replicas. | Yes |
+| [fewer-requests](fewer-requests.md) | Can all but matching be halved? | No: a tenth, mostly by fewer requests. | Yes |
 
 ## Queries and results
 
@@ -142,6 +152,8 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [dual-writing-deleted](dual-writing-deleted.md) | How does a client follow a move? | It writes once, to the cluster that it guesses to own the tick | Yes |
 | [standby](standby.md) | How does a new cluster take over with no tick owned twice? | It copies sealed ticks, and the old control log hands over at a limit beyond its lease | Yes |
 | [kafka](kafka.md) | How does a fleet in Kafka get results under its own ids? | Connect plugins, hashed ids, and one topic of names and rides' marks | Yes |
+| [a-hole-shows](a-hole-shows.md) | How does a subscriber see that positions have stopped? | Each shard tells every region its tick's count, which rides in the parts' labels | Yes |
+| [an-order-that-founds-once](an-order-that-founds-once.md) | How can a job that restarts order a founding safely? | The order names a time, and only processes that were running then obey | Yes |
 
 ## Maps and files
 
@@ -422,3 +434,4 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [former-voters-proved-a-snapshot](bug-former-voters-proved-a-snapshot.md) | Former voters proved a snapshot | Yes |
 | [last-tick-sent-to-the-successor](bug-last-tick-sent-to-the-successor.md) | The client spent the last tick on the successor | Yes |
 | [resume-waited-for-a-verdict](bug-resume-waited-for-a-verdict.md) | A resume waited for the verdict on a second server | Yes |
+| [leaving-voter-took-itself-for-a-stranger](bug-leaving-voter-took-itself-for-a-stranger.md) | An emptied voter took itself for a stranger | Yes |
