@@ -4,13 +4,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Batches of one tick and form that travel as one request, and each get a receipt of their own. Not thread-safe. */
 final class Bundle {
     /** Servers refuse large requests first, so a bundle stays well below the limit. */
     static final int MAX_POSITIONS = 16_384;
 
-    private record Share(int from, int to, CompletableFuture<Receipt> receipt) {}
+    private record Share(int from, int to, CompletableFuture<Receipt> receipt, Consumer<Receipt> soFar) {
+        Receipt of(Receipt all) {
+            return new Receipt(all.tick(), Arrays.copyOfRange(all.codes(), from, to));
+        }
+    }
 
     private final long tick;
     private final List<Cargo> batches = new ArrayList<>();
@@ -34,8 +39,8 @@ final class Bundle {
                 && batch.getClass() == batches.get(0).getClass();
     }
 
-    CompletableFuture<Receipt> add(Cargo batch) {
-        Share share = new Share(size, size + batch.size(), new CompletableFuture<>());
+    CompletableFuture<Receipt> add(Cargo batch, Consumer<Receipt> soFar) {
+        Share share = new Share(size, size + batch.size(), new CompletableFuture<>(), soFar);
         batches.add(batch);
         shares.add(share);
         size = share.to;
@@ -49,10 +54,12 @@ final class Bundle {
         return all;
     }
 
+    void tellSoFar(Receipt ofAll) {
+        shares.forEach(share -> share.soFar.accept(share.of(ofAll)));
+    }
+
     void complete(Receipt ofAll) {
-        for (Share share : shares) {
-            share.receipt.complete(new Receipt(tick, Arrays.copyOfRange(ofAll.codes(), share.from, share.to)));
-        }
+        shares.forEach(share -> share.receipt.complete(share.of(ofAll)));
     }
 
     void fail(Throwable cause) {

@@ -103,9 +103,11 @@ final class Delivery {
     }
 
     Receipt receipt() {
+        // A later reply accepts an open position by not listing it, so its own code must stay.
+        byte[] shown = openIndexes.length == 0 ? codes : codes.clone();
         for (int index : openIndexes) {
-            codes[index] = (maybeStored[index] ? Outcome.UNKNOWN : Outcome.UNAVAILABLE).code();
+            shown[index] = (maybeStored[index] ? Outcome.UNKNOWN : Outcome.UNAVAILABLE).code();
         }
-        return new Receipt(open.tick(), codes);
+        return new Receipt(open.tick(), shown);
     }
 }

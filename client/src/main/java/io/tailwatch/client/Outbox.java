@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -90,13 +91,13 @@ final class Outbox {
     }
 
     /** The future ends on one of the client's own threads. */
-    CompletableFuture<Receipt> send(Cargo batch) {
+    CompletableFuture<Receipt> send(Cargo batch, Consumer<Receipt> soFar) {
         int lasting = BATCH_WEIGHT + batch.size() / SETTLED_PER_OPEN;
         if (!room.tryAcquire(BUNDLE_WEIGHT + lasting + batch.size())) {
             return CompletableFuture.completedFuture(new Delivery(batch).receipt());
         }
         try {
-            return board(batch).whenComplete((outcomes, failure) -> room.release(lasting));
+            return board(batch, soFar).whenComplete((outcomes, failure) -> room.release(lasting));
         } catch (RejectedExecutionException shut) {
             room.release(BUNDLE_WEIGHT + lasting + batch.size());
             return CompletableFuture.failedFuture(Router.closed());
@@ -106,17 +107,17 @@ final class Outbox {
         }
     }
 
-    private synchronized CompletableFuture<Receipt> board(Cargo batch) {
+    private synchronized CompletableFuture<Receipt> board(Cargo batch, Consumer<Receipt> soFar) {
         Bundle waiting = boarding.get(batch.tick());
         if (waiting != null && waiting.hasRoomFor(batch)) {
             room.release(BUNDLE_WEIGHT);
-            return waiting.add(batch);
+            return waiting.add(batch, soFar);
         }
         Bundle bundle = new Bundle(batch.tick());
         Errand errand = new Errand(bundle);
         young.execute(() -> errand.run(errand::whileYoung));
         boarding.put(batch.tick(), bundle);
-        return bundle.add(batch);
+        return bundle.add(batch, soFar);
     }
 
     /** Nothing can join the bundle after this. */
@@ -254,6 +255,9 @@ final class Outbox {
                         .ifPresent(millis -> closes.learn(open.tick(), sentNanos, Duration.ofMillis(millis)));
                 open.learn(reply);
                 room.release(unsettled - open.unsettled());
+                if (open.unsettled() > 0 && open.unsettled() < unsettled) {
+                    bundle.tellSoFar(open.receipt());
+                }
                 if (open.foundLate()) {
                     closed.accumulateAndGet(open.tick(), Math::max);
                 }

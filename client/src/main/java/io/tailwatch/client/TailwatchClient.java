@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +60,21 @@ public final class TailwatchClient implements AutoCloseable {
         return onCallersThreads(sendOnOwnThreads(batch));
     }
 
+    /**
+     * Also tells the outcomes so far after each attempt that has settled only some positions, as while one shard has no leader. The
+     * rest show as {@code UNAVAILABLE} or {@code UNKNOWN}. The listener runs on the client's own threads, and must not block.
+     */
+    public CompletableFuture<Receipt> send(PositionBatch batch, Consumer<Receipt> soFar) {
+        return onCallersThreads(dispatch(new Cargo.OnEdges(batch), soFar));
+    }
+
     /** The same for coordinates. One that is over 50 m from every road, or is no number, is {@code INVALID}. */
     public CompletableFuture<Receipt> send(CoordinateBatch batch) {
-        return onCallersThreads(dispatch(new Cargo.AtCoordinates(batch.tick(), batch.fixes())));
+        return send(batch, soFar -> {});
+    }
+
+    public CompletableFuture<Receipt> send(CoordinateBatch batch, Consumer<Receipt> soFar) {
+        return onCallersThreads(dispatch(new Cargo.AtCoordinates(batch.tick(), batch.fixes()), soFar));
     }
 
     private static CompletableFuture<Receipt> onCallersThreads(CompletableFuture<Receipt> ours) {
@@ -74,14 +87,14 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     CompletableFuture<Receipt> sendOnOwnThreads(PositionBatch batch) {
-        return dispatch(new Cargo.OnEdges(batch));
+        return dispatch(new Cargo.OnEdges(batch), soFar -> {});
     }
 
-    private CompletableFuture<Receipt> dispatch(Cargo batch) {
+    private CompletableFuture<Receipt> dispatch(Cargo batch, Consumer<Receipt> soFar) {
         if (batch.size() > PositionBatch.MAX_SIZE) {
             throw new IllegalArgumentException("a batch holds at most " + PositionBatch.MAX_SIZE + " positions");
         }
-        return outbox.send(batch);
+        return outbox.send(batch, soFar);
     }
 
     /** Starts any number of queries, and returns them in the same order with the ticks they will cover. */

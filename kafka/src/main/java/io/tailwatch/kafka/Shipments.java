@@ -5,7 +5,15 @@ import io.tailwatch.client.Receipt;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,15 +27,16 @@ import org.apache.kafka.connect.errors.ConnectException;
 final class Shipments {
     private static final int MAX_BATCH = 16_384;
 
-    private record Kind(long tick, boolean coordinates, boolean carried) {}
+    /** Each keeps its record for a dead letter. */
+    static final int MOST_SET_ASIDE = 100_000;
 
-    private record Sent(Kind kind, List<Position> positions, CompletableFuture<Receipt> receipt) {}
+    private record Kind(long tick, boolean coordinates, boolean carried) {}
 
     private final TailwatchClient client;
     private final Tally tally;
     private final Map<Kind, List<Position>> waiting = new HashMap<>();
     private final List<Sent> sent = new ArrayList<>();
-    private final List<Sent> setAside = new ArrayList<>();
+    private final Queue<Sent> setAside = new ArrayDeque<>();
     private long setAsideBefore;
     private int waitingCount;
 
@@ -46,30 +55,36 @@ final class Shipments {
         waiting.forEach((kind, all) -> {
             for (int from = 0; from < all.size(); from += MAX_BATCH) {
                 List<Position> some = all.subList(from, Math.min(all.size(), from + MAX_BATCH));
-                sent.add(new Sent(kind, some, send(kind, some)));
+                sent.add(new Sent(kind, some));
             }
         });
         waiting.clear();
         waitingCount = 0;
     }
 
-    private CompletableFuture<Receipt> send(Kind kind, List<Position> positions) {
+    private CompletableFuture<Receipt> send(Kind kind, List<Position> positions, Consumer<Receipt> soFar) {
         if (kind.coordinates) {
             return client.send(new CoordinateBatch(
                     kind.tick,
                     positions.stream()
                             .map(position -> Objects.requireNonNull(position.coordinates()))
-                            .toList()));
+                            .toList()), soFar);
         }
         PositionBatch.Builder batch = new PositionBatch.Builder(kind.tick);
         positions.forEach(position -> batch.add(position.vehicle(), position.edge(), position.offsetDm()));
-        return client.send(batch.build());
+        return client.send(batch.build(), soFar);
     }
 
     /** Takes in the outcomes that have come. Throws if the cluster has refused a request outright, which settles nothing. */
     void settle() {
-        for (List<Sent> batches : List.of(sent, setAside)) {
-            batches.removeIf(batch -> batch.receipt.isDone() && settled(batch));
+        // A batch has positions of every shard, so one that has no leader would otherwise stop the task for all.
+        sent.removeIf(batch -> batch.settle() && setAside.add(batch));
+        setAside.forEach(Sent::settle);
+        setAside.removeIf(batch -> batch.open.isEmpty());
+        for (int held = sizeOf(setAside); held > MOST_SET_ASIDE; ) {
+            List<Position> oldest = setAside.remove().open;
+            oldest.forEach(position -> refuse(position, Outcome.UNKNOWN));
+            held -= oldest.size();
         }
     }
 
@@ -84,26 +99,6 @@ final class Shipments {
         }
     }
 
-    private boolean settled(Sent batch) {
-        Receipt receipt;
-        try {
-            receipt = batch.receipt.join();
-        } catch (CompletionException e) {
-            throw new ConnectException(e.getMessage(), e);
-        }
-        tally.count(batch.kind.carried ? "carried" : "saved", receipt.count(Outcome.ACCEPTED));
-        for (int i = 0; i < batch.positions.size(); i++) {
-            Outcome outcome = receipt.outcome(i);
-            if (outcome == Outcome.UNAVAILABLE) {
-                // The client had no room or thread for it.
-                add(batch.kind.tick, batch.positions.get(i), batch.kind.carried);
-            } else if (outcome != Outcome.ACCEPTED) {
-                refuse(batch.positions.get(i), outcome);
-            }
-        }
-        return true;
-    }
-
     void refuse(Position position, Outcome outcome) {
         String detail = switch (outcome) {
             case INVALID -> position.whyInvalid();
@@ -111,20 +106,79 @@ final class Shipments {
             case EXPIRED -> "its tick has left the log";
             case CONFLICT -> "the device has another position in that tick";
             case LATE -> "its tick had closed; see the cluster's --close-delay-ms";
-            default -> "a fault hid whether it was saved, until its tick had left the log";
+            default -> "a fault hid for too long whether it was saved";
         };
         tally.refuse(position.record(), outcome.reason(), detail);
     }
 
     int size() {
-        return waitingCount
-                + sent.stream().mapToInt(batch -> batch.positions.size()).sum();
+        return waitingCount + sizeOf(sent);
+    }
+
+    private static int sizeOf(Collection<Sent> batches) {
+        return batches.stream().mapToInt(batch -> batch.open.size()).sum();
     }
 
     Stream<Position> unsettled() {
         return Stream.concat(
                         waiting.values().stream(),
-                        Stream.concat(sent.stream(), setAside.stream()).map(Sent::positions))
+                        Stream.concat(sent.stream(), setAside.stream()).map(batch -> batch.open))
                 .flatMap(List::stream);
+    }
+
+    private final class Sent {
+        private final Kind kind;
+        private final CompletableFuture<Receipt> last;
+        private final AtomicReference<@Nullable Receipt> soFar = new AtomicReference<>();
+
+        /** The positions without a final outcome, and their indexes in a receipt. */
+        private List<Position> open;
+
+        private int[] indexes;
+
+        Sent(Kind kind, List<Position> positions) {
+            this.kind = kind;
+            open = positions;
+            indexes = IntStream.range(0, positions.size()).toArray();
+            last = send(kind, positions, soFar::set);
+        }
+
+        /** Returns whether any position has got its outcome. */
+        boolean settle() {
+            boolean done = last.isDone();
+            Receipt receipt = done ? lastReceipt() : soFar.getAndSet(null);
+            if (receipt == null) {
+                return false;
+            }
+            List<Position> left = new ArrayList<>();
+            int accepted = 0;
+            for (int i = 0; i < open.size(); i++) {
+                Outcome outcome = receipt.outcome(indexes[i]);
+                if (outcome == Outcome.ACCEPTED) {
+                    accepted++;
+                } else if (!done && (outcome == Outcome.UNAVAILABLE || outcome == Outcome.UNKNOWN)) {
+                    indexes[left.size()] = indexes[i];
+                    left.add(open.get(i));
+                } else if (outcome == Outcome.UNAVAILABLE) {
+                    // The client had no room or thread for it.
+                    add(kind.tick, open.get(i), kind.carried);
+                } else {
+                    refuse(open.get(i), outcome);
+                }
+            }
+            tally.count(kind.carried ? "carried" : "saved", accepted);
+            boolean any = left.size() < open.size();
+            open = left;
+            indexes = Arrays.copyOf(indexes, left.size());
+            return any;
+        }
+
+        private Receipt lastReceipt() {
+            try {
+                return last.join();
+            } catch (CompletionException e) {
+                throw new ConnectException(e.getMessage(), e);
+            }
+        }
     }
 }
