@@ -14,4 +14,8 @@ Status: fixed.
 
 **Cost.** One more copy of an event's list of queries. A server whose cores are all busy still catches up more slowly.
 
+**Seen again,** in two runs of `all-down-one-late` with five servers and the load on three shared cores. This time the whole server was held up, heartbeats included. In the first, it logged 3.2 s of stalls in the 4.1 s around the stream's opening. The first 8 ticks took 2.8 s, and the other 100 took 0.9 s.
+In the second, the stalls had no long safepoint. After its next restart, `schedstat` showed the network thread running for 5 to 12% of each second, and waiting for a core for 40 to 70%.
+So the cause is taken to be starvation, and nothing was changed. About half of the one stall that was sampled was spent neither running nor waiting for a core, and that is unexplained.
+
 **Tests.** `DeliveryTest.aFeedThatIsSlowToLookUpIsSoonAtThePresentAndEachTickHasItsOwnQueries`, `QueryTableTest.everyIndexAndCountAgreesWithTheListOfLives`.

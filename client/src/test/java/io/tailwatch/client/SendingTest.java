@@ -184,7 +184,10 @@ class SendingTest {
                 FakeServer other = new FakeServer(electing).alive();
                 Router router = new Router(options(one, other), nanos::get)) {
             asked.set(router.best());
-            assertThat(new Outbox(router).send(new Cargo.OnEdges(FOUR), soFar -> {}).join().count(Outcome.ACCEPTED))
+            assertThat(new Outbox(router)
+                            .send(new Cargo.OnEdges(FOUR), soFar -> {})
+                            .join()
+                            .count(Outcome.ACCEPTED))
                     .isEqualTo(4);
             assertThat(one.requests() + other.requests()).isEqualTo(1);
         }
@@ -236,7 +239,8 @@ class SendingTest {
                 count = from < usual ? atOnce : 1;
                 List<CompletableFuture<Receipt>> receipts = IntStream.range(from, from + count)
                         .mapToObj(tick -> outbox.send(
-                                new Cargo.OnEdges(new PositionBatch(tick, new long[1], new int[1], new int[1])), soFar -> {}))
+                                new Cargo.OnEdges(new PositionBatch(tick, new long[1], new int[1], new int[1])),
+                                soFar -> {}))
                         .toList();
                 assertThat(receipts).allMatch(receipt -> receipt.join().outcome(0) == Outcome.ACCEPTED);
             }
@@ -386,8 +390,8 @@ class SendingTest {
             Outbox outbox = new Outbox(router);
             nanos.set(Duration.ofHours(2).toNanos());
             for (int permit = 1; permit <= 2 * Outbox.REQUEST_PERMITS; permit++) {
-                var unused =
-                        outbox.send(new Cargo.OnEdges(new PositionBatch(permit, new long[1], new int[1], new int[1])), soFar -> {});
+                var unused = outbox.send(
+                        new Cargo.OnEdges(new PositionBatch(permit, new long[1], new int[1], new int[1])), soFar -> {});
                 // In groups that the server's queue of connections holds.
                 if (permit % 32 == 0) {
                     arrived.acquire(32);

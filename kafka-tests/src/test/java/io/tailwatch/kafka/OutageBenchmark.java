@@ -10,6 +10,9 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.ServerProcess;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -138,11 +141,17 @@ final class OutageBenchmark {
                         .valueStream()
                         .limit(2)
                         .forEach(id -> cluster.servers().get(id.asInt()).kill());
+                long lostMillis = System.currentTimeMillis();
+                double before = acceptedBySurvivors(cluster, client);
                 kafka.await(
                         "a new generation",
                         () -> client.status().at("/shards/0/generation").asInt() > 0);
                 long begins = client.status().at("/shards/0/first_tick").asLong() * SCHEDULE.tickMillis();
                 Thread.sleep(Math.max(0, begins - System.currentTimeMillis()));
+                double offered = DEVICES * (System.currentTimeMillis() - lostMillis) / 1e3;
+                System.out.printf(
+                        "Saved without the shard: %.0f%%%n",
+                        100 * (acceptedBySurvivors(cluster, client) - before) / offered);
             }
             case ONE_OF_TWO_WORKERS_KILLED -> {
                 try (Jvm second = kafka.startSecondWorker()) {
@@ -151,6 +160,23 @@ final class OutageBenchmark {
                 }
             }
         }
+    }
+
+    private static double acceptedBySurvivors(LocalCluster cluster, TailwatchClient client) throws IOException {
+        double accepted = 0;
+        for (int id = 0; id < cluster.servers().size(); id++) {
+            if (cluster.servers().get(id).process().isAlive()) {
+                try (InputStream metrics =
+                        client.servers().get(id).resolve("/metrics").toURL().openStream()) {
+                    accepted += new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
+                            .lines()
+                            .filter(line -> line.startsWith("tailwatch_positions_total{") && line.contains("accepted"))
+                            .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                            .sum();
+                }
+            }
+        }
+        return accepted;
     }
 
     private static void restart(Kafka kafka, Jvm process, String lineOfItsReturn) throws Exception {

@@ -9,19 +9,19 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Queue;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.jspecify.annotations.Nullable;
 
 /** A task's positions on their way to a final outcome, in batches of one tick and form. Not thread-safe. */
 final class Shipments {
@@ -64,11 +64,13 @@ final class Shipments {
 
     private CompletableFuture<Receipt> send(Kind kind, List<Position> positions, Consumer<Receipt> soFar) {
         if (kind.coordinates) {
-            return client.send(new CoordinateBatch(
-                    kind.tick,
-                    positions.stream()
-                            .map(position -> Objects.requireNonNull(position.coordinates()))
-                            .toList()), soFar);
+            return client.send(
+                    new CoordinateBatch(
+                            kind.tick,
+                            positions.stream()
+                                    .map(position -> Objects.requireNonNull(position.coordinates()))
+                                    .toList()),
+                    soFar);
         }
         PositionBatch.Builder batch = new PositionBatch.Builder(kind.tick);
         positions.forEach(position -> batch.add(position.vehicle(), position.edge(), position.offsetDm()));

@@ -2,23 +2,23 @@ package io.tailwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.client.TailwatchClient;
 import com.sun.net.httpserver.HttpServer;
+import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.kafka.connect.sink.SinkRecord;
-import org.junit.jupiter.api.Timeout;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ShipmentsTest {
     @Test
@@ -48,12 +48,14 @@ class ShipmentsTest {
         HttpServer server = serveAllButOddVehiclesWhile(leaderless);
         Settings settings = Records.settings(
                 PositionsSink.definition(),
-                Map.of(Settings.SERVERS, "http://127.0.0.1:" + server.getAddress().getPort()));
+                Map.of(
+                        Settings.SERVERS,
+                        "http://127.0.0.1:" + server.getAddress().getPort()));
         try (TailwatchClient client = settings.newClient();
                 Tally tally = new Tally(settings, null)) {
             Shipments shipments = new Shipments(client, tally);
-            int half = 5000;
-            int ticks = Shipments.MOST_SET_ASIDE / half + 1;
+            long half = 5000;
+            long ticks = Shipments.MOST_SET_ASIDE / half + 1;
             SinkRecord record = Records.of("{}");
             for (long tick = 0; tick < ticks; tick++) {
                 for (int vehicle = 0; vehicle < 2 * half; vehicle++) {
@@ -80,7 +82,9 @@ class ShipmentsTest {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/v1/positions", exchange -> {
             boolean refuses = leaderless.get();
-            String outcomes = LongStream.of(PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes()).vehicles())
+            String outcomes = LongStream.of(
+                            PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes())
+                                    .vehicles())
                     .mapToObj(vehicle -> refuses && vehicle % 2 == 1 ? Outcome.UNAVAILABLE : Outcome.ACCEPTED)
                     .map(outcome -> Byte.toString(outcome.code()))
                     .collect(Collectors.joining());
