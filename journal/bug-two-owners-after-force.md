@@ -38,6 +38,7 @@ The next check found the gap again when one server returned with an empty disk. 
 The list travels with the heartbeats, in place of a message of its own. A request reads them directly, so a server that has a majority knows all that the majority knows.
 A server is *settled* once it has been ready and has asked every standby. Until then each standby that it hears of makes it refuse, since its first majority may have known of none. Afterwards none does.
 A position or change that is under way when a standby comes to light gets an unknown outcome, as it may have waited for the very server that knew.
+A read or a denial gets 503. The first fix forgot those, and a deletion that had waited got 404 for a query of the successor.
 
 | Instead of | Why not |
 | --- | --- |

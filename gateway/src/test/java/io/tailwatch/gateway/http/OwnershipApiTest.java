@@ -9,6 +9,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,16 @@ class OwnershipApiTest {
 
         cluster.doubt = () -> !cluster.book.lives(8).isEmpty();
         api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(504, "may have taken over");
+    }
+
+    @Test
+    void whatWasUnderWayWhenAStandbyCameToLightIsNotDeniedEither() {
+        AtomicBoolean begun = new AtomicBoolean();
+        cluster.doubt = () -> begun.getAndSet(true);
+        api.send("DELETE", "/v1/queries/8", "").assertRefused(503, "taken over");
+
+        begun.set(false);
+        api.get("/v1/vehicles/5/path").assertRefused(503, "taken over");
     }
 
     @Test

@@ -158,6 +158,7 @@ public final class PositionRoutes {
         Refusal.requireMajority(parts.liveness());
         ownership.require();
         return Refusal.unavailableIfFails(parts.log().recent(vehicle), "read the vehicle's path")
+                .whenComplete((_, _) -> ownership.require())
                 .thenApply(saved -> Map.of(
                         "positions",
                         saved.stream().map(one -> describe(one, coordinates)).toList()));

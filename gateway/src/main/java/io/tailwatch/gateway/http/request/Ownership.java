@@ -41,17 +41,25 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
     public <T> CompletableFuture<T> change(Supplier<CompletableFuture<T>> change) {
         require();
         return change.get()
-                .whenComplete((_, failure) -> {
-                    if (failure == null && mayBeLost(Query.FOREVER)) {
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(refusalOfChange(failure)))
+                .thenApply(changed -> {
+                    if (mayBeLost(Query.FOREVER)) {
                         throw new ChangeException(
                                 ChangeException.Kind.UNKNOWN, "a standby may have taken over meanwhile");
                     }
-                })
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        Failures.cause(failure) instanceof ChangeException refused
-                                        && refused.kind() == ChangeException.Kind.NOT_OWNER
-                                ? Refusal.notOwner(config.clusterId(), "this cluster has just handed over", true)
-                                : failure));
+                    return changed;
+                });
+    }
+
+    private Throwable refusalOfChange(Throwable failure) {
+        if (Failures.cause(failure) instanceof ChangeException refused
+                && refused.kind() == ChangeException.Kind.NOT_OWNER) {
+            return Refusal.notOwner(config.clusterId(), "this cluster has just handed over", true);
+        }
+        // Only the owner can say that a query is missing or in conflict.
+        return mayBeLost(Query.FOREVER) && Refusal.of(failure).status() < 500
+                ? new Refusal(503, "a standby may have taken over; try another server")
+                : failure;
     }
 
     public void requireStream(long fromTick) {
