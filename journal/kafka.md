@@ -99,6 +99,9 @@ The 0.3 s above had hidden three faults, since that test has three live devices.
    Skipping to the end at once would make a short pause cost ticks that can be saved. The price is the last skipped positions of a device whose clock is further ahead than that record's.
 2. **Dead letters came before the present.** After the servers froze, each task refused its 100,000 held positions in a row: 8.8 s to the first saved one. They now wait in a queue, which holds their offsets back, and get a quarter of the time: 1.8 s.
 3. **A lost shard's positions held the task's room.** They get no outcome until their ticks expire, so the task would have stayed paused for minutes after the shard had a successor. This was found by reading, and only the fix was measured.
-   Once the successor's first tick is the oldest open one, they stop counting. Until then a large fleet's task is paused for all shards, as one request holds positions of each.
+   Once the successor's first tick is the oldest open one, they stop counting.
+4. **Until then the task paused for all shards,** since a batch has positions of each, and held its room until the last had an outcome. The client now tells outcomes as they come, and the rest of a batch waits aside.
+   With 10,000 devices, one task and two of five servers killed, the share saved before the successor rose from 16% to 59%. Each is one run, and neither noted whether one shard of the five was lost or two.
+   Beyond 100,000 positions aside, the oldest become `unknown`. Keeping all would take up to 1 kB each for a whole lease. A batch for each shard would multiply the requests, and a short time limit would still hold the room for that long.
 
 Some of an overloaded task's positions are saved, and which ones is chance. A cold start on these three cores was such an overload for over 20 s.
