@@ -195,7 +195,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [scorecard-of-0.3.0](scorecard-of-0.3.0.md) | What did each row of the scorecard give in 0.3.0? | Everyday latency fell by two fifths, and a slow disk costs next to nothing. Most other goals were missed. | A record |
 | [cost-of-0.4.0](cost-of-0.4.0.md) | What did the fixes of 0.4.0 cost the everyday city? | Nothing that three runs can show | A record |
 | [figures-of-the-parts](figures-of-the-parts.md) | What do matching, balance, streams and the baselines measure by themselves? | The tables behind the manual's figures | A record |
-| [a-country-on-five](a-country-on-five.md) | Do five servers of 4 cores hold a country? | By night, yes. By day they are saturated, and the search after the close is the limit | Yes |
+| [a-country-on-five](a-country-on-five.md) | Do five servers of 4 cores hold a country? | By night, yes. By day nearly, and the search after the close is the limit | Yes |
 
 ## Bugs
 

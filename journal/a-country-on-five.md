@@ -32,3 +32,39 @@ The host was busy during the city and the day at 1887d3f9. Two crashes at that c
   are the likely causes, and were not told apart. Our wrong guess was that a tape predicts a cluster.
 - **The city's latency rose**, from a median of about 220 ms, since [one search](one-search.md) does after the close what shortlists did before it. That search is two thirds of the critical path, and it is what stalls and the day run into.
 - **All but matching did not move:** about 3 cores for the city, and 6.6 for the day.
+
+## In turn with 0.4.0
+
+These are e565b5a and d585c0f7, three short runs each, with one sample a run checked. The host was busy in the old build's first and third runs, and in the new one's first.
+
+| Load | Figure | 0.4.0 | d585c0f7 |
+| --- | --- | --- | --- |
+| Night | On time | 88.7%, 99.1%, 70.7% | 99.995%, 100%, 100% |
+| | µs a result | 30.3, 27.0, 32.6 | 17.0, 17.1, 17.9 |
+| Day | On time | 57.5%, 77.1%, 31.5% | 87.4%, 97.3%, 93.0% |
+| City | Cores | 9.0, 7.1, 7.6 | 7.7, 7.0, 6.4 |
+| | p99, ms | 819, 287, 293 | 750, 428, 389 |
+
+## After ledgers and packed labels
+
+Each is one run of 30 to 70 ticks on a quiet machine. The first three pairs ran in turn, on a seed that the profiles had used, and with no samples. The others have a new seed, and their few samples were right; the days had none.
+The gains are those of [ledgers](ledgers.md), [packed labels](packed-labels.md), [fewer requests](fewer-requests.md) and [busier cores](a-regions-cores.md) together.
+
+| Load | Commit | On time | Saved | p50, p99, ms | Cores: matching, all | Critical path, and its search, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Day | 6d41591b | 95.2% | 99.96% | 852, 926 | 11.5, 17.8 | 864, 571 |
+| | 9bb5614c | 99.87% | 99.997% | 737, 881 | 9.1, 14.3 | 740, 501 |
+| City | 6d41591b | 100% | 100% | 281, 541 | 3.6, 6.4 | 300, 209 |
+| | 9bb5614c | 100% | 100% | 225, 276 | 3.0, 5.5 | 235, 172 |
+| Night | 6d41591b | 100% | 100% | 274, 377 | 3.6, 6.5 | 289, 214 |
+| | 9bb5614c | 100% | 100% | 240, 326 | 2.9, 5.6 | 250, 173 |
+| Day, one server down | c993462e | 98.8% | 99.998% | 844, 946 | 8.1, 12.9 | 820, 587 |
+| Day, with a surge in its second city | c993462e | 97.4% | 99.78% | 852, 913 | 9.6, 16.2 | 835, 572 |
+| City with a hot spot | c993462e | 99.06% | 99.998% | 565, 909 | 7.7, 11.5 | 633, 537 |
+| Two cities with stalls | c993462e | 99.87% | 99.92% | 598, 901 | 6.2, 11.2 | 626, 358 |
+
+- **A result by night** took 14.1 µs, from 16.2.
+- **The hot spot is not held**, even with [throngs](throngs.md). This run has another seed and stretch of ticks than the earlier one, so the two do not compare.
+- **One city's surge is not its own by day.** The other twelve had 97.3% to 99.4%.
+- **300,000 queries that started on one tick** in the clean city left the others at 100%. The newcomers' first results were spread over three more ticks.
+- **A switch behind nginx**, from five servers of 3 cores to four, left the Java client's feeds with no stale result. Each of 20 plain subscribers lost two, and senders with one attempt 0.01 of a tick's positions. The standby lagged 198 ms, and 294 at most.
