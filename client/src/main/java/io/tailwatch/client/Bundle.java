@@ -54,6 +54,10 @@ final class Bundle {
         return all;
     }
 
+    boolean isWanted() {
+        return shares.stream().anyMatch(share -> !share.receipt.isCancelled());
+    }
+
     void tellSoFar(Receipt ofAll) {
         shares.forEach(share -> share.soFar.accept(share.of(ofAll)));
     }

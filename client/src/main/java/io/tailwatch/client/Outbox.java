@@ -90,14 +90,16 @@ final class Outbox {
         old = router.newLanes(OLD_REQUESTS_AT_ONCE);
     }
 
-    /** The future ends on one of the client's own threads. */
+    /** The future ends on one of the client's own threads. To cancel it ends the repeats. */
     CompletableFuture<Receipt> send(Cargo batch, Consumer<Receipt> soFar) {
         int lasting = BATCH_WEIGHT + batch.size() / SETTLED_PER_OPEN;
         if (!room.tryAcquire(BUNDLE_WEIGHT + lasting + batch.size())) {
             return CompletableFuture.completedFuture(new Delivery(batch).receipt());
         }
         try {
-            return board(batch, soFar).whenComplete((outcomes, failure) -> room.release(lasting));
+            CompletableFuture<Receipt> receipt = board(batch, soFar);
+            var unused = receipt.whenComplete((outcomes, failure) -> room.release(lasting));
+            return receipt;
         } catch (RejectedExecutionException shut) {
             room.release(BUNDLE_WEIGHT + lasting + batch.size());
             return CompletableFuture.failedFuture(Router.closed());
@@ -158,7 +160,7 @@ final class Outbox {
                 if (router.isClosed()) {
                     throw new InterruptedException();
                 }
-                if (stage.run() && hasRoomAsOld()) {
+                if (stage.run() && isWanted() && hasRoomAsOld()) {
                     awaitTurn();
                 } else {
                     finish(null);
@@ -199,6 +201,11 @@ final class Outbox {
         /** An attempt that had no time at all would only hide that nothing was saved. */
         private boolean takePermit() throws InterruptedException {
             return !backoff.leftForAttempt().isNegative() && permits.enter(bundle.tick(), backoff.left());
+        }
+
+        private boolean isWanted() {
+            depart(bundle);
+            return bundle.isWanted();
         }
 
         /** It gives up if old requests would leave too little room for new ones. */

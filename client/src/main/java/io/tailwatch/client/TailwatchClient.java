@@ -63,9 +63,10 @@ public final class TailwatchClient implements AutoCloseable {
     /**
      * Also tells the outcomes so far after each attempt that has settled only some positions, as while one shard has no leader. The
      * rest show as {@code UNAVAILABLE} or {@code UNKNOWN}. The listener runs on the client's own threads, and must not block.
+     * A caller that cancels the future soon ends the repeats, and never learns whether the rest were saved.
      */
     public CompletableFuture<Receipt> send(PositionBatch batch, Consumer<Receipt> soFar) {
-        return onCallersThreads(dispatch(new Cargo.OnEdges(batch), soFar));
+        return cancellable(dispatch(new Cargo.OnEdges(batch), soFar));
     }
 
     /** The same for coordinates. One that is over 50 m from every road, or is no number, is {@code INVALID}. */
@@ -74,7 +75,17 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     public CompletableFuture<Receipt> send(CoordinateBatch batch, Consumer<Receipt> soFar) {
-        return onCallersThreads(dispatch(new Cargo.AtCoordinates(batch.tick(), batch.fixes()), soFar));
+        return cancellable(dispatch(new Cargo.AtCoordinates(batch.tick(), batch.fixes()), soFar));
+    }
+
+    private static CompletableFuture<Receipt> cancellable(CompletableFuture<Receipt> ours) {
+        CompletableFuture<Receipt> callers = onCallersThreads(ours);
+        var unused = callers.whenComplete((receipt, failure) -> {
+            if (callers.isCancelled()) {
+                ours.cancel(false);
+            }
+        });
+        return callers;
     }
 
     private static CompletableFuture<Receipt> onCallersThreads(CompletableFuture<Receipt> ours) {

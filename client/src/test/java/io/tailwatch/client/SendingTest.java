@@ -102,6 +102,22 @@ class SendingTest {
     }
 
     @Test
+    void aCancelledBatchIsSoonRepeatedNoMore() throws IOException, InterruptedException {
+        try (FakeServer server = new FakeServer(
+                        (number, exchange) -> FakeServer.reply(exchange, 200, "{'outcomes':'4444'}"));
+                TailwatchClient client = new TailwatchClient(options(server))) {
+            client.send(FOUR, soFar -> {}).cancel(false);
+            // Otherwise it is repeated several times a second, until the test's time is up.
+            int requests;
+            do {
+                requests = server.requests();
+                Thread.sleep(1000);
+            } while (requests == 0 || server.requests() > requests);
+            assertThat(requests).isLessThan(100);
+        }
+    }
+
+    @Test
     void repeatsOnlyThePositionsInDoubt() throws IOException {
         List<long[]> seen = new CopyOnWriteArrayList<>();
         String[] replies = {
