@@ -103,8 +103,8 @@ class SendingTest {
 
     @Test
     void aCancelledBatchIsSoonRepeatedNoMore() throws IOException, InterruptedException {
-        try (FakeServer server = new FakeServer(
-                        (number, exchange) -> FakeServer.reply(exchange, 200, "{'outcomes':'4444'}"));
+        try (FakeServer server =
+                        new FakeServer((number, exchange) -> FakeServer.reply(exchange, 200, "{'outcomes':'4444'}"));
                 TailwatchClient client = new TailwatchClient(options(server))) {
             client.send(FOUR, soFar -> {}).cancel(false);
             // Otherwise it is repeated several times a second, until the test's time is up.

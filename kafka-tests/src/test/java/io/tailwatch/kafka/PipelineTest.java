@@ -260,6 +260,40 @@ final class PipelineTest {
     }
 
     @Test
+    void noOffsetPassesALeaderlessShardsPositionsHoweverManyTheyAre() throws Exception {
+        int half = Shipments.MOST_SET_ASIDE + 30_000;
+        long then = System.currentTimeMillis() - 10_000;
+        kafka.createTopic("halved", 2);
+        try (HalfCluster halved = new HalfCluster()) {
+            kafka.connect(
+                    "positions",
+                    List.of(halved.url()),
+                    Map.of("name", "halved", "topics", "halved", "tailwatch.skip.backlog", "false"));
+            for (int i = 0; i < 2 * half; i++) {
+                var _ = kafka.send(
+                        "halved",
+                        then,
+                        "halved " + i,
+                        "{'device':" + i + ",'time':" + then + ",'edge':3,'offset_m':1}");
+            }
+            kafka.await("the other shard's positions", () -> halved.answered() == half);
+            Thread.sleep(2500);
+            assertThat(kafka.committed("halved")).isLessThan(20);
+
+            halved.elect();
+            awaitCommit("halved", 2L * half - 1);
+            assertThat(halved.answered()).isEqualTo(2 * half);
+            for (int i = 1; i < 2 * half; i += HalfCluster.ONE_LATE_IN) {
+                String key = "halved " + i;
+                kafka.await(key, () -> !refused.refusalsOf(key).isEmpty());
+                assertThat(refused.refusalsOf(key)).singleElement().asString().startsWith("late");
+            }
+        } finally {
+            kafka.order("DELETE", "/connectors/halved", "");
+        }
+    }
+
+    @Test
     void redeliveryRevivesNoRideAndEndsNoLaterOne() throws Exception {
         long now = System.currentTimeMillis();
         startRide("over", ",'time':" + now);

@@ -15,7 +15,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
-import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,15 +29,15 @@ final class Backlog implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final Admin admin;
-    private final SinkTaskContext context;
+    private final Arrears arrears;
     private final Tally tally;
     private final Field time;
     private final Map<TopicPartition, Long> askedNanos = new HashMap<>();
     private final Map<TopicPartition, Chase> chases = new HashMap<>();
 
-    Backlog(Settings settings, SinkTaskContext context, Tally tally) {
+    Backlog(Settings settings, Arrears arrears, Tally tally) {
         admin = Admin.create(settings.kafka());
-        this.context = context;
+        this.arrears = arrears;
         this.tally = tally;
         time = settings.field("time");
     }
@@ -108,7 +107,7 @@ final class Backlog implements AutoCloseable {
 
     private void skip(TopicPartition partition, long from, long to, String why) {
         LOG.warn("Skipping offsets {} to {} of {}, {}", from, to - 1, partition, why);
-        context.offset(partition, to);
+        arrears.skipTo(partition, to);
         tally.count("skipped", to - from);
     }
 

@@ -14,6 +14,9 @@ interface Intake extends AutoCloseable {
     /** How far Connect may commit, of what it has read. */
     Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read);
 
+    /** These are no longer the task's. */
+    default void forget(Collection<TopicPartition> partitions) {}
+
     @Override
     void close();
 }

@@ -37,6 +37,13 @@ abstract class IntakeTask extends SinkTask {
     }
 
     @Override
+    public void close(Collection<TopicPartition> partitions) {
+        if (intake != null) {
+            intake.forget(partitions);
+        }
+    }
+
+    @Override
     public void stop() {
         if (intake != null) {
             intake.close();

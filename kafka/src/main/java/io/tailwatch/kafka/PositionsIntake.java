@@ -1,6 +1,7 @@
 package io.tailwatch.kafka;
 
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.kafka.Shipments.Origin;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
@@ -21,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each record of positions to a final outcome, and knows up to which offsets that is done. Not thread-safe. */
 final class PositionsIntake implements Intake {
-    /** With more the task reads no further. Each keeps its record for a dead letter, which is up to 1 kB. */
-    private static final int MAX_UNSETTLED = 100_000;
-
     private static final Duration LINGER = Duration.ofMillis(20);
     private static final Duration NAME_AGAIN_AFTER = Duration.ofDays(1);
 
@@ -38,6 +36,7 @@ final class PositionsIntake implements Intake {
     private final TailwatchClient client;
     private final ClusterTime time;
     private final Shipments shipments;
+    private final Arrears arrears;
     private final Carrier carrier;
     private final @Nullable Backlog backlog;
     private final Set<Long> named = new HashSet<>();
@@ -61,7 +60,8 @@ final class PositionsIntake implements Intake {
         Shipments all = new Shipments(client, tally);
         shipments = all;
         carrier = new Carrier(carryMillis, position -> all.refuse(position, Outcome.LATE));
-        backlog = settings.getBoolean(PositionsSink.SKIP_BACKLOG) ? new Backlog(settings, context, tally) : null;
+        arrears = new Arrears(context::offset, tally);
+        backlog = settings.getBoolean(PositionsSink.SKIP_BACKLOG) ? new Backlog(settings, arrears, tally) : null;
     }
 
     @Override
@@ -71,11 +71,10 @@ final class PositionsIntake implements Intake {
         ClusterTime.Reading reading = time.latest();
         if (reading != null) {
             long now = reading.nowMillis();
-            carrier.advance(reading.schedule(), now, (tick, position) -> shipments.add(tick, position, true));
-            unread.forEach(record -> read(record, reading, now));
-            unread.clear();
+            carrier.advance(reading.schedule(), now, (tick, position) -> shipments.add(tick, position, Origin.CARRIED));
+            List<SinkRecord> fresh = readAll(reading, now);
             if (System.nanoTime() - sentNanos >= LINGER.toNanos()) {
-                send();
+                send(now, reading.schedule().lastClosedAt(now));
             }
             if (reading.schedule().lastClosedAt(now) + 1 >= reading.renewedTick()) {
                 shipments.setAsideBefore(reading.renewedTick());
@@ -84,10 +83,11 @@ final class PositionsIntake implements Intake {
                 backlog.skipTo(
                         oldestOfUse(reading.schedule(), now),
                         Duration.ofMillis(reading.schedule().tickMillis()),
-                        records);
+                        fresh);
             }
+            arrears.steer(reading.schedule(), reading.nowMillis(), shipments.setAsideCount() + tally.unreportedCount());
         }
-        setPaused(reading == null || shipments.size() >= MAX_UNSETTLED);
+        setPaused(reading == null || shipments.isFull());
         context.timeout(LINGER.toMillis() / 2);
         broken = false;
     }
@@ -97,7 +97,23 @@ final class PositionsIntake implements Intake {
         return Math.min((schedule.lastClosedAt(now) + 1) * schedule.tickMillis(), now - carryMillis);
     }
 
-    private void read(SinkRecord record, ClusterTime.Reading reading, long now) {
+    /** Returns those that it had not read before. */
+    private List<SinkRecord> readAll(ClusterTime.Reading reading, long now) {
+        List<SinkRecord> fresh = new ArrayList<>(unread.size());
+        for (SinkRecord record : unread) {
+            Arrears.Kind kind = arrears.pass(record, now);
+            if (kind == Arrears.Kind.NEW) {
+                fresh.add(record);
+                read(record, Origin.NEW, reading, now);
+            } else if (kind == Arrears.Kind.OWED) {
+                read(record, Origin.OWED, reading, now);
+            }
+        }
+        unread.clear();
+        return fresh;
+    }
+
+    private void read(SinkRecord record, Origin origin, ClusterTime.Reading reading, long now) {
         Position position;
         try {
             position = reader.read(record);
@@ -118,15 +134,18 @@ final class PositionsIntake implements Intake {
         } else if (tick < schedule.lastClosedAt(now) - 2L * Math.max(60, reading.window()) - Schedule.KEPT_TICKS) {
             shipments.refuse(position, Outcome.EXPIRED);
         } else {
-            shipments.add(tick, position, false);
+            shipments.add(tick, position, origin);
         }
     }
 
-    private void send() {
+    private void send(long now, long lastClosedTick) {
         // The names first, so that no result has a vehicle whose name cannot be found.
         state.write();
         shipments.send();
-        shipments.settle();
+        shipments.settle(now, lastClosedTick);
+        if (arrears.hasRoom()) {
+            shipments.letGo(lastClosedTick, arrears::owe);
+        }
         tally.report(LINGER.dividedBy(4));
         tally.logIfDue();
         sentNanos = System.nanoTime();
@@ -152,16 +171,23 @@ final class PositionsIntake implements Intake {
             return Map.of();
         }
         Map<TopicPartition, OffsetAndMetadata> settled = new HashMap<>(read);
+        read.keySet().forEach(partition -> holdBack(settled, partition, arrears.firstOwed(partition)));
         Stream<SinkRecord> open =
                 Stream.concat(shipments.unsettled(), carrier.held().stream()).map(Position::record);
         Stream.of(unread.stream(), open, tally.unreported())
                 .flatMap(records -> records)
-                .forEach(record -> settled.computeIfPresent(
-                        Backlog.partitionOf(record),
-                        (partition, next) -> record.originalKafkaOffset() < next.offset()
-                                ? new OffsetAndMetadata(record.originalKafkaOffset())
-                                : next));
+                .forEach(record -> holdBack(settled, Backlog.partitionOf(record), record.originalKafkaOffset()));
         return settled;
+    }
+
+    private static void holdBack(Map<TopicPartition, OffsetAndMetadata> settled, TopicPartition partition, long open) {
+        settled.computeIfPresent(partition, (key, next) -> open < next.offset() ? new OffsetAndMetadata(open) : next);
+    }
+
+    @Override
+    public void forget(Collection<TopicPartition> partitions) {
+        arrears.forget(partitions);
+        unread.removeIf(record -> partitions.contains(Backlog.partitionOf(record)));
     }
 
     @Override

@@ -5,15 +5,14 @@ import io.tailwatch.client.Receipt;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -21,32 +20,50 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A task's positions on their way to a final outcome, in batches of one tick and form. Not thread-safe. */
 final class Shipments {
     private static final int MAX_BATCH = 16_384;
 
-    /** Each keeps its record for a dead letter. */
+    /** With more the task reads no further. Each keeps its record for a dead letter, which is up to 1 kB. */
+    private static final int MOST_UNDER_WAY = 100_000;
+
     static final int MOST_SET_ASIDE = 100_000;
 
-    private record Kind(long tick, boolean coordinates, boolean carried) {}
+    /** So long without any outcome is an outage. An election is shorter. */
+    static final long OUTAGE_MILLIS = 3000;
+
+    /** What is read in an outage is likely to be late, and only burdens the servers as they come back. */
+    static final int MOST_IN_AN_OUTAGE = 10_000;
+
+    enum Origin {
+        NEW,
+        CARRIED,
+        /** Of the {@link Arrears}. It is set aside from the start, so that it takes no room from the present. */
+        OWED
+    }
+
+    private record Kind(long tick, boolean coordinates, Origin origin) {}
 
     private final TailwatchClient client;
     private final Tally tally;
     private final Map<Kind, List<Position>> waiting = new HashMap<>();
     private final List<Sent> sent = new ArrayList<>();
-    private final Queue<Sent> setAside = new ArrayDeque<>();
+    private final List<Sent> setAside = new ArrayList<>();
     private long setAsideBefore;
     private int waitingCount;
+    private long silentSinceMillis = Long.MAX_VALUE;
+    private boolean inOutage;
 
     Shipments(TailwatchClient client, Tally tally) {
         this.client = client;
         this.tally = tally;
     }
 
-    void add(long tick, Position position, boolean carried) {
-        waiting.computeIfAbsent(new Kind(tick, position.coordinates() != null, carried), kind -> new ArrayList<>())
+    void add(long tick, Position position, Origin origin) {
+        waiting.computeIfAbsent(new Kind(tick, position.coordinates() != null, origin), kind -> new ArrayList<>())
                 .add(position);
         waitingCount++;
     }
@@ -55,7 +72,7 @@ final class Shipments {
         waiting.forEach((kind, all) -> {
             for (int from = 0; from < all.size(); from += MAX_BATCH) {
                 List<Position> some = all.subList(from, Math.min(all.size(), from + MAX_BATCH));
-                sent.add(new Sent(kind, some));
+                (kind.origin == Origin.OWED ? setAside : sent).add(new Sent(kind, some));
             }
         });
         waiting.clear();
@@ -78,26 +95,40 @@ final class Shipments {
     }
 
     /** Takes in the outcomes that have come. Throws if the cluster has refused a request outright, which settles nothing. */
-    void settle() {
+    void settle(long nowMillis, long lastClosedTick) {
         // A batch has positions of every shard, so one that has no leader would otherwise stop the task for all.
-        sent.removeIf(batch -> batch.settle() && setAside.add(batch));
+        boolean heard = sent.removeIf(batch -> batch.settle() && setAside.add(batch));
+        if (heard && inOutage) {
+            setAsideBefore(lastClosedTick + 1);
+        }
+        silentSinceMillis = heard || sent.isEmpty() ? Long.MAX_VALUE : Math.min(silentSinceMillis, nowMillis);
+        inOutage = nowMillis - silentSinceMillis >= OUTAGE_MILLIS;
         setAside.forEach(Sent::settle);
         setAside.removeIf(batch -> batch.open.isEmpty());
-        for (int held = sizeOf(setAside); held > MOST_SET_ASIDE; ) {
-            List<Position> oldest = setAside.remove().open;
-            oldest.forEach(position -> refuse(position, Outcome.UNKNOWN));
-            held -= oldest.size();
+    }
+
+    /** While too many are set aside, stops sending the oldest that can no longer be saved, and hands over their records. */
+    void letGo(long lastClosedTick, Consumer<SinkRecord> owe) {
+        int held = setAsideCount();
+        for (Iterator<Sent> oldest = setAside.iterator(); held > MOST_SET_ASIDE && oldest.hasNext(); ) {
+            Sent batch = oldest.next();
+            if (batch.kind.tick <= lastClosedTick) {
+                batch.last.cancel(false);
+                batch.open.forEach(position -> owe.accept(position.record()));
+                held -= batch.open.size();
+                oldest.remove();
+            }
         }
     }
 
     /**
-     * What a lost shard was sent may get no outcome for minutes, and must not keep its successor's ticks waiting. So it stops
-     * counting towards the {@link #size}. That is done once for each successor, which bounds the memory.
+     * What was sent in an outage gets its outcomes slowly, and what a lost shard was sent may get none for minutes. Neither must
+     * keep newer ticks waiting, so it stops counting towards the {@link #size}. That is done once for each tick given.
      */
-    void setAsideBefore(long renewedTick) {
-        if (renewedTick > setAsideBefore) {
-            setAsideBefore = renewedTick;
-            sent.removeIf(batch -> batch.kind.tick < renewedTick && setAside.add(batch));
+    void setAsideBefore(long tick) {
+        if (tick > setAsideBefore) {
+            setAsideBefore = tick;
+            sent.removeIf(batch -> batch.kind.tick < tick && setAside.add(batch));
         }
     }
 
@@ -105,7 +136,7 @@ final class Shipments {
         String detail = switch (outcome) {
             case INVALID -> position.whyInvalid();
             case EARLY -> "its time is over two ticks ahead of the cluster's";
-            case EXPIRED -> "its tick has left the log";
+            case EXPIRED -> "its tick has left the log, so nothing tells whether an earlier attempt saved it";
             case CONFLICT -> "the device has another position in that tick";
             case LATE -> "its tick had closed; see the cluster's --close-delay-ms";
             default -> "a fault hid for too long whether it was saved";
@@ -113,8 +144,16 @@ final class Shipments {
         tally.refuse(position.record(), outcome.reason(), detail);
     }
 
+    boolean isFull() {
+        return size() >= MOST_UNDER_WAY || (inOutage && sizeOf(sent) >= MOST_IN_AN_OUTAGE);
+    }
+
     int size() {
-        return waitingCount + sizeOf(sent);
+        return waitingCount + sizeOf(sent) + Math.max(0, setAsideCount() - MOST_SET_ASIDE);
+    }
+
+    int setAsideCount() {
+        return sizeOf(setAside);
     }
 
     private static int sizeOf(Collection<Sent> batches) {
@@ -163,12 +202,12 @@ final class Shipments {
                     left.add(open.get(i));
                 } else if (outcome == Outcome.UNAVAILABLE) {
                     // The client had no room or thread for it.
-                    add(kind.tick, open.get(i), kind.carried);
+                    add(kind.tick, open.get(i), kind.origin);
                 } else {
                     refuse(open.get(i), outcome);
                 }
             }
-            tally.count(kind.carried ? "carried" : "saved", accepted);
+            tally.count(kind.origin == Origin.CARRIED ? "carried" : "saved", accepted);
             boolean any = left.size() < open.size();
             open = left;
             indexes = Arrays.copyOf(indexes, left.size());

@@ -101,6 +101,10 @@ public final class Tally implements AutoCloseable {
         return letters.stream().map(Letter::record);
     }
 
+    int unreportedCount() {
+        return letters.size();
+    }
+
     /** A stack would be the same in every dead letter, and larger than its record. */
     private static final class Refusal extends RuntimeException {
         Refusal(String message) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.kafka.Shipments.Origin;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -24,8 +27,7 @@ class ShipmentsTest {
     @Test
     void aRenewalMakesRoomOnceAndSettlesNothing() throws IOException {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-            Settings settings = Records.settings(
-                    PositionsSink.definition(), Map.of(Settings.SERVERS, "http://127.0.0.1:" + silent.getLocalPort()));
+            Settings settings = settingsFor(silent.getLocalPort());
             try (TailwatchClient client = settings.newClient();
                     Tally tally = new Tally(settings, null)) {
                 Shipments shipments = new Shipments(client, tally);
@@ -43,14 +45,10 @@ class ShipmentsTest {
 
     @Test
     @Timeout(120)
-    void aShardWithoutALeaderTakesNoRoomFromTheOthersAndOnlyItsOldestPositionsAreGivenUp() throws Exception {
+    void aShardWithoutALeaderTakesNoRoomFromTheOthersAndOnlyItsClosedTicksAreLetGo() throws Exception {
         AtomicBoolean leaderless = new AtomicBoolean(true);
         HttpServer server = serveAllButOddVehiclesWhile(leaderless);
-        Settings settings = Records.settings(
-                PositionsSink.definition(),
-                Map.of(
-                        Settings.SERVERS,
-                        "http://127.0.0.1:" + server.getAddress().getPort()));
+        Settings settings = settingsFor(server.getAddress().getPort());
         try (TailwatchClient client = settings.newClient();
                 Tally tally = new Tally(settings, null)) {
             Shipments shipments = new Shipments(client, tally);
@@ -59,23 +57,62 @@ class ShipmentsTest {
             SinkRecord record = Records.of("{}");
             for (long tick = 0; tick < ticks; tick++) {
                 for (int vehicle = 0; vehicle < 2 * half; vehicle++) {
-                    shipments.add(tick, new Position(record, "", vehicle, 1000 * tick, null, 3, 0), false);
+                    shipments.add(tick, new Position(record, "", vehicle, 1000 * tick, null, 3, 0), Origin.NEW);
                 }
             }
             shipments.send();
-            settleUntil(shipments, () -> shipments.size() == 0);
-            assertThat(tally.of("saved")).isEqualTo(ticks * half);
+            settleUntil(shipments, () -> tally.of("saved") == ticks * half);
+            List<SinkRecord> owed = new ArrayList<>();
+            shipments.letGo(-1, owed::add);
+            assertThat(owed).isEmpty();
+            assertThat(shipments.size()).isEqualTo(half);
+
+            shipments.letGo(ticks, owed::add);
+            assertThat(owed).hasSize((int) half);
+            assertThat(shipments.size()).isZero();
             assertThat(shipments.unsettled())
                     .hasSize(Shipments.MOST_SET_ASIDE)
                     .allMatch(position -> position.vehicle() % 2 == 1);
 
             leaderless.set(false);
             settleUntil(shipments, () -> shipments.unsettled().findAny().isEmpty());
-            assertThat(tally.of("unknown")).isEqualTo(half);
+            assertThat(tally.of("unknown")).isZero();
             assertThat(tally.of("saved")).isEqualTo((2 * ticks - 1) * half);
         } finally {
             server.stop(0);
         }
+    }
+
+    @Test
+    @Timeout(120)
+    void anOutageStopsTheReadingSoonAndTheFirstOutcomeAfterItMakesRoom() throws Exception {
+        HttpServer server = serveAllButOddVehiclesWhile(new AtomicBoolean(true));
+        Settings settings = settingsFor(server.getAddress().getPort());
+        try (TailwatchClient client = settings.newClient();
+                Tally tally = new Tally(settings, null)) {
+            Shipments shipments = new Shipments(client, tally);
+            send(
+                    shipments,
+                    LongStream.generate(() -> 9)
+                            .limit(Shipments.MOST_IN_AN_OUTAGE)
+                            .toArray());
+            shipments.settle(0, 8);
+            assertThat(shipments.isFull()).isFalse();
+            shipments.settle(Shipments.OUTAGE_MILLIS, 9);
+            assertThat(shipments.isFull()).isTrue();
+
+            shipments.add(8, new Position(Records.of("{}"), "2", 2, 8000, null, 3, 0), Origin.NEW);
+            shipments.send();
+            settleUntil(shipments, () -> tally.of("saved") == 1);
+            assertThat(shipments.size()).isZero();
+            assertThat(shipments.unsettled()).hasSize(Shipments.MOST_IN_AN_OUTAGE);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private static Settings settingsFor(int port) {
+        return Records.settings(PositionsSink.definition(), Map.of(Settings.SERVERS, "http://127.0.0.1:" + port));
     }
 
     private static HttpServer serveAllButOddVehiclesWhile(AtomicBoolean leaderless) throws IOException {
@@ -100,13 +137,13 @@ class ShipmentsTest {
     private static void settleUntil(Shipments shipments, BooleanSupplier done) throws InterruptedException {
         while (!done.getAsBoolean()) {
             Thread.sleep(10);
-            shipments.settle();
+            shipments.settle(Shipments.OUTAGE_MILLIS, 9);
         }
     }
 
     private static void send(Shipments shipments, long... ticks) {
         for (long tick : ticks) {
-            shipments.add(tick, new Position(Records.of("{}"), "1", 1, 1000 * tick, null, 3, 0), false);
+            shipments.add(tick, new Position(Records.of("{}"), "1", 1, 1000 * tick, null, 3, 0), Origin.NEW);
         }
         shipments.send();
     }

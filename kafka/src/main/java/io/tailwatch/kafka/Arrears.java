@@ -1,0 +1,148 @@
+package io.tailwatch.kafka;
+
+import io.tailwatch.model.Schedule;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.connect.sink.SinkRecord;
+
+/**
+ * The records that a task let go of before they had an outcome. Kafka still has them, so it keeps only their offsets, and
+ * makes short trips back to read them again. Not thread-safe.
+ */
+final class Arrears {
+    enum Kind {
+        NEW,
+        OWED,
+        /** It lies between owed ones, and has been dealt with. */
+        SEEN
+    }
+
+    /** Enough for 130 million records. */
+    private static final long MOST_BYTES = 16 << 20;
+
+    /** A trip begins just after a close, and is short, so the new records that it holds up are read before the next close. */
+    private static final double BEGINS_WITHIN_TICKS = 0.125;
+
+    private static final double LASTS_TICKS = 0.25;
+
+    private static final int MOST_HELD_TO_BEGIN = Shipments.MOST_SET_ASIDE / 4;
+    private static final int MOST_HELD_TO_GO_ON = Shipments.MOST_SET_ASIDE * 3 / 4;
+
+    private static final class Place {
+        final OffsetSet owed = new OffsetSet();
+
+        /** The next offset that the consumer gives. */
+        long at;
+
+        /** The first offset that is new. */
+        long present;
+
+        boolean onTrip;
+    }
+
+    private final ObjLongConsumer<TopicPartition> seek;
+    private final Tally tally;
+    private final Map<TopicPartition, Place> places = new HashMap<>();
+
+    /** A trip is timed from its first record, since a seek in a quiet topic waits for the fetch that is under way. */
+    private long tripBeganMillis = Long.MAX_VALUE;
+
+    Arrears(ObjLongConsumer<TopicPartition> seek, Tally tally) {
+        this.seek = seek;
+        this.tally = tally;
+    }
+
+    /** Must be given every record that the task gets, in order. */
+    Kind pass(SinkRecord record, long nowMillis) {
+        Place place = placeOf(Backlog.partitionOf(record));
+        long offset = record.originalKafkaOffset();
+        long expected = place.at;
+        place.at = offset + 1;
+        if (expected < place.present) {
+            tripBeganMillis = Math.min(tripBeganMillis, nowMillis);
+            // Compaction or retention has taken these.
+            for (long gone = place.owed.ceiling(expected); gone < offset; gone = place.owed.ceiling(gone)) {
+                place.owed.remove(gone);
+                tally.count("skipped", 1);
+            }
+        }
+        boolean owed = place.owed.remove(offset);
+        // An offset that is lower than expected means that the topic was cut short or made anew.
+        if (offset >= place.present || offset < expected) {
+            place.present = offset + 1;
+            return Kind.NEW;
+        }
+        return owed ? Kind.OWED : Kind.SEEN;
+    }
+
+    private Place placeOf(TopicPartition partition) {
+        return places.computeIfAbsent(partition, key -> new Place());
+    }
+
+    void owe(SinkRecord record) {
+        Place place = places.get(Backlog.partitionOf(record));
+        // Else a rebalance has come between, after which it is delivered again anyway.
+        if (place != null && record.originalKafkaOffset() < place.present) {
+            place.owed.add(record.originalKafkaOffset());
+        }
+    }
+
+    boolean hasRoom() {
+        return places.values().stream().mapToLong(place -> place.owed.bytes()).sum() < MOST_BYTES;
+    }
+
+    /** {@link OffsetSet#NONE} if none is. */
+    long firstOwed(TopicPartition partition) {
+        Place place = places.get(partition);
+        return place == null ? OffsetSet.NONE : place.owed.ceiling(0);
+    }
+
+    /** Leaves out the new records before this one, for good. */
+    void skipTo(TopicPartition partition, long offset) {
+        Place place = placeOf(partition);
+        place.present = offset;
+        seekThePresent(partition, place);
+    }
+
+    /**
+     * Begins or ends a trip, if it is time.
+     *
+     * @param held the records that are set aside or wait to be dead letters. While they are many, more would only be let go again.
+     */
+    void steer(Schedule schedule, long nowMillis, int held) {
+        long sinceClose = nowMillis - schedule.closeMillis(schedule.lastClosedAt(nowMillis));
+        boolean begins = held <= MOST_HELD_TO_BEGIN
+                && sinceClose <= BEGINS_WITHIN_TICKS * schedule.tickMillis()
+                && places.values().stream().noneMatch(place -> place.onTrip);
+        if (begins) {
+            tripBeganMillis = Long.MAX_VALUE;
+        }
+        boolean ends = held > MOST_HELD_TO_GO_ON || nowMillis - tripBeganMillis > LASTS_TICKS * schedule.tickMillis();
+        places.forEach((partition, place) -> {
+            if (begins && place.owed.ceiling(0) < place.present) {
+                seek(partition, place, place.owed.ceiling(0), true);
+            } else if (place.onTrip && (ends || place.owed.ceiling(place.at) >= place.present)) {
+                seekThePresent(partition, place);
+            }
+        });
+    }
+
+    /** One short, since Connect takes a seek's offset for committed, and would never commit it in a quiet topic. */
+    private void seekThePresent(TopicPartition partition, Place place) {
+        seek(partition, place, place.present - 1, false);
+    }
+
+    private void seek(TopicPartition partition, Place place, long offset, boolean onTrip) {
+        seek.accept(partition, offset);
+        place.at = offset;
+        place.onTrip = onTrip;
+    }
+
+    /** Their next owner begins at the committed offsets, which are before all that is owed. */
+    void forget(Collection<TopicPartition> partitions) {
+        partitions.forEach(places::remove);
+    }
+}
