@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Steps go by rank, whichever region owns their queries: 0 for warm ordinary riders, 1 for cold ones, and
  * then the {@link #costlyRank costly} ones. So a region that runs out of time has left as few queries unfinished as it could.
+ * One that expects to finish puts those {@link #alone} last.
  */
 public final class Agenda {
     static final int FIRST_COSTLY_RANK = 2;
@@ -30,8 +31,11 @@ public final class Agenda {
     private static final long COSTLY_STEP_NANOS = 1 << 19;
     private static final int LONGEST_COSTLY_RUN = 8;
 
+    /** More than any {@link #costlyRank}. */
+    private static final int FIRST_RANK_ALONE = 128;
+
     /** More than any rank within a tier. */
-    private static final int RANKS_PER_TIER = 256;
+    private static final int RANKS_PER_TIER = 2 * FIRST_RANK_ALONE;
 
     private record Step(int turn, Runnable job) {}
 
@@ -41,6 +45,8 @@ public final class Agenda {
     private int size;
     private boolean longestFirst;
     private boolean hadCostly;
+    private volatile boolean firstTierOnly;
+    private volatile boolean shed;
 
     /**
      * Rises with the product of what a query took in all regions and what it took in this one. When one region is short of
@@ -51,6 +57,11 @@ public final class Agenda {
                 + 2 * Long.SIZE
                 - Long.numberOfLeadingZeros(wholeNanos)
                 - Long.numberOfLeadingZeros(nanosHere);
+    }
+
+    /** For a costly search that needs no other region. Behind all that do, it fills the time in which their probes and second rounds travel. */
+    static int alone(int costlyRank) {
+        return FIRST_RANK_ALONE + costlyRank;
     }
 
     /** The same rank, behind all of the lower tiers of {@link FairShares}. */
@@ -64,11 +75,11 @@ public final class Agenda {
 
     /** How many searches of that rank make a step: enough to share caches, and a few milliseconds' work. */
     static int runLength(int rank) {
-        int inTier = rank % RANKS_PER_TIER;
-        if (inTier < RUN_BY_RANK.length) {
-            return RUN_BY_RANK[inTier];
+        int byCost = rank % FIRST_RANK_ALONE;
+        if (byCost < RUN_BY_RANK.length) {
+            return RUN_BY_RANK[byCost];
         }
-        int bitsOfNanos = (inTier - FIRST_COSTLY_RANK) / 2;
+        int bitsOfNanos = (byCost - FIRST_COSTLY_RANK) / 2;
         return Math.clamp(COSTLY_STEP_NANOS >> bitsOfNanos, 1, LONGEST_COSTLY_RUN);
     }
 
@@ -98,10 +109,29 @@ public final class Agenda {
 
     /**
      * For while there is time for everything. In the first tier, answers then go first. Cold searches are next, as they may need several
-     * rounds, and then the others from the costliest down. So the ordinary ones fill the time in which the others' probes travel.
+     * rounds, and then the others from the costliest down, with those that probe ahead of those alone.
+     * So the ordinary ones fill the time in which the others' probes travel.
      */
     public synchronized void takeLongestFirst(boolean wanted) {
         longestFirst = wanted;
+    }
+
+    /** From now on the steps of the higher tiers do nothing, so the tick ends once the first tier is done. */
+    public void endHigherTiers() {
+        firstTierOnly = true;
+    }
+
+    /** A step asks this before it does its work, and leaves it undone if so. */
+    boolean sheds(int rank) {
+        boolean sheds = firstTierOnly && rank >= RANKS_PER_TIER;
+        if (sheds) {
+            shed = true;
+        }
+        return sheds;
+    }
+
+    public boolean hasShed() {
+        return shed;
     }
 
     public synchronized int size() {
@@ -163,7 +193,8 @@ public final class Agenda {
             if (turn % 2 != 1) {
                 return turn;
             }
-            chosen = chosen == COLD_SEARCH ? chosen : turn;
+            boolean probesFirst = chosen > COLD_SEARCH && chosen < 2 * FIRST_RANK_ALONE && turn > 2 * FIRST_RANK_ALONE;
+            chosen = chosen == COLD_SEARCH || probesFirst ? chosen : turn;
         }
         return chosen;
     }

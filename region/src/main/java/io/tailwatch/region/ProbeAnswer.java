@@ -59,7 +59,14 @@ public final class ProbeAnswer {
     }
 
     private void schedule(int rank, Step step, Agenda agenda) {
-        agenda.addAnswer(rank, () -> search(step.places));
+        agenda.addAnswer(rank, () -> {
+            if (agenda.sheds(rank)) {
+                // A batch is all of one tier.
+                cutShort();
+            } else {
+                search(step.places);
+            }
+        });
     }
 
     /** Replies with what there is so far. */

@@ -59,6 +59,7 @@ public final class TickSearch {
      * @param next the next tick's owners, if they are others
      * @param whole whether the region has every position that the tick needs
      * @param trailsWhole whether the log also has the older ones that a trail needs
+     * @param keptUp whether the last tick had time for all of the first tier
      */
     record Scope(
             Engine engine,
@@ -70,7 +71,8 @@ public final class TickSearch {
             int window,
             long tick,
             boolean whole,
-            boolean trailsWhole) {}
+            boolean trailsWhole,
+            boolean keptUp) {}
 
     /** A message costs as much as twenty probes, so a region gets few. But ordinary queries never wait for costly ones, nor any for a higher tier. */
     private record Destination(int server, int tier, boolean costly) {}
@@ -109,7 +111,7 @@ public final class TickSearch {
     static int rankOf(LocalQuery local, Scope here) {
         return local.trail != null && !local.trail.reaches(here.tick)
                 ? LACKS_TRAIL
-                : local.rankAt(here.watches, here.tick);
+                : local.rankAt(here.watches, here.tick, here.keptUp);
     }
 
     /** Puts every query on the agenda, but for those whose exact results are known. */
@@ -146,7 +148,15 @@ public final class TickSearch {
         byRank.forEach((rank, due) -> inRuns(
                 due,
                 Math.clamp(due.size() / LEAST_STEPS, 1, Agenda.runLength(rank)),
-                indexes -> agenda.addSearch(rank, step(() -> searchAll(indexes)))));
+                indexes -> addSearch(rank, () -> searchAll(indexes))));
+    }
+
+    private void addSearch(int rank, Runnable job) {
+        agenda.addSearch(rank, step(() -> {
+            if (!agenda.sheds(rank)) {
+                job.run();
+            }
+        }));
     }
 
     private static void inRuns(IntList indexes, int length, Consumer<IntList> each) {
@@ -300,11 +310,15 @@ public final class TickSearch {
     }
 
     private Runnable step(Consumer<Batch> job) {
-        return step(() -> {
+        return step(inBatch(job));
+    }
+
+    private Runnable inBatch(Consumer<Batch> job) {
+        return () -> {
             Batch batch = new Batch(1, Query.DEFAULT_K);
             job.accept(batch);
             findings.add(batch);
-        });
+        };
     }
 
     /** Its loop also fetches the queries, with their cache misses side by side. */
@@ -335,7 +349,7 @@ public final class TickSearch {
             int index = indexes.getInt(i);
             if (Agenda.isWarmAndOrdinary(ranks[index]) && queries[index].noticesLeap()) {
                 ranks[index] = rankOf(queries[index], here);
-                agenda.addSearch(ranks[index], step(own -> search(index, own)));
+                addSearch(ranks[index], inBatch(own -> search(index, own)));
             } else {
                 search(index, batch);
             }
@@ -443,7 +457,7 @@ public final class TickSearch {
             finish(index, pending.best, pending.whole, batch);
         } else {
             long raisedDm = local.raise(pending.limitDm);
-            agenda.addSearch(ranks[index], step(own -> search(index, raisedDm, own)));
+            addSearch(ranks[index], inBatch(own -> search(index, raisedDm, own)));
         }
     }
 

@@ -36,7 +36,30 @@ class CrowdOfQueriesTest {
         unsearched.joinCrowd();
         Watches watches = new Watches(new PredictingEngine(RoadIndexes.build(GRAPH), WINDOW));
 
-        assertThat(unsearched.rankAt(watches, LAST)).isGreaterThan(Agenda.costlyRank(Long.MAX_VALUE, Long.MAX_VALUE));
+        assertThat(unsearched.rankAt(watches, LAST, true))
+                .isGreaterThan(Agenda.costlyRank(Long.MAX_VALUE, Long.MAX_VALUE));
+    }
+
+    @Test
+    void theUsualStartsOfALargeRegionAreNoCrowd() {
+        int standing = 35_000;
+        int all = standing + standing / 50;
+        Traffic traffic = new Traffic(GRAPH, Scenario.STEADY, all, all, 5);
+        long[] riders = traffic.riders();
+        List<Query> queries = IntStream.range(0, all)
+                .mapToObj(id -> Query.of(id, riders[id], 1))
+                .toList();
+        SteppedCluster cluster = new SteppedCluster(RoadIndexes.build(GRAPH), WINDOW);
+        cluster.storeAndSeal(traffic.next(0));
+        cluster.load(new RegionView(0, 0, RegionMap.even(1, new int[] {0})));
+        cluster.prepare(new QuerySet(queries.subList(0, standing)), () -> true);
+
+        Agenda agenda = new Agenda();
+        agenda.endHigherTiers();
+        TickSearch search = cluster.region(0).search(new QuerySet(queries), List.of(), agenda, Workers.INLINE);
+        agenda.finish(Workers.INLINE);
+
+        assertThat(search.results().size()).isEqualTo(all);
     }
 
     @Test
@@ -68,7 +91,7 @@ class CrowdOfQueriesTest {
             assertThat(inOrderFound).hasSize(tick >= FIRST && tick <= LAST ? STANDING + CROWD : STANDING);
             if (tick == FIRST || tick == LAST) {
                 assertThat(inOrderFound.stream()
-                                .skip(STANDING + LocalQueries.MOST_USUAL_STARTS)
+                                .skip(STANDING + LocalQueries.usualStarts(STANDING))
                                 .allMatch(result -> result.query() >= STANDING))
                         .as("the crowd comes last at tick %d", tick)
                         .isEqualTo(tick == FIRST);

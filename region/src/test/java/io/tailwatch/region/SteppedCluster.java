@@ -130,6 +130,9 @@ final class SteppedCluster {
                 }
             }
             assertThat(search.complete()).isEqualTo(inTime);
+            if (!inTime) {
+                regions.get(server).noteShortOfTime(heldTick);
+            }
 
             search.takeNotices().forEach((other, notices) -> {
                 if (regions.containsKey(other)) {

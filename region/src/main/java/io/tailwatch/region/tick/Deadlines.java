@@ -24,6 +24,10 @@ final class Deadlines {
         return hasCome(parts.clock().afterClose(tick, parts.config().schedule().answerMillis()));
     }
 
+    boolean higherTiersAreOver(long tick) {
+        return hasCome(parts.clock().afterClose(tick, parts.timing().higherTiersMillis()));
+    }
+
     /** Never on the manual clock. */
     boolean hasClosed(long tick) {
         return hasCome(parts.clock().afterClose(tick, 0));

@@ -14,22 +14,13 @@ import java.util.function.Consumer;
  * tick, but a region that others keep waiting does them sooner. For the loop.
  */
 final class Pause {
-    /** How far a region works ahead. Each includes the one before. */
-    enum Reach {
-        NOTHING,
-        /** The coming paths and the engine's plan. A search that only waits for answers can go on after those. */
-        PLAN,
-        /** Also the queries of the next tick, which take the place of this one's. */
-        QUERIES
-    }
-
     private final TickParts parts;
     private final Itinerary itinerary;
     private final RegionFeed feed;
     private final Jobs jobs;
     private final Deadlines deadlines;
     private final TickMeter meter;
-    private Reach reached = Reach.NOTHING;
+    private boolean workedAhead;
     private boolean reported;
     private volatile boolean onlyPlans;
     private long aheadMillis;
@@ -47,23 +38,21 @@ final class Pause {
 
     /** The region has loaded a task, and all of its pause is yet to be done. */
     void expect() {
-        reached = Reach.NOTHING;
+        workedAhead = false;
         reported = false;
         aheadMillis = Long.MAX_VALUE;
     }
 
     /**
-     * For a region with no job and nothing to do. It goes on holding its tick, so cancel the job for a probe or an answer, and call
+     * For a region that has stored its results and has no job. It goes on holding its tick, so cancel the job for a probe, and call
      * this again afterwards. The manual clock's pauses are as long as they need to be.
      */
-    void workAhead(RegionView now, Reach reach) {
+    void workAhead(RegionView now) {
         aheadMillis = Math.min(
                 aheadMillis, parts.liveness().nowMillis() + parts.timing().patienceMillis());
         long earliestMillis =
                 parts.clock().afterClose(now.tick(), parts.timing().earliestPlanMillis());
-        if (parts.clock().manual()
-                || reached.compareTo(reach) >= 0
-                || !deadlines.hasCome(Math.max(aheadMillis, earliestMillis))) {
+        if (parts.clock().manual() || workedAhead || !deadlines.hasCome(Math.max(aheadMillis, earliestMillis))) {
             return;
         }
         // Paths that came after the plan would undo it.
@@ -74,7 +63,7 @@ final class Pause {
         Consumer<Workers> handover = hasFetched() ? feed.takeLoad() : _ -> {};
         Region region = feed.region();
         QuerySet queries = queriesAfter(now);
-        Runnable report = reach == Reach.QUERIES ? reportOnce() : () -> {};
+        Runnable report = reportOnce();
         // Broken off at once for every probe, it would never get anywhere.
         BooleanSupplier hadItsTurn = jobs.after(parts.timing().slice());
         jobs.startAlone(
@@ -82,13 +71,10 @@ final class Pause {
                     BooleanSupplier hurry = () -> cancelled.getAsBoolean() && hadItsTurn.getAsBoolean();
                     handover.accept(jobs.workers());
                     report.run();
-                    region.plan(jobs.workers(), hurry);
-                    if (reach == Reach.QUERIES && !hurry.getAsBoolean()) {
-                        region.prepare(queries, jobs.workers(), hurry);
-                    }
-                    return hurry.getAsBoolean() ? Reach.NOTHING : reach;
+                    region.prepare(queries, jobs.workers(), hurry);
+                    return !hurry.getAsBoolean();
                 },
-                done -> reached = done);
+                done -> workedAhead = done);
     }
 
     /** Late searches leave a short pause, and all of it would go in waiting for a fetch that started then. */

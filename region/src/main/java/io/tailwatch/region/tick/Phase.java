@@ -9,7 +9,7 @@ public enum Phase {
     /** Waits for the tick from every shard that is not absent. */
     READING,
     LOADING,
-    /** Searches for its own queries and answers probes. If it is kept waiting for others' answers, it plans meanwhile. */
+    /** Searches for its own queries and answers probes. */
     SEARCHING,
     /** Has stored its results, and answers probes until all regions have. If that takes long, it does the pause's work meanwhile. */
     FINISHED,
