@@ -4,20 +4,24 @@ import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.runtime.Priority;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /**
- * Runs the jobs of streams that are far behind, one at a time, and rests after each for as long as it took. So any number
- * of those streams get half a core at most. A low priority would give them nothing under overload. On the loop.
+ * Runs the jobs of streams that are far behind, one at a time, and rests so that any number of those streams get half a core at
+ * most. Waiting for a core counts as rest. A low priority would give them nothing under overload. On the loop.
  */
 final class PastWorker implements Executor {
+    /** Of CPU time. On a busy machine each change of thread takes far longer than a small job. */
+    private static final long TURN_NANOS = Duration.ofMillis(5).toNanos();
+
     private final Platform platform;
     private final Loop loop;
+    private final Queue<Runnable> jobs = new ConcurrentLinkedQueue<>();
 
-    /** The first is running, or has just run. */
-    private final Queue<Runnable> jobs = new ArrayDeque<>();
+    /** During a turn and its rest. */
+    private boolean busy;
 
     PastWorker(Platform platform, Loop loop) {
         this.platform = platform;
@@ -27,23 +31,27 @@ final class PastWorker implements Executor {
     @Override
     public void execute(Runnable job) {
         jobs.add(job);
-        if (jobs.size() == 1) {
-            start(job);
+        if (!busy) {
+            next();
         }
-    }
-
-    private void start(Runnable job) {
-        platform.workers(Priority.LIVE).execute(() -> {
-            long startNanos = platform.nanos();
-            job.run();
-            loop.after(Duration.ofNanos(platform.nanos() - startNanos), this::next);
-        });
     }
 
     private void next() {
-        jobs.remove();
-        if (!jobs.isEmpty()) {
-            start(jobs.element());
+        busy = !jobs.isEmpty();
+        if (busy) {
+            platform.workers(Priority.LIVE).execute(this::takeTurn);
         }
+    }
+
+    /** On a worker. */
+    private void takeTurn() {
+        long startNanos = platform.nanos();
+        long startCpuNanos = platform.threadCpuNanos();
+        long usedNanos = 0;
+        while (usedNanos < TURN_NANOS && !jobs.isEmpty()) {
+            jobs.remove().run();
+            usedNanos = platform.threadCpuNanos() - startCpuNanos;
+        }
+        loop.after(Duration.ofNanos(Math.max(0, startNanos + 2 * usedNanos - platform.nanos())), this::next);
     }
 }

@@ -488,11 +488,27 @@ class DeliveryTest {
         for (int job = 0; job < 100; job++) {
             worker.execute(() -> {
                 gateway.pausedNanos += Duration.ofMillis(10).toNanos();
+                gateway.cpuNanos += Duration.ofMillis(10).toNanos();
                 done.incrementAndGet();
             });
         }
         gateway.pass(495);
         assertThat(done).hasValue(50);
+    }
+
+    @Test
+    void streamsThatAreFarBehindDoNotRestAfterWaitingForACore() {
+        var worker = new PastWorker(gateway.platform, gateway.time.newLoop("streams"));
+        AtomicInteger done = new AtomicInteger();
+        for (int job = 0; job < 100; job++) {
+            worker.execute(() -> {
+                gateway.pausedNanos += Duration.ofMillis(10).toNanos();
+                gateway.cpuNanos += Duration.ofMillis(1).toNanos();
+                done.incrementAndGet();
+            });
+        }
+        gateway.pass(1);
+        assertThat(done).hasValue(100);
     }
 
     @ParameterizedTest

@@ -82,6 +82,7 @@ final class SteppedGateway {
     /** How much longer than the simulation's the monotonic clock has run, as after a pause. */
     long pausedNanos;
 
+    long cpuNanos;
     long published = -1;
     long replyMillis = 1;
 
@@ -99,6 +100,7 @@ final class SteppedGateway {
                 }
                 return switch (method.getName()) {
                     case "nanos" -> (Long) real + pausedNanos;
+                    case "threadCpuNanos" -> cpuNanos;
                     default -> real;
                 };
             });
