@@ -281,7 +281,7 @@ public final class Follower {
         }
         if (parts.groups.leads(Groups.CONTROL) && parts.liveness.hasMajority()) {
             Succession own = Objects.requireNonNullElseGet(
-                    leading, () -> new Succession(parts, loop, this::isWhole, this::step));
+                    leading, () -> new Succession(parts, loop, standbys, this::isWhole, this::step));
             leading = own;
             own.step(tenure, copy, source);
         } else {
@@ -293,28 +293,38 @@ public final class Follower {
         if (!other.equals(calls)) {
             return;
         }
-        loop.when(other.describe(), (description, failure) -> {
+        loop.when(other.describe().thenComposeAsync(found -> introduce(other, found), loop), (description, failure) -> {
             if (other.equals(calls)) {
                 trouble = failure == null ? objectionTo(description) : Switchover.causeOf(failure);
                 if (trouble == null) {
                     source = new Source(other, description);
-                    announceTo(other, description);
+                    remind(other, description);
                 }
                 loop.after(DESCRIBE_EVERY, () -> describe(other));
             }
         });
     }
 
-    private void announceTo(OtherCluster other, LogDescription description) {
+    /** From its first copy on it can be forced, so the other cluster must know it before that. */
+    private CompletableFuture<LogDescription> introduce(OtherCluster other, LogDescription description) {
+        Tenure.Copy copy = parts.tenure().copy();
+        return copy != null && copy.through() < 0 && objectionTo(description) == null
+                ? announceTo(other, description).thenApply(_ -> description)
+                : CompletableFuture.completedFuture(description);
+    }
+
+    private void remind(OtherCluster other, LogDescription description) {
         long now = parts.liveness.nowMillis();
         if (now >= announceAtMillis) {
             announceAtMillis = now + ANNOUNCE_EVERY.toMillis();
-            var claim =
-                    new Switch.Claim(description.cluster(), parts.config.clusterId(), parts.urls(), null, null, true);
             loop.when(
-                    other.ask(description, claim),
+                    announceTo(other, description),
                     (_, failure) -> announceAtMillis = failure == null ? announceAtMillis : 0);
         }
+    }
+
+    private CompletableFuture<Long> announceTo(OtherCluster other, LogDescription description) {
+        return other.ask(description, new Switch.Claim(description.cluster(), parts.config.clusterId(), parts.urls(), null, null, true));
     }
 
     private @Nullable String objectionTo(LogDescription other) {

@@ -1,5 +1,6 @@
 package io.tailwatch.server.standby;
 
+import java.util.concurrent.CompletableFuture;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.server.standby.StandbyWatch.Standby;
@@ -45,13 +46,14 @@ public final class StandbyFile implements StandbyWatch.Memory {
     }
 
     @Override
-    public void save(List<Standby> standbys) {
-        diskLoop.execute(() -> {
+    public CompletableFuture<Void> save(List<Standby> standbys) {
+        return CompletableFuture.runAsync(() -> {
             try {
                 DurableFiles.replace(file, DurableFiles.seal(Json.write(new Stored(FORMAT, standbys))));
             } catch (IOException e) {
                 LOG.warn("Could not write {}: {}", file, e.toString());
+                throw new UncheckedIOException(e);
             }
-        });
+        }, diskLoop);
     }
 }

@@ -1,5 +1,7 @@
 package io.tailwatch.server.standby;
 
+import java.util.concurrent.CompletableFuture;
+import io.tailwatch.transport.Member;
 import io.tailwatch.control.Command;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Json;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
  * heartbeats, for servers whose disks lack it. On its loop. See journal/bug-two-owners-after-force.md.
  */
 public final class StandbyWatch {
-    /** A cluster that has said that it follows this one. */
+    /** A cluster that follows this one, or has handed over to it. */
     public record Standby(String id, List<String> urls) {}
 
     /** Keeps them through a restart. */
@@ -36,21 +38,23 @@ public final class StandbyWatch {
             }
 
             @Override
-            public void save(List<Standby> newest) {
+            public CompletableFuture<Void> save(List<Standby> newest) {
                 standbys = newest;
+                return CompletableFuture.completedFuture(null);
             }
         }
 
         List<Standby> load();
 
-        /** It does not wait for the disk. */
-        void save(List<Standby> standbys);
+        /** Completes once they are on the disk, in the order of the calls. */
+        CompletableFuture<Void> save(List<Standby> standbys);
     }
 
     /** As heartbeats carry it. */
     private record Listed(Standby standby, long heardMillis) {}
 
     private static final String SUBJECT = "standbys";
+    private static final String ON_DISK = "standbys-on-disk";
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
     /** Twice a question to a dead standby, so only a server that was paused or had no majority is overdue. */
@@ -64,7 +68,8 @@ public final class StandbyWatch {
     private final Liveness liveness;
     private final Loop loop;
     private final Map<Standby, Asker> askers = new ConcurrentHashMap<>();
-    private List<Standby> saved = List.of();
+    private List<Standby> known = List.of();
+    private boolean saveFailed;
 
     /**
      * A server is settled once it has seen its cluster work and has asked every standby, and until it is overdue. Before that, a
@@ -83,11 +88,12 @@ public final class StandbyWatch {
 
     /** Before the server takes any request, on any thread. */
     void recall() {
-        saved = parts.abroad().standbys().load();
-        if (!saved.isEmpty()) {
+        known = parts.abroad().standbys().load();
+        if (!known.isEmpty()) {
+            liveness.announce(ON_DISK, Json.write(known));
             liveness.announce(
                     SUBJECT,
-                    Json.write(saved.stream()
+                    Json.write(known.stream()
                             .map(standby -> new Listed(standby, 0))
                             .toList()));
         }
@@ -104,10 +110,32 @@ public final class StandbyWatch {
         return (isOverdue(settledNanos) && !hasAskedAll()) || ownsBefore(forcedAt);
     }
 
-    /** A standby has said that it follows. For any thread. */
-    void note(Standby standby) {
-        loop.execute(() ->
-                adopt(newest(Stream.concat(announced(), Stream.of(new Listed(standby, liveness.nowMillis()))))));
+    /**
+     * Lists a cluster that may take over by force. For any thread.
+     *
+     * @return within half a second, whether most servers have it on disk, so that any majority which returns will ask it
+     */
+    CompletableFuture<Boolean> note(Standby standby) {
+        var noted = new CompletableFuture<Boolean>();
+        loop.execute(() -> {
+            adopt(newest(Stream.concat(announced(), Stream.of(new Listed(standby, liveness.nowMillis())))));
+            loop.after(PAUSE.dividedBy(2), () -> noted.complete(false));
+            awaitMost(standby, noted);
+        });
+        return noted;
+    }
+
+    private void awaitMost(Standby standby, CompletableFuture<Boolean> noted) {
+        List<Member> counted = liveness.counted();
+        long onDisk = counted.stream()
+                .flatMap(member -> liveness.announced(member.id(), ON_DISK).stream())
+                .filter(list -> List.of(Json.read(list, Standby[].class)).contains(standby))
+                .count();
+        if (2 * onDisk > counted.size()) {
+            noted.complete(true);
+        } else if (!noted.isDone()) {
+            loop.after(Follower.PERIOD, () -> awaitMost(standby, noted));
+        }
     }
 
     private void review() {
@@ -119,30 +147,42 @@ public final class StandbyWatch {
         boolean settled = !isOverdue(settledNanos);
         long now = liveness.nowMillis();
         adopt(newest(announced()).stream()
-                // A standby could not be heard while this site was away.
-                .map(one -> settled || now - one.heardMillis < FORGET_MILLIS / 2 ? one : new Listed(one.standby, now))
+                // A standby could not be heard while this site was away, and a predecessor never speaks first.
+                .map(one -> now - one.heardMillis >= FORGET_MILLIS / 2 && (!settled || standsBy(one.standby))
+                        ? new Listed(one.standby, now) : one)
                 .filter(one -> now - one.heardMillis < FORGET_MILLIS)
                 .toList());
-        saved.forEach(standby -> askers.computeIfAbsent(standby, Asker::new).ask());
+        known.forEach(standby -> askers.computeIfAbsent(standby, Asker::new).ask());
         if (settled || (parts.ready().getAsBoolean() && hasAskedAll())) {
             settledNanos = nanos;
         }
     }
 
     private void adopt(List<Listed> list) {
-        if (list.isEmpty() && saved.isEmpty()) {
+        if (list.isEmpty() && known.isEmpty()) {
             return;
         }
         liveness.mention(SUBJECT, Json.write(list));
         List<Standby> standbys = list.stream().map(Listed::standby).toList();
-        if (!Set.copyOf(standbys).equals(Set.copyOf(saved))) {
-            saved.stream()
+        if (saveFailed || !Set.copyOf(standbys).equals(Set.copyOf(known))) {
+            known.stream()
                     .filter(standby -> !standbys.contains(standby))
                     .flatMap(standby -> Stream.ofNullable(askers.remove(standby)))
                     .forEach(asker -> asker.calls.close());
-            saved = standbys;
-            parts.abroad().standbys().save(standbys);
+            known = standbys;
+            saveFailed = false;
+            loop.when(parts.abroad().standbys().save(standbys), (_, failure) -> {
+                saveFailed = failure != null;
+                if (!saveFailed) {
+                    liveness.announce(ON_DISK, Json.write(standbys));
+                }
+            });
         }
+    }
+
+    private boolean standsBy(Standby standby) {
+        Asker asker = askers.get(standby);
+        return asker != null && asker.standsBy;
     }
 
     /** By any server, this one too. */
@@ -198,6 +238,9 @@ public final class StandbyWatch {
         private final OtherCluster calls;
         private boolean asking;
 
+        /** Whether it answered the last question, and owned no ticks. */
+        private boolean standsBy;
+
         /** When the last question that is over began, so that one which a pause cut short does not count. */
         private volatile long askedNanos = longAgo();
 
@@ -213,9 +256,12 @@ public final class StandbyWatch {
             asking = true;
             long began = parts.platform().nanos();
             loop.when(
-                    Switchover.inTime(calls.describe(), loop)
-                            .thenAcceptAsync(other -> yieldIfForced(standby, other.tenure()), loop),
-                    (_, _) -> {
+                    Switchover.inTime(calls.describe(), loop),
+                    (other, failure) -> {
+                        if (failure == null) {
+                            yieldIfForced(standby, other.tenure());
+                        }
+                        standsBy = failure == null && !other.tenure().role().equals("owning");
                         askedNanos = began;
                         asking = false;
                     });

@@ -31,6 +31,7 @@ final class Succession {
     private enum Duty {
         QUERIES,
         TICKS,
+        NOTING,
         CONFIRMING,
         TAKING_OVER
     }
@@ -43,6 +44,7 @@ final class Succession {
 
     private final Follower.Parts parts;
     private final Loop loop;
+    private final StandbyWatch standbys;
     private final BooleanSupplier whole;
     private final Runnable onStep;
     private final CopyLedger ledger = new CopyLedger();
@@ -51,13 +53,17 @@ final class Succession {
     /** Of the newest file that is here in full. */
     private QueryFile.@Nullable Header copied;
 
+    /** The limit for which most servers have listed the predecessor, which can be forced back as soon as it has handed over. */
+    private long notedLimit = -1;
+
     private long askedMillis;
     private long owningSinceMillis = Long.MAX_VALUE;
     private volatile @Nullable String trouble;
 
-    Succession(Follower.Parts parts, Loop loop, BooleanSupplier whole, Runnable onStep) {
+    Succession(Follower.Parts parts, Loop loop, StandbyWatch standbys, BooleanSupplier whole, Runnable onStep) {
         this.parts = parts;
         this.loop = loop;
+        this.standbys = standbys;
         this.whole = whole;
         this.onStep = onStep;
     }
@@ -108,6 +114,9 @@ final class Succession {
         }
         if (header.tenure().role() == Tenure.Role.HANDED_OVER) {
             commit(Duty.TAKING_OVER, new Command.TakeOver(limit.tick(), 0, header.version(), header.lead(), false));
+        } else if (notedLimit != limit.tick()) {
+            attend(Duty.NOTING, () -> standbys.note(new StandbyWatch.Standby(copy.source(), copy.urls()))
+                    .thenAcceptAsync(noted -> notedLimit = noted ? limit.tick() : -1, loop));
         } else if (!limit.confirmed()
                 && untilSettled <= Math.max(CONFIRM_MILLIS, 2 * schedule.tickMillis())
                 && whole.getAsBoolean()) {

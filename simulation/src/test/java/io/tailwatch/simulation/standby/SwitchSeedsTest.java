@@ -63,7 +63,7 @@ class SwitchSeedsTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ALL_UNAWARE")
     void aSiteThatRestartsAsksItsStandbyBeforeItServes(Disks disks) {
         LongStream.range(0, 6).parallel().forEach(seed -> assertOneOwner(seed, Cut.FROM_THE_SUCCESSOR, disks));
     }
@@ -74,6 +74,27 @@ class SwitchSeedsTest {
             withExceptions = AssertionError.class)
     void aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner() {
         assertOneOwner(0, Cut.BOTH_WAYS, Disks.INTACT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A site whose disks have all lost the standby does not ask it, and so must be told",
+            withExceptions = AssertionError.class)
+    void aSiteThatHasLostEveryListAndCannotBeToldIsNoSecondOwner() {
+        assertOneOwner(0, Cut.FROM_THE_SUCCESSOR, Disks.ALL_UNAWARE);
+    }
+
+    @Test
+    void aStandbyHasNothingToTakeOverUntilMostServersHaveItOnDisk() {
+        LongStream.range(0, 3).parallel().forEach(seed -> {
+            assertThat(TwoClusters.firstCopyWithFullDisks(seed, servers -> (servers + 1) / 2)).isBetween(20_000L, 30_000L);
+            assertThat(TwoClusters.firstCopyWithFullDisks(seed, servers -> (servers - 1) / 2)).isLessThan(20_000L);
+        });
+    }
+
+    @Test
+    void aSuccessorThatRestartsAsksItsPredecessorThoughThatNeverFollowed() {
+        assertThat(LongStream.range(0, 3)).allMatch(TwoClusters::successorYieldsToItsPredecessor);
     }
 
     private static void assertOneOwner(long seed, Cut cut, Disks disks) {

@@ -1,5 +1,9 @@
 package io.tailwatch.simulation.standby;
 
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.util.function.IntUnaryOperator;
+import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.check.Findings;
@@ -90,7 +94,9 @@ final class TwoClusters {
         ONE_EMPTY,
         ONE_OLD,
         /** One is empty and one was away while the standby followed. They start first, and may be a majority. */
-        TWO_UNAWARE
+        TWO_UNAWARE,
+        /** Every list of standbys is lost, as if all disks were from before the standby. */
+        ALL_UNAWARE
     }
 
     enum Cut {
@@ -244,7 +250,7 @@ final class TwoClusters {
         run.clusters.getLast().servers().forEach(server -> server.stop(true));
         List<SimulatedServer> servers = run.clusters.getFirst().servers();
         servers.getFirst().stop(false);
-        run.standbyFiles
+        var _ = run.standbyFiles
                 .get(servers.getFirst().host)
                 .save(List.of(new StandbyWatch.Standby("gone", List.of("http://gone"))));
         servers.getFirst().start();
@@ -256,6 +262,66 @@ final class TwoClusters {
                         .forEach(server -> doubters.add(server.host.id)));
         run.world.run(30_000);
         return doubters;
+    }
+
+    /** So many of the old site's servers cannot write their lists for 20 s. Gives the milliseconds until the standby has a copy. */
+    static long firstCopyWithFullDisks(long seed, IntUnaryOperator ofServers) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        long began = run.world.millis();
+        List<SimulatedServer> servers = run.clusters.getFirst().servers();
+        for (SimulatedServer server : servers.subList(0, ofServers.applyAsInt(servers.size()))) {
+            run.standbyFiles.put(server.host, new StandbyWatch.Memory() {
+                @Override
+                public List<StandbyWatch.Standby> load() {
+                    return List.of();
+                }
+
+                @Override
+                public CompletableFuture<Void> save(List<StandbyWatch.Standby> standbys) {
+                    return run.world.millis() < began + 20_000
+                            ? CompletableFuture.failedFuture(new IOException("the disk is full"))
+                            : CompletableFuture.completedFuture(null);
+                }
+            });
+        }
+        new Clients(run.crew, 10).start();
+        run.world.runUntil(
+                () -> run.views(run.clusters.getLast()).anyMatch(view -> view.tenure().copy().through() >= 0),
+                SWITCH_MILLIS);
+        return run.world.millis() - began;
+    }
+
+    /**
+     * Just after a switch the new site stops, and the old one is forced back. The new one then returns, and the old cannot call it.
+     * Gives whether it stood down, having accepted nothing.
+     */
+    static boolean successorYieldsToItsPredecessor(long seed) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        new Clients(run.crew, 10).start();
+        SimulatedCluster successor = run.clusters.getLast();
+        run.switchOver();
+        successor.servers().forEach(server -> server.stop(true));
+        run.links.getFirst().cutUntilMillis = run.world.millis() + 2 * (long) SWITCH_MILLIS;
+        run.mayForce = true;
+        run.switchOver();
+        int before = run.history.size();
+        successor.servers().forEach(SimulatedServer::start);
+        run.world.run(YIELD_MILLIS);
+        return run.views(successor).allMatch(view -> view.tenure().role() == Role.HANDED_OVER)
+                && run.history.stream()
+                        .skip(before)
+                        .noneMatch(event -> event instanceof Event.Sent sent
+                                && Crew.clusterOf(sent.exchange()) == 1
+                                && sent.exchange().isOk()
+                                && PositionBatchCodec.decode(sent.batch()).tick() >= run.switches.getLast());
+    }
+
+    private void switchOver() {
+        order(target());
+        int before = switches.size();
+        if (!world.runUntil(() -> switches.size() > before, SWITCH_MILLIS)) {
+            world.fail("the switch never ended: " + tenures(), null);
+        }
     }
 
     private Outcome outcome(long seed, Set<Rule> broken, String report) {
@@ -277,12 +343,7 @@ final class TwoClusters {
         world.every(10, this::look);
         world.every(500, () -> clusters.forEach(cluster -> cluster.observe(event -> recordOf(cluster, event))));
         for (int left = !plan.losesSite && world.chance(0.3) ? 2 : 1; left > 0; left--) {
-            SimulatedCluster to = target();
-            order(to);
-            int before = switches.size();
-            if (!world.runUntil(() -> switches.size() > before, SWITCH_MILLIS)) {
-                world.fail("the switch never ended: " + tenures(), null);
-            }
+            switchOver();
             world.run(world.spread(10, 8000));
         }
         if (plan.returns != null && plan.returns.disks == Disks.TWO_UNAWARE) {
@@ -412,7 +473,7 @@ final class TwoClusters {
     private void loseSiteAndItsLink() {
         faults++;
         List<Fault> ofUnaware = switch (plan.returns.disks) {
-            case INTACT -> List.of();
+            case INTACT, ALL_UNAWARE -> List.of();
             case ONE_EMPTY -> List.of(Fault.EMPTY_DISK);
             case ONE_OLD -> List.of(Fault.ROLLED_BACK_DISK);
             case TWO_UNAWARE -> List.of(Fault.EMPTY_DISK, Fault.POWER_CUT);
@@ -427,6 +488,9 @@ final class TwoClusters {
         }
         double lasts = plan.returns.disks == Disks.TWO_UNAWARE ? 27_000 : 15_000;
         servers.forEachRemaining(server -> injectors.getFirst().inject(Fault.POWER_CUT, server, lasts));
+        if (plan.returns.disks == Disks.ALL_UNAWARE) {
+            standbyFiles.clear();
+        }
         (plan.returns.cut == Cut.BOTH_WAYS ? links : List.of(links.getLast()))
                 .forEach(link -> link.cutUntilMillis = world.millis() + 45_000);
         mayForce = true;
