@@ -153,9 +153,15 @@ public final class StandbyWatch {
                 .filter(one -> now - one.heardMillis < FORGET_MILLIS)
                 .toList());
         known.forEach(standby -> askers.computeIfAbsent(standby, Asker::new).ask());
-        if (settled || (parts.ready().getAsBoolean() && hasAskedAll())) {
+        if (settled || (clusterWorks(now) && hasAskedAll())) {
             settledNanos = nanos;
         }
+    }
+
+    /** A server can be ready for its first seconds with no control group. Only a tick that has just been fixed shows one. */
+    private boolean clusterWorks(long now) {
+        return parts.ready().getAsBoolean()
+                && parts.queries().fixedThrough() >= parts.config().schedule().lastClosedAt(now);
     }
 
     private void adopt(List<Listed> list) {
