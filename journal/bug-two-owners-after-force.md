@@ -49,9 +49,20 @@ A read or a denial gets 503. The first fix forgot those, and a deletion that had
 The simulation showed nothing at first, since `Yield` was committed before any shard had a leader. It needed a successor that takes 2 s to answer.
 It then found another bug: a site that had yielded, but had fixed later ticks while it asked, gave them to a resumed stream in one batch with its own. The dispatcher stops at the cluster's last tick.
 
-**What is left.** Servers that can run the cluster among themselves, and were all away whenever the standby spoke, do not ask it. A site that is cut off from its successor both ways cannot tell that from a dead standby, and goes on. So the manual has its addresses taken away first.
+## A majority that never heard
+
+A standby could copy, and so be forced, before its word had reached any disk. And a cluster that had handed over could be forced back without ever having spoken.
+
+Each server announces which standbys are on its disk. A standby copies nothing until most servers have it there, and a successor confirms no limit until most of its own have the predecessor.
+Every serving server hears a majority, so it hears one of those. An entry is not forgotten while that cluster answers and owns no ticks.
+The majority is of all servers, not of the control group's voters, since a server saves on a lease without hearing any voter. A control entry would have needed a new format.
+
+The change moved the seeds' timing, and so showed an older bug. A server without the list, beside one with an empty disk, was ready for five seconds with no control group, and so settled.
+When the third returned, it served for the 2 s of its question, and six results were wrong. A server now settles only once the last closed tick is fixed.
+
+**What is left.** If disks that had the standby are lost or rolled back, a majority may still know nothing of it, and must be told. A site that is cut off from its successor both ways cannot tell that from a dead standby, and goes on. So the manual has its addresses taken away first.
 A site that never stopped also serves on for the moment between the end of such a cut and the next question.
 
 A Java client that sees the takeover [shuns the old site](bug-last-tick-sent-to-the-successor.md).
 
-**Tests.** `SwitchCommandTest`, `SuccessionTest`, `OwnershipApiTest`, and the seeds of `SwitchSeedsTest` that lose a site. There, `aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner` is expected to fail.
+**Tests.** `SwitchCommandTest`, `SuccessionTest`, `OwnershipApiTest`, and the seeds of `SwitchSeedsTest` that lose a site. There, `aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner` and `aSiteThatHasLostEveryListAndCannotBeToldIsNoSecondOwner` are expected to fail.

@@ -461,7 +461,7 @@ paths:
                 urls: {type: array, items: {type: string}, description: The standby's servers.}
                 confirms: {type: [integer, 'null'], format: int64, description: The limit's tick.}
                 forced: {type: [integer, 'null'], format: int64, description: The tick at which the standby has taken over by force. This cluster then stands down for good.}
-                only_follows: {type: boolean, description: 'Sets no limit. It makes the standby known, so that a server which restarts asks it before it serves.'}
+                only_follows: {type: boolean, description: 'Sets no limit. It makes the standby known, so that a server which restarts asks it before it serves. It gets 503 until most servers have saved that.'}
       responses:
         '200':
           description: The first tick that is to be the standby's.

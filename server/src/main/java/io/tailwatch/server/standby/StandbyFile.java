@@ -1,6 +1,5 @@
 package io.tailwatch.server.standby;
 
-import java.util.concurrent.CompletableFuture;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.server.standby.StandbyWatch.Standby;
@@ -9,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,13 +47,15 @@ public final class StandbyFile implements StandbyWatch.Memory {
 
     @Override
     public CompletableFuture<Void> save(List<Standby> standbys) {
-        return CompletableFuture.runAsync(() -> {
-            try {
-                DurableFiles.replace(file, DurableFiles.seal(Json.write(new Stored(FORMAT, standbys))));
-            } catch (IOException e) {
-                LOG.warn("Could not write {}: {}", file, e.toString());
-                throw new UncheckedIOException(e);
-            }
-        }, diskLoop);
+        return CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        DurableFiles.replace(file, DurableFiles.seal(Json.write(new Stored(FORMAT, standbys))));
+                    } catch (IOException e) {
+                        LOG.warn("Could not write {}: {}", file, e.toString());
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                diskLoop);
     }
 }

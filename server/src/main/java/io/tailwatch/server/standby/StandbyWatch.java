@@ -1,19 +1,19 @@
 package io.tailwatch.server.standby;
 
-import java.util.concurrent.CompletableFuture;
-import io.tailwatch.transport.Member;
 import io.tailwatch.control.Command;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -149,7 +149,8 @@ public final class StandbyWatch {
         adopt(newest(announced()).stream()
                 // A standby could not be heard while this site was away, and a predecessor never speaks first.
                 .map(one -> now - one.heardMillis >= FORGET_MILLIS / 2 && (!settled || standsBy(one.standby))
-                        ? new Listed(one.standby, now) : one)
+                        ? new Listed(one.standby, now)
+                        : one)
                 .filter(one -> now - one.heardMillis < FORGET_MILLIS)
                 .toList());
         known.forEach(standby -> askers.computeIfAbsent(standby, Asker::new).ask());
@@ -261,16 +262,14 @@ public final class StandbyWatch {
             }
             asking = true;
             long began = parts.platform().nanos();
-            loop.when(
-                    Switchover.inTime(calls.describe(), loop),
-                    (other, failure) -> {
-                        if (failure == null) {
-                            yieldIfForced(standby, other.tenure());
-                        }
-                        standsBy = failure == null && !other.tenure().role().equals("owning");
-                        askedNanos = began;
-                        asking = false;
-                    });
+            loop.when(Switchover.inTime(calls.describe(), loop), (other, failure) -> {
+                if (failure == null) {
+                    yieldIfForced(standby, other.tenure());
+                }
+                standsBy = failure == null && !other.tenure().role().equals("owning");
+                askedNanos = began;
+                asking = false;
+            });
         }
     }
 }

@@ -115,8 +115,10 @@ final class Succession {
         if (header.tenure().role() == Tenure.Role.HANDED_OVER) {
             commit(Duty.TAKING_OVER, new Command.TakeOver(limit.tick(), 0, header.version(), header.lead(), false));
         } else if (notedLimit != limit.tick()) {
-            attend(Duty.NOTING, () -> standbys.note(new StandbyWatch.Standby(copy.source(), copy.urls()))
-                    .thenAcceptAsync(noted -> notedLimit = noted ? limit.tick() : -1, loop));
+            attend(
+                    Duty.NOTING,
+                    () -> standbys.note(new StandbyWatch.Standby(copy.source(), copy.urls()))
+                            .thenAcceptAsync(noted -> notedLimit = noted ? limit.tick() : -1, loop));
         } else if (!limit.confirmed()
                 && untilSettled <= Math.max(CONFIRM_MILLIS, 2 * schedule.tickMillis())
                 && whole.getAsBoolean()) {

@@ -45,12 +45,16 @@ public final class Switchover {
     public CompletableFuture<Long> answer(Switch.Claim claim) {
         requireSelf(claim.cluster());
         if (claim.onlyFollows()) {
-            return follower.standbys().note(new StandbyWatch.Standby(claim.successor(), claim.urls())).thenApply(noted -> {
-                if (!noted) {
-                    throw new ChangeException(ChangeException.Kind.UNAVAILABLE, "most servers have not saved the standby's addresses yet");
-                }
-                return firstBeyondTheLease();
-            });
+            return follower.standbys()
+                    .note(new StandbyWatch.Standby(claim.successor(), claim.urls()))
+                    .thenApply(noted -> {
+                        if (!noted) {
+                            throw new ChangeException(
+                                    ChangeException.Kind.UNAVAILABLE,
+                                    "most servers have not saved the standby's addresses yet");
+                        }
+                        return firstBeyondTheLease();
+                    });
         }
         Long forced = claim.forced();
         if (forced != null) {

@@ -87,8 +87,10 @@ class SwitchSeedsTest {
     @Test
     void aStandbyHasNothingToTakeOverUntilMostServersHaveItOnDisk() {
         LongStream.range(0, 3).parallel().forEach(seed -> {
-            assertThat(TwoClusters.firstCopyWithFullDisks(seed, servers -> (servers + 1) / 2)).isBetween(20_000L, 30_000L);
-            assertThat(TwoClusters.firstCopyWithFullDisks(seed, servers -> (servers - 1) / 2)).isLessThan(20_000L);
+            assertThat(TwoClusters.firstCopyWithFullDisks(seed, servers -> (servers + 1) / 2))
+                    .isBetween(20_000L, 30_000L);
+            assertThat(TwoClusters.firstCopyWithFullDisks(seed, servers -> (servers - 1) / 2))
+                    .isLessThan(20_000L);
         });
     }
 

@@ -1,9 +1,5 @@
 package io.tailwatch.simulation.standby;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.function.IntUnaryOperator;
-import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.check.Findings;
@@ -13,6 +9,7 @@ import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick;
+import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.server.standby.Follower;
 import io.tailwatch.server.standby.StandbyWatch;
@@ -27,6 +24,7 @@ import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -38,7 +36,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -286,7 +286,8 @@ final class TwoClusters {
         }
         new Clients(run.crew, 10).start();
         run.world.runUntil(
-                () -> run.views(run.clusters.getLast()).anyMatch(view -> view.tenure().copy().through() >= 0),
+                () -> run.views(run.clusters.getLast())
+                        .anyMatch(view -> view.tenure().copy().through() >= 0),
                 SWITCH_MILLIS);
         return run.world.millis() - began;
     }
