@@ -59,7 +59,7 @@ public final class TickSearch {
      * @param next the next tick's owners, if they are others
      * @param whole whether the region has every position that the tick needs
      * @param trailsWhole whether the log also has the older ones that a trail needs
-     * @param keptUp whether the last tick had time for all of the first tier
+     * @param keptUp whether this is the tick's first search, and the tick before had time for all of the first tier
      */
     record Scope(
             Engine engine,

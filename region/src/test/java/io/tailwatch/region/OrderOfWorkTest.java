@@ -82,9 +82,19 @@ class OrderOfWorkTest {
     @Test
     void costlyRidersThatProbeGoAheadOfCheaperOnesThatDoNotUnlessTheLastTickWasShortOfTime() {
         OrderOfWorkTest overloaded = new OrderOfWorkTest();
-        overloaded.cluster.region(0).noteShortOfTime(TICK - 1);
+        overloaded.cluster.region(0).noteShortOfTime();
 
         assertThat(resultsAfterProbes()).isGreaterThan(1.5 * overloaded.resultsAfterProbes());
+    }
+
+    @Test
+    void afterATickThatWasNotSearchedTheCheapestGoFirst() {
+        OrderOfWorkTest behind = new OrderOfWorkTest();
+        behind.load(TICK + 1);
+        cluster.search(standing);
+        load(TICK + 1);
+
+        assertThat(resultsAfterProbes()).isGreaterThan(1.5 * behind.resultsAfterProbes());
     }
 
     @Test

@@ -131,7 +131,7 @@ final class SteppedCluster {
             }
             assertThat(search.complete()).isEqualTo(inTime);
             if (!inTime) {
-                regions.get(server).noteShortOfTime(heldTick);
+                regions.get(server).noteShortOfTime();
             }
 
             search.takeNotices().forEach((other, notices) -> {
