@@ -29,6 +29,7 @@ public final class ControlView {
     private final Surroundings here;
     private final SharedTransitions transitions;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final RiderFilter riders = new RiderFilter();
     private final Thresholds terms;
     private final Thresholds versions;
     private final Thresholds fixedTicks;
@@ -101,7 +102,8 @@ public final class ControlView {
 
     /** Of a query that has not ended. */
     public boolean isRider(long vehicle) {
-        return shown.queries().hasRider(vehicle);
+        QueryTable table = shown.queries();
+        return riders.mayHave(table, vehicle) && table.hasRider(vehicle);
     }
 
     public CompletableFuture<Void> whenFixed(long tick) {
@@ -170,6 +172,7 @@ public final class ControlView {
     }
 
     private void check() {
+        riders.keepUpWith(shown.queries());
         if (asking == null) {
             ask();
         } else if (hasBegun() ? asking.voter() != bestVoter() : !here.liveness().isUp(asking.voter())) {

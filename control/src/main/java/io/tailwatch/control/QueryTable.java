@@ -152,14 +152,20 @@ final class QueryTable {
     }
 
     List<StandingQuery> ofFeed(String feed, long firstTick, long lastTick) {
-        return inFeed(
-                        feed,
-                        -1,
-                        Integer.MAX_VALUE,
-                        query -> query.covers(Math.clamp(query.firstTick(), firstTick, lastTick)))
-                .stream()
-                .map(this::shown)
-                .toList();
+        List<StoredQuery> held = byFeed.listOf(query -> compareFeeds(query.feed(), feed));
+        int[] covering = new int[held.size()];
+        int count = 0;
+        // A short loop without a branch, so that the cache misses overlap.
+        for (int i = 0; i < covering.length; i++) {
+            StoredQuery query = held.get(i);
+            covering[count] = i;
+            count += Math.max(query.firstTick(), firstTick) <= Math.min(query.lastTick(), lastTick) ? 1 : 0;
+        }
+        List<StandingQuery> found = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            found.add(shown(held.get(covering[i])));
+        }
+        return found;
     }
 
     /** The first so many of a feed's queries after that id that pass the test, and any more with the last one's id. */
@@ -252,6 +258,11 @@ final class QueryTable {
                 riders.accept(query.rider());
             }
         });
+    }
+
+    /** Visits at least the riders of the queries that it holds and the other does not. */
+    void forEachRiderAddedSince(QueryTable other, LongConsumer riders) {
+        byStart.forEachNotIn(other.byStart, query -> riders.accept(query.rider()));
     }
 
     /** Visits at least those whose queries differ between a tick and a later one. False if it no longer knows. */

@@ -4,6 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -98,6 +102,51 @@ final class SortedTree<T> {
             visitor.accept(item);
             return true;
         });
+    }
+
+    /** A range in order. Only the items near its ends are read, so the caller's own loop can overlap their cache misses. */
+    List<T> listOf(ToIntFunction<T> range) {
+        List<T> found = new ArrayList<>();
+        list(root, range, true, true, found);
+        return found;
+    }
+
+    private void list(Node node, ToIntFunction<T> range, boolean hasStart, boolean hasEnd, List<T> found) {
+        Node[] children = node.children();
+        int before = hasStart ? countBelow(node, range, 0) : 0;
+        int end = hasEnd ? countBelow(node, range, 1) : node.items().length;
+        for (int at = children == null ? before : Math.max(0, before - 1); at < end; at++) {
+            if (children == null) {
+                found.add(itemOf(node, at));
+            } else {
+                list(children[at], range, at < before, hasEnd && at == end - 1, found);
+            }
+        }
+    }
+
+    /** Visits at least the items that the other lacks. If one was made from the other, that costs about what has changed. */
+    void forEachNotIn(SortedTree<T> other, Consumer<T> visitor) {
+        List<Node> theirs = List.of(other.root);
+        for (List<Node> own = List.of(root); !own.isEmpty(); ) {
+            List<Node> unshared = nodesNotIn(theirs, own);
+            for (Node node : unshared) {
+                for (int at = 0; node.children() == null && at < node.items().length; at++) {
+                    visitor.accept(itemOf(node, at));
+                }
+            }
+            theirs = childrenOf(nodesNotIn(own, theirs));
+            own = childrenOf(unshared);
+        }
+    }
+
+    private static List<Node> nodesNotIn(List<Node> others, List<Node> nodes) {
+        Set<Node> known = Collections.newSetFromMap(new IdentityHashMap<>());
+        known.addAll(others);
+        return nodes.stream().filter(node -> !known.contains(node)).toList();
+    }
+
+    private static List<Node> childrenOf(List<Node> nodes) {
+        return nodes.stream().flatMap(node -> Stream.ofNullable(node.children())).flatMap(Arrays::stream).toList();
     }
 
     /** Visits a range in order, for as long as the visitor returns true. True if that took it to the last item of all. */

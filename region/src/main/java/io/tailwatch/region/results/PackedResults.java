@@ -7,6 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import io.tailwatch.paths.BloomFilter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Results that can be found without being decoded: a head that is the caller's, the records of some {@link ResultRun}s, a hash
@@ -54,7 +56,7 @@ record PackedResults(Scratch.Copy bytes) {
 
     private static void enter(LongArrayList ofRun, int runStart, long[] slots) {
         for (int i = 0; i < ofRun.size(); i++) {
-            int at = QueryKeys.placeOf(keyIn(ofRun.getLong(i)), slots.length);
+            int at = BloomFilter.placeOf(keyIn(ofRun.getLong(i)), slots.length);
             while (slots[at] != 0) {
                 at = next(at, slots.length);
             }
@@ -89,7 +91,7 @@ record PackedResults(Scratch.Copy bytes) {
         for (int i = 0; i < keys.size(); i++) {
             int key = keys.get(i);
             long slot;
-            for (int at = QueryKeys.placeOf(key, slots);
+            for (int at = BloomFilter.placeOf(key, slots);
                     (slot = bytes.longAt(table + at * Long.BYTES)) != 0;
                     at = next(at, slots)) {
                 if (keyIn(slot) == key) {
@@ -100,7 +102,7 @@ record PackedResults(Scratch.Copy bytes) {
         return found;
     }
 
-    private LongArrayList sift(long[] filter, int table, int slots) {
+    private LongArrayList sift(@Nullable BloomFilter filter, int table, int slots) {
         LongArrayList found = new LongArrayList(slots / 4);
         HeapBytes read = new HeapBytes(new byte[Math.min(slots, SLOTS_A_READ) * Long.BYTES]);
         long[] passed = new long[Math.min(slots, SLOTS_A_READ)];
@@ -111,7 +113,7 @@ record PackedResults(Scratch.Copy bytes) {
             for (int i = 0; i < count; i++) {
                 long slot = read.longAt(i * Long.BYTES);
                 passed[kept] = slot;
-                kept += QueryKeys.passes(keyIn(slot), filter) ? (int) (slot >>> (Long.SIZE - 1)) : 0;
+                kept += filter == null || filter.mayHave(keyIn(slot)) ? (int) (slot >>> (Long.SIZE - 1)) : 0;
             }
             found.addElements(found.size(), passed, 0, kept);
         }

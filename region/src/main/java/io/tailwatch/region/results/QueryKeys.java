@@ -1,6 +1,6 @@
 package io.tailwatch.region.results;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import io.tailwatch.paths.BloomFilter;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class QueryKeys {
     static final QueryKeys ALL = new QueryKeys(new byte[0]);
 
-    /** Four bits in a word for each of so many keys let about one other in a thousand pass. */
-    private static final int KEYS_A_WORD = 2;
-
     private final ByteBuffer keys;
 
-    /** A Bloom filter that reads one word for each key, and fits a core's own cache. */
-    private long @Nullable [] filter;
+    /** It fits a core's own cache. */
+    private @Nullable BloomFilter filter;
 
     QueryKeys(byte[] encoded) {
         keys = ByteBuffer.wrap(encoded);
@@ -32,7 +29,7 @@ final class QueryKeys {
     }
 
     static int keyOf(long query) {
-        return (int) HashCommon.murmurHash3(query) & Integer.MAX_VALUE;
+        return BloomFilter.keyOf(query);
     }
 
     byte[] encoded() {
@@ -51,33 +48,14 @@ final class QueryKeys {
         return keys.getInt(index * Integer.BYTES);
     }
 
-    /** For {@link #passes}. */
-    synchronized long[] filter() {
-        if (filter == null) {
-            long[] words = isAll() ? new long[] {-1} : new long[Math.ceilDiv(size(), KEYS_A_WORD)];
+    /** Null if all are wanted. */
+    synchronized @Nullable BloomFilter filter() {
+        if (filter == null && !isAll()) {
+            filter = new BloomFilter(size());
             for (int i = 0; i < size(); i++) {
-                words[wordOf(get(i), words)] |= bitsOf(get(i));
+                filter.add(get(i));
             }
-            filter = words;
         }
         return filter;
-    }
-
-    static boolean passes(int key, long[] filter) {
-        return (~filter[wordOf(key, filter)] & bitsOf(key)) == 0;
-    }
-
-    private static int wordOf(int key, long[] filter) {
-        return placeOf(key, filter.length);
-    }
-
-    /** Spreads keys evenly over so many places. */
-    static int placeOf(int key, int places) {
-        return (int) (((long) key * places) >>> (Integer.SIZE - 1));
-    }
-
-    private static long bitsOf(int key) {
-        int mixed = HashCommon.mix(key);
-        return 1L << mixed | 1L << (mixed >>> 6) | 1L << (mixed >>> 12) | 1L << (mixed >>> 18);
     }
 }

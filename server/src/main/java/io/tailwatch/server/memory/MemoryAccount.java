@@ -96,7 +96,10 @@ public final class MemoryAccount {
 
     /** From any thread. */
     public void refusedAVehicle() {
-        refused = true;
+        // Writing it waits for every earlier write, and a flood has millions.
+        if (!refused) {
+            refused = true;
+        }
     }
 
     /** Up, to seven bits, so that a steady fleet makes no news. */
