@@ -43,6 +43,8 @@ final class RiderFilter {
     }
 
     private static Filled emptyFor(QueryTable table) {
-        return new Filled(QueryTable.EMPTY, new BloomFilter(LEAST_KEYS + 2 * (int) table.load().held()));
+        return new Filled(
+                QueryTable.EMPTY,
+                new BloomFilter(LEAST_KEYS + 2 * (int) table.load().held()));
     }
 }

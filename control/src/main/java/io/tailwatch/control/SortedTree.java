@@ -2,15 +2,15 @@ package io.tailwatch.control;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +146,10 @@ final class SortedTree<T> {
     }
 
     private static List<Node> childrenOf(List<Node> nodes) {
-        return nodes.stream().flatMap(node -> Stream.ofNullable(node.children())).flatMap(Arrays::stream).toList();
+        return nodes.stream()
+                .flatMap(node -> Stream.ofNullable(node.children()))
+                .flatMap(Arrays::stream)
+                .toList();
     }
 
     /** Visits a range in order, for as long as the visitor returns true. True if that took it to the last item of all. */

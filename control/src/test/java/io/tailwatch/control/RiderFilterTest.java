@@ -17,7 +17,10 @@ class RiderFilterTest {
     }
 
     private long strangersPassing(QueryTable table) {
-        return new Random(2).longs(10_000, 0, Long.MAX_VALUE).filter(vehicle -> filter.mayHave(table, vehicle)).count();
+        return new Random(2)
+                .longs(10_000, 0, Long.MAX_VALUE)
+                .filter(vehicle -> filter.mayHave(table, vehicle))
+                .count();
     }
 
     @Test

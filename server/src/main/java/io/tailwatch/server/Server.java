@@ -94,13 +94,13 @@ public final class Server implements AutoCloseable {
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
+        HeapGrowth.follow(platform);
         // A restart needs its cores for replaying the logs, and its machine has usually touched the memory before.
         CompletableFuture<Void> coresAreFree = new CompletableFuture<>();
         if (isNew && !config.schedule().manual()) {
             FirstTouch.growHeap(config, roads.graph());
             coresAreFree.complete(null);
         }
-        HeapGrowth.follow(platform);
         AtomicBoolean busy = new AtomicBoolean(config.schedule().manual());
         CompletableFuture<Long> warmUp =
                 WarmUp.start(roads, new Window(config.window()), platform, coresAreFree, busy::get);

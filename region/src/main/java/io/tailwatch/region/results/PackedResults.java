@@ -1,13 +1,13 @@
 package io.tailwatch.region.results;
 
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.BloomFilter;
 import io.tailwatch.paths.store.HeapBytes;
 import io.tailwatch.paths.store.Scratch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
-import io.tailwatch.paths.BloomFilter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -24,19 +24,33 @@ public final class FirstTouch {
                 + (footprint.bytesPerQuery() + MemoryAccount.USUAL_K * footprint.bytesPerK())
                         * graph.nodeCount()
                         / NODES_PER_QUERY;
-        growHeap(load + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES));
+        growHeapToHold(load + Math.min(4 * load, footprint.fixedBytes() + YOUNG_BYTES));
+    }
+
+    /** The collector sees so much alive, and adds the free room that it wants beside it. Under load that would cost ticks. */
+    static void growHeapToHold(long bytes) {
+        if (bytes > YOUNG_BYTES) {
+            collectBeside(touch(bytes));
+            System.gc();
+        }
+    }
+
+    private static void collectBeside(byte[][] blocks) {
+        System.gc();
+        Arrays.fill(blocks, null);
     }
 
     /** Touches that much of the heap, or two thirds of it, and leaves it free. */
     public static void growHeap(long bytes) {
         if (bytes > YOUNG_BYTES) {
-            touch((int) (Math.min(bytes, Runtime.getRuntime().maxMemory() * 2 / 3) / BLOCK_BYTES));
+            Arrays.fill(touch(bytes), null);
             System.gc();
         }
     }
 
-    private static void touch(int count) {
-        byte[][] blocks = new byte[count][];
+    private static byte[][] touch(long bytes) {
+        byte[][] blocks = new byte[(int) (Math.min(bytes, Runtime.getRuntime().maxMemory() * 2 / 3) / BLOCK_BYTES)][];
         Arrays.parallelSetAll(blocks, _ -> new byte[BLOCK_BYTES]);
+        return blocks;
     }
 }

@@ -6,6 +6,7 @@ import io.tailwatch.runtime.ThreadPlatform;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -33,23 +34,47 @@ class HeapGrowthTest {
         }
     }
 
+    /** Fails if the heap grows under the load that it was made for. */
+    static final class Loaded {
+        private static final byte[][] KEPT = new byte[2500][];
+
+        private Loaded() {}
+
+        public static void main(String[] none) {
+            FirstTouch.growHeapToHold(300 << 20);
+            long before = Runtime.getRuntime().totalMemory();
+            Arrays.setAll(KEPT, _ -> new byte[100_000]);
+            System.gc();
+            System.exit(Runtime.getRuntime().totalMemory() > before ? 1 : 0);
+        }
+    }
+
     @Test
     @EnabledOnOs(OS.LINUX)
     void whatTheCollectorAddsBecomesResidentUnused() throws IOException, InterruptedException {
+        assertThat(exitOf(Grower.class, 400)).isZero();
+    }
+
+    @Test
+    void aNewHeapHasTheFreeRoomThatItsLoadWillNeed() throws IOException, InterruptedException {
+        assertThat(exitOf(Loaded.class, 1000)).isZero();
+    }
+
+    private static int exitOf(Class<?> program, int heapMegabytes) throws IOException, InterruptedException {
         Process grower = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
                         "-XX:+UseG1GC",
                         "-Xms64m",
-                        "-Xmx400m",
+                        "-Xmx" + heapMegabytes + "m",
                         "-Xmn16m",
                         "-XX:MinHeapFreeRatio=95",
                         "-XX:MaxHeapFreeRatio=100",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        Grower.class.getName())
+                        program.getName())
                 .start();
 
-        assertThat(grower.waitFor()).isZero();
+        return grower.waitFor();
     }
 }
