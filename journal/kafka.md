@@ -1,5 +1,7 @@
 # Kafka in and out
 
+> What a task holds in an outage, and its giving up of positions as `unknown`, are overturned by [kafka-arrears](kafka-arrears.md).
+
 **Problem.** Joining a fleet's Kafka topics to Tailwatch took 114 lines of glue. Ids were UUIDs, times were milliseconds, and after an outage the consumer stayed late for another 30 s.
 Kafka Connect already does offsets, scaling, converters and dead letters, so the answer is three connectors on the Java client. The options below were reasoned out, and only the chosen ones were built.
 
@@ -72,6 +74,8 @@ These are single runs with `-Dservers=1 -Ddevices=100000`. The broker, worker an
 | 1 | 232,000 | 4.9 µs |
 | 2 | 316,000 | 5.6 µs |
 | 4 | 170,000 | 7.1 µs |
+
+On 14 cores, with its defaults, it gave the [manual's figures](../docs/kafka.md#speed). Those were taken before the change in [kafka-arrears](kafka-arrears.md), which has a figure from after it.
 
 A first draft kept 240 ticks open. Each takes from the servers' room for vehicles, which fell below the fleet's size, and the sink waited for room.
 
