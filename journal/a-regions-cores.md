@@ -1,5 +1,7 @@
 # Why a region's cores idle
 
+> **Partly overturned.** Higher tiers do stop at 3/4: see [probes-first](probes-first.md).
+
 ## The problem
 
 On 5 × 4 the city's search took 173 ms for about 380 ms of CPU. By day the servers were late with 17 of 20 cores in use, and a tick started 100 to 200 ms after its close.

@@ -1,6 +1,6 @@
 # One city's trouble stays its own
 
-> **Partly overturned.** No region plans ahead in the first half of a tick: see [a-regions-cores](a-regions-cores.md).
+> **Partly overturned.** No region plans ahead in the first half of a tick: see [a-regions-cores](a-regions-cores.md). None plans while it awaits answers, and higher tiers stop earlier: see [probes-first](probes-first.md).
 
 This overturns the barrier's part in [tick-driver.md](tick-driver.md), and its order of work under overload.
 

@@ -1,6 +1,6 @@
 # Results in parts, and one pass over the queries
 
-> **Partly overturned.** When the costliest go first is in [a-regions-cores](a-regions-cores.md).
+> **Partly overturned.** When the costliest go first is in [a-regions-cores](a-regions-cores.md), and the size of a crowd in [probes-first](probes-first.md).
 
 ## The problem
 
