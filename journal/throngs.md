@@ -1,6 +1,6 @@
 # A dense kernel for throngs
 
-This builds what [misled-crowds](misled-crowds.md) left out.
+This builds what [misled-crowds](misled-crowds.md) left out. On several regions it costs far more: see [moving-throngs](moving-throngs.md).
 
 ## The problem
 
