@@ -35,3 +35,19 @@ After a shard is lost for good the offsets stand for the 225 ticks until its tic
 **Fix.** Three seconds without any outcome are an outage. A task then stops reading at 10,000 positions, and the first outcome afterwards sets all closed ticks aside. The two were not measured apart.
 Setting every batch aside at its close would be simpler. But a task would then never pause, and would owe the whole of a long outage.
 
+These are single runs of `OutageBenchmark` with `-Ddevices=30000 -Dseconds=15 -Dservers=3`, everything on four cores of a busy machine. The last of each kind also has later changes to the servers.
+
+| All servers | Sink | Some saved by | All by | Percent by tick |
+| --- | --- | --- | --- | --- |
+| Killed | Old | 3.3 s | 6.3 s | 0, 0, 0, 7, 51, 97, 100 |
+| Killed | New | 1.1 s | 8.1 s | 0, 28, 69, 60, 89, 71, 81, 97, 100 |
+| Killed | New | 0.4 s | 6.4 s | 40, 47, 11, 6, 29, 90, 100 |
+| Frozen | New | 2.0 s | 6.0 s | 0, 0, 6, 0, 0, 65, 100 |
+| Frozen | New | 1.7 s | 2.7 s | 0, 3, 100 |
+
+The empty ticks after a restart are gone, but whole ticks come no sooner. The likely cause is three servers that warm up on the same four cores; no run on more cores has tested that.
+In the first frozen run both tasks read nothing for a second after their skip, for a cause that is not known.
+
+## Speed
+
+With both changes, `SinkBenchmark` with `-Dtasks=1` saved 321,000 positions a second, at 4.2 µs of the worker's CPU each. That is one run, with the broker, worker and three servers on those four cores. The old sink was not run beside it.
