@@ -45,6 +45,8 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [ledgers](ledgers.md) | Can the forest be halved on five regions? | By a quarter in a city and a third or more in a country: floors in place of most distances, and gates between cities | Yes |
 | [packed-labels](packed-labels.md) | How can far distances be cheaper? | Order hubs by the ways that they cover, and pack each in an int | Yes |
 | [throngs](throngs.md) | How are thousands of jittering phones on one spot scored? | Running sums for all of them, from the few edges that they share | Yes |
+| [moving-throngs](moving-throngs.md) | Why is a jittering spot late on five servers? | Paths that move stay outside the tallies, and riders join too late. A patch awaits a trial on real servers. | No |
+| [where-matching-goes](where-matching-goes.md) | Can a quarter come off matching by day? | Not shown. Probes are 9% of it and the profile is flat. Five options are priced, and none is built. | Yes |
 
 ## Regions and the tick
 
@@ -61,14 +63,15 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [drafts](drafts.md) | Is it worth matching a tick before it closes? | It saved 50 ms, and cost a tenth more CPU and twice the stale results | No. Drafts were deleted, as the last section says. |
 | [old-maps](old-maps.md) | How do old region maps leave the disks? | Every cut moves each 30 s | Yes |
 | [keys-on-every-replica](keys-on-every-replica.md) | How can any replica serve a tick at once? | The leader works out the keys, and the others copy them | Yes |
-| [fair-shares](fair-shares.md) | How does one city's overload stay its own? | Tiers by each city's demand over its roads; regions plan while they wait | Yes |
+| [fair-shares](fair-shares.md) | How does one city's overload stay its own? | Tiers by each city's demand over its roads; regions plan while they wait | Partly |
 | [following-a-spot](following-a-spot.md) | Can the busiest of forty regions stay within 1.4 times the mean? | Not without raising the mean: stripes lost | Yes |
 | [own-results-first](own-results-first.md) | A warm second holder, or a cold takeover? | Cold, after the survivors' own results. A second holder costs a third more and saves little | Yes |
 | [stalls](stalls.md) | Why does a stall cost more than its length, and how is a late tick explained? | Followers keyed, and elections failed. Servers tell their steps with their heartbeats. | Yes |
-| [a-regions-cores](a-regions-cores.md) | Why do a region's cores idle, and when should searches stop? | Late probes and serial stretches of the pause; five sixths stays | Yes |
+| [a-regions-cores](a-regions-cores.md) | Why do a region's cores idle, and when should searches stop? | Late probes and serial stretches of the pause; five sixths stays | Partly |
 | [ten-cities](ten-cities.md) | What makes ten cities late on twenty machines? | Robbed hosts and the start; 99.2% once slow servers drain | Yes |
 | [the-cost-of-regions](the-cost-of-regions.md) | Can probes and moves cost less? | Fewer maps and ranges save 5% of the forest's work; tighter limits next to nothing | Yes |
 | [the-last-word](the-last-word.md) | How does a seal avoid refusing positions on their way? | It waits up to 100 ms for gateways that promised a word | Yes |
+| [probes-first](probes-first.md) | Why does a nearly full tick lose results? | Mostly as a heap grows; else the dearest riders' probes go last and meet plans. Those go earlier, and higher tiers stop at 3/4. | Yes |
 
 ## Saving positions
 
@@ -110,7 +113,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [map-failover](map-failover.md) | How does the map outlast its server? | It asks three other members | Yes |
 | [best-effort](best-effort.md) | What should a rider get while a shard is absent? | The known vehicles, marked `incomplete`; nothing if its own shard is the one | Yes |
 | [healing-cuts](healing-cuts.md) | When may a gateway say that a result does not exist? | After waiting from the majority's replies, or when the others have lost the rest too | Yes |
-| [results-in-parts](results-in-parts.md) | What does a result cost outside the engine, and when does it leave? | One pass, packed once, sent in parts: 2.5 µs from 4.2. Single streams still cost 34. | Yes |
+| [results-in-parts](results-in-parts.md) | What does a result cost outside the engine, and when does it leave? | One pass, packed once, sent in parts: 2.5 µs from 4.2. Single streams still cost 34. | Partly |
 
 ## Faults, starts and memory
 
@@ -138,6 +141,10 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [lease](lease.md) | How can a lost shard be replaced without an operator or a wrong result? | Leases of 30 ticks from the control log, and a new generation after them | Yes |
 | [no-choice-between-histories](no-choice-between-histories.md) | How does a cluster go on from a doubtful past? | Under a new name, or not at all: a server that meets another history stops | Yes |
 | [consensus-as-state-machines](consensus-as-state-machines.md) | How are proof and repair tested? | As state machines without threads or clocks, which the simulation runs | Yes |
+| [a-settled-heap](a-settled-heap.md) | How is the heap kept from growing under load? | The collector adds its free room at the start | Yes |
+| [backlog-on-busy-cores](backlog-on-busy-cores.md) | Why is a resumed stream held up after a restart on few cores? | Its worker rested after waiting for a core, and the first collection stops the server. | Partly |
+| [refusing-cheaply](refusing-cheaply.md) | How does a full shard tell riders from a flood? | A Bloom filter that follows the query table | Yes |
+| [what-a-first-load-compiles](what-a-first-load-compiles.md) | Would a wider warm-up of matching spare the first ticks? | Probably little: the search is a tenth of what one server then compiles. | No |
 
 ## Running a cluster
 
@@ -151,9 +158,10 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [backups](backups.md) | How does a cluster come back from a backup without choosing between pasts? | As a new cluster, whose servers copy in a file of queries, and whose versions leap 400 days | Yes |
 | [dual-writing-deleted](dual-writing-deleted.md) | How does a client follow a move? | It writes once, to the cluster that it guesses to own the tick | Yes |
 | [standby](standby.md) | How does a new cluster take over with no tick owned twice? | It copies sealed ticks, and the old control log hands over at a limit beyond its lease | Yes |
-| [kafka](kafka.md) | How does a fleet in Kafka get results under its own ids? | Connect plugins, hashed ids, and one topic of names and rides' marks | Yes |
+| [kafka](kafka.md) | How does a fleet in Kafka get results under its own ids? | Connect plugins, hashed ids, and one topic of names and rides' marks | Partly |
 | [a-hole-shows](a-hole-shows.md) | How does a subscriber see that positions have stopped? | Each shard tells every region its tick's count, which rides in the parts' labels | Yes |
 | [an-order-that-founds-once](an-order-that-founds-once.md) | How can a job that restarts order a founding safely? | The order names a time, and only processes that were running then obey | Yes |
+| [kafka-arrears](kafka-arrears.md) | What does the Kafka sink do with positions that have no outcome yet? | It keeps their offsets as bits, holds the commit back, and reads them again later | Yes |
 
 ## Maps and files
 

@@ -68,3 +68,27 @@ The gains are those of [ledgers](ledgers.md), [packed labels](packed-labels.md),
 - **One city's surge is not its own by day.** The other twelve had 97.3% to 99.4%.
 - **300,000 queries that started on one tick** in the clean city left the others at 100%. The newcomers' first results were spread over three more ticks.
 - **A switch behind nginx**, from five servers of 3 cores to four, left the Java client's feeds with no stale result. Each of 20 plain subscribers lost two, and senders with one attempt 0.01 of a tick's positions. The standby lagged 198 ms, and 294 at most.
+
+## In turn with 0.4.0 again
+
+Each run has a seed that nothing was tuned to, and one sample, which was right. The host was busy in the new build's third night.
+
+| Load | Figure | 0.4.0 | 9dc42d1b |
+| --- | --- | --- | --- |
+| Day, to tick 95 | On time | 64.2%, 74.8%, 84.3% | 99.73%, 99.79%, 99.89% |
+| | Cores | 17.2 to 17.9 | 14.3 to 15.0 |
+| Night | On time | 98.3%, 95.9%, 98.8% | 100%, 100%, 98.2% |
+| | µs a result | 25.2, 28.4, 25.0 | 14.1, 14.2, 20.0 |
+| City | Cores | 7.1, 7.0, 7.0 | 5.6, 5.0, 5.1 |
+| | p99, ms | 291 to 303 | 276 to 309 |
+
+The hot spot lasted from tick 40 to 100, and ticks 45 to 115 were measured, so they have both [its forming and its break-up](moving-throngs.md). Every run saved at least 99.998%.
+
+| Figure | 0.4.0 | 65bab9b0 |
+| --- | --- | --- |
+| On time | 97.35%, 98.82%, 98.81% | 99.89%, 100%, 99.80% |
+| p50, ms | 342, 375, 399 | 249, 257, 256 |
+| p99, ms | 831, 831, 807 | 848, 680, 848 |
+| Cores: matching | 7.3, 9.2, 8.9 | 4.1, 3.6, 4.7 |
+| Cores: all | 10.6, 12.2, 11.8 | 6.9, 6.1, 7.2 |
+| Busiest server's matching over the mean | 1.58, 1.41, 1.26 | 1.76, 1.41, 1.66 |

@@ -39,7 +39,17 @@ We had suspected cold queries and uneven regions. Cold ones mostly took under 10
 
 ## Measured
 
-**No change was timed alone, and these runs show no gain.** They are three servers of one core with a small country, one run a cell, on a machine that other work overloaded. Ticks outside the surge were lost too.
+**No change was timed alone.** Together, on five servers of 4 cores of a quiet machine, they gave this. Each cell is one run of 39 ticks of the country by day, on a new seed, with no samples.
+
+| Load | Figure | 199b7fc8 | 65bab9b0 |
+| --- | --- | --- | --- |
+| A surge in the second city | The other cities on time | 96.0% to 99.8% | 99.53% to 99.99% |
+| | Saved; cores | 99.986%; 16.1 | 99.992%; 14.9 |
+| One server down | On time; in the worst city | 99.61%; 99.07% | 99.87%; 99.81% |
+| | Saved; cores | 99.994%; 13.0 | 99.997%; 12.5 |
+| | Critical path; its probes and merge, ms | 817; 55 | 748; 6 |
+
+**Three smaller pairs were all worse afterwards.** They are three servers of one core with a small country, one run a cell, on a machine that other work overloaded. Ticks outside the surge were lost too.
 Two runs at full size measured only that other work.
 
 | Load | On time | Before | After |
