@@ -92,3 +92,20 @@ The hot spot lasted from tick 40 to 100, and ticks 45 to 115 were measured, so t
 | Cores: matching | 7.3, 9.2, 8.9 | 4.1, 3.6, 4.7 |
 | Cores: all | 10.6, 12.2, 11.8 | 6.9, 6.1, 7.2 |
 | Busiest server's matching over the mean | 1.58, 1.41, 1.26 | 1.76, 1.41, 1.66 |
+
+## The release, on a slow host
+
+One run a cell, on new seeds, of ticks 60 to 95. This host was slow: 0.4.0 took 9.6 cores for the city where it had taken 7.0, and 39.7 µs by night where it had taken 25 to 28.
+
+| Load | Figure | 0.4.0 | 5e597480 |
+| --- | --- | --- | --- |
+| City | On time; p99, ms; cores | 100%; 502; 9.6 | 100%; 379; 6.3 |
+| Night | On time; saved; µs a result | 78.6%; 99.96%; 39.7 | 100%; 100%; 20.0 |
+| Day | On time; saved; cores | 24.1%; 98.5%; 16.9 | 96.4%; 99.996%; 18.3 |
+| Day, one server down | The same | | 97.2%; 100%; 14.4 |
+| The whole day, to tick 420, with no samples | The same | | 95.5%; 99.986%; 17.9 |
+| Two cities with stalls | The same | | 95.5%; 99.08%; 13.5 |
+
+- **The day has no slack for a slow host.** The pause's work then runs 160 to 200 ms into the next tick, and every tick has stale results.
+- The host also withheld cores during the old build's day and during the stalls. These runs cannot tell whether [the new order of work](probes-first.md) costs the stalls anything, or what [a settled heap](a-settled-heap.md) gains.
+- That heap's price shows: a server's peak resident memory was 7.3 GB in the city and 12.9 by night, against 4.4 and 9.9 for 0.4.0. In the whole day it was 15.9.

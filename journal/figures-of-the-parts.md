@@ -168,6 +168,8 @@ distances. It keeps running sums, caches distances, and abandons a candidate onc
 | --- | --- | --- | --- | --- |
 | Clean, 500,000 intersections: 2M vehicles, 50,000 queries | 648 | 4,352 | 6.7 | 3.9 |
 | Everyday, 30,000 intersections: 120,000 vehicles, 3,000 queries | 188 | 10,472 | 56 | 9.1 |
+| The clean load, with the engine of 0.5.0 | 453 | 3,785 | 8.4 | 5.0 |
+| The everyday one likewise. The span before had ratios of 53 and 9.8. | 101 | 9,918 | 98 | 16.7 |
 
 The baseline's cache keeps filling, so a long run tends to the second ratio.
 
