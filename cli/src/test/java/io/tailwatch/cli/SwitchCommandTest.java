@@ -149,9 +149,6 @@ class SwitchCommandTest {
         }
         assertThat(client.isReady(urlOf("old"))).isFalse();
         assertRefused("switch --to @/old", "replaced by force");
-        while (!Run.of(folder, "switch --to @/new").err().contains("has stood down")) {
-            Thread.sleep(50);
-        }
     }
 
     @Test

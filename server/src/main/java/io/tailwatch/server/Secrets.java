@@ -4,14 +4,17 @@ import io.tailwatch.gateway.http.tokens.TokenFile;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
+import io.tailwatch.server.standby.Envoy;
 import io.tailwatch.server.standby.HttpCluster;
 import io.tailwatch.server.standby.OtherCluster;
+import io.tailwatch.transport.Origin;
 import io.tailwatch.transport.links.Network;
 import io.tailwatch.transport.tls.KeyFiles;
 import io.tailwatch.transport.tls.Keys;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,14 +41,13 @@ record Secrets(@Nullable TokenFile tokens, @Nullable KeyFiles keys) {
         }
     }
 
-    /** The clusters of one line share their authority and their tokens. */
-    OtherCluster reach(String clusterId, List<String> urls) {
-        return new HttpCluster(
-                clusterId,
-                urls,
-                new HttpCluster.Credentials(
-                        () -> keys == null ? null : keys.trustFile(),
-                        () -> tokens == null ? null : tokens.get().broadestSecret()));
+    /** The clusters of one line share their authority. */
+    OtherCluster.Finder otherClusters(@Nullable Origin origin, LongSupplier nowMillis, Path scratch) {
+        var own = new Envoy.Credentials(keys, tokens, nowMillis);
+        return (cluster, urls) -> {
+            List<String> given = origin != null && origin.predecessor().equals(cluster) ? origin.urls() : List.of();
+            return new HttpCluster(new Envoy(cluster, given, own), urls, scratch);
+        };
     }
 
     @Nullable

@@ -113,15 +113,15 @@ final class Routes {
         Api api = new Api(router);
         api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
         api.get("/v1/positions", "from", "until").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
-        api.get("/v1/log").handler(access.with(Right.EXPORT, json(audit.of(_ -> log.describe()))));
+        api.get("/v1/log").handler(access.withServerPassOr(Right.EXPORT, json(audit.of(_ -> log.describe()))));
         api.get("/v1/log/shards/:shard", "from", "until")
-                .handler(access.with(Right.EXPORT, audit.ofStream(log::stream)));
+                .handler(access.withServerPassOr(Right.EXPORT, audit.ofStream(log::stream)));
         api.post("/v1/queries", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         api.get("/v1/queries", "after", "limit").handler(access.with(Right.QUERY, json(audit.of(listing::standing))));
         api.get("/v1/queries/history", "from", "after", "limit")
                 .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
-        api.get("/v1/log/queries", "since").handler(access.with(Right.EXPORT, queryFile::get));
+        api.get("/v1/log/queries", "since").handler(access.withServerPassOr(Right.EXPORT, queryFile::get));
         api.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
         api.put("/v1/queries/:id", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::put))));
@@ -148,7 +148,7 @@ final class Routes {
         api.delete("/v1/members/:id").handler(access.with(Right.ADMIN, json(audit.of(operator::retireMember))));
         api.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));
         api.post(Switch.PATH).handler(access.with(Right.ADMIN, json(audit.of(switches::order))));
-        api.post(Switch.CLAIM_PATH).handler(access.with(Right.ADMIN, json(audit.of(switches::claim))));
+        api.post(Switch.CLAIM_PATH).handler(access.withServerPass(Right.ADMIN, json(audit.of(switches::claim))));
         api.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
         api.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
         api.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));

@@ -152,6 +152,10 @@ class OwnershipApiTest {
                 .assertJson("{'tick':12}");
         api.send("POST", "/v1/log/successor", claim.formatted("'file:///b'", "12"))
                 .assertRefused(400, "urls");
+        for (String url : List.of("https://b:1", "http://b:1/" + "x".repeat(400), "http://" + "b".repeat(400) + ":1")) {
+            api.send("POST", "/v1/log/successor", claim.formatted("'" + url + "'", "12"))
+                    .assertRefused(400, "urls");
+        }
         api.send("POST", "/v1/log/successor", claim.formatted("", "null")).assertRefused(400, "urls");
         api.send("POST", "/v1/switch", "{'force':true}").assertRefused(400, "cluster");
         api.send("POST", "/v1/switch", "{'cluster':'a','force':'no'}").assertRefused(400, "force");

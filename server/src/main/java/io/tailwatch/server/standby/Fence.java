@@ -54,7 +54,7 @@ final class Fence {
             return;
         }
         // Whatever role it shows, since a server that is starting shows an old one.
-        loop.when(old.describe().thenCompose(cluster -> old.ask(cluster, claim)), (_, failure) -> {
+        loop.when(old.describe().thenCompose(_ -> old.ask(claim)), (_, failure) -> {
             if (failure == null) {
                 old.close();
             } else {

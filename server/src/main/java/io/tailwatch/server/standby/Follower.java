@@ -325,7 +325,6 @@ public final class Follower {
 
     private CompletableFuture<Long> announceTo(OtherCluster other, LogDescription description) {
         return other.ask(
-                description,
                 new Switch.Claim(description.cluster(), parts.config.clusterId(), parts.urls(), null, null, true));
     }
 

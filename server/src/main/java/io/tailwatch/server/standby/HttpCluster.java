@@ -1,18 +1,21 @@
 package io.tailwatch.server.standby;
 
-import io.tailwatch.client.ClientException;
-import io.tailwatch.client.ClientOptions;
-import io.tailwatch.client.LogReader;
-import io.tailwatch.client.ShardStream;
-import io.tailwatch.control.QueryFileReader;
-import io.tailwatch.model.Query;
-import io.tailwatch.model.ShardTick;
+import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.ShardTickCodec;
 import io.tailwatch.model.wire.Switch;
+import io.tailwatch.server.standby.Exchange.Request;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.net.URI;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -21,117 +24,144 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Another cluster through its HTTP API, with this one's authority and token. Each call waits on a thread of its own. */
+/** Another cluster through its HTTP API. Each call waits on a thread of its own. */
 public final class HttpCluster implements OtherCluster {
-    /** Both are read anew for each cluster, and the token for each call, since they can be rotated. */
-    public record Credentials(Supplier<@Nullable Path> trust, Supplier<@Nullable String> token) {}
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final Duration FOR_ALL_QUERIES = Duration.ofSeconds(16);
+    private static final int MOST_BYTES_IN_HEAP = 1 << 20;
 
-    private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(1);
-    private static final Duration FOR_CHANGES = Duration.ofSeconds(2);
-    private static final Duration FOR_ALL_QUERIES = Duration.ofSeconds(64);
-
-    private final String id;
-    private final List<String> urls;
-    private final Credentials credentials;
+    private final Envoy envoy;
+    private final List<URI> stored;
+    private final Path scratch;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private @Nullable LogReader reader;
-    private volatile @Nullable LogDescription newest;
+    private volatile List<URI> described = List.of();
+    private volatile @Nullable URI lastToAnswer;
 
     /** Grows with each failure, since the reply may be all queries when only changes were asked for. */
-    private volatile Duration queryPatience = FOR_CHANGES;
+    private volatile Duration queryPatience = PATIENCE;
 
-    public HttpCluster(String id, List<String> urls, Credentials credentials) {
-        this.id = id;
-        this.urls = urls;
-        this.credentials = credentials;
+    /** @param scratch a folder for long replies */
+    public HttpCluster(Envoy envoy, List<String> urls, Path scratch) {
+        this.envoy = envoy;
+        this.scratch = scratch;
+        stored = urls.stream().map(URI::create).toList();
     }
 
     @Override
     public CompletableFuture<LogDescription> describe() {
         return call(threads, () -> {
-            LogDescription earlier = newest;
-            LogDescription found = earlier == null ? reader().describe(id) : reader().describe(earlier);
-            newest = found;
+            LogDescription found = askAny(this::describe, _ -> {});
+            described = found.servers();
             return found;
         });
     }
 
+    private LogDescription describe(URI server) throws IOException {
+        LogDescription found =
+                envoy.call(server, new Request("/v1/log", null, PATIENCE)).json(LogDescription.class);
+        if (!envoy.cluster.equals(found.cluster())) {
+            throw Exchange.ofAnotherCluster(server);
+        }
+        if (found.format() != ShardTickCodec.FORMAT) {
+            throw new IOException("the cluster gives its log in format %d, and this release reads format %d"
+                    .formatted(found.format(), ShardTickCodec.FORMAT));
+        }
+        return found;
+    }
+
     @Override
-    public CompletableFuture<byte[]> queries(LogDescription cluster, OptionalLong since) {
+    public CompletableFuture<InputStream> queries(OptionalLong since) {
         String path = "/v1/log/queries" + (since.isPresent() ? "?since=" + since.getAsLong() : "");
         return call(threads, () -> {
             Duration patience = since.isPresent() ? queryPatience : FOR_ALL_QUERIES;
             queryPatience = patience.compareTo(FOR_ALL_QUERIES) < 0 ? patience.multipliedBy(2) : patience;
-            byte[] file = reader().get(cluster, path, patience, this::isItsOwn);
-            queryPatience = FOR_CHANGES;
-            return file;
+            Race.Attempt<Exchange> attempt = server -> {
+                Exchange exchange = envoy.call(server, new Request(path, null, patience));
+                exchange.require(ApiNames.CLUSTER_HEADER, envoy.cluster);
+                return exchange;
+            };
+            try (InputStream body = askAny(attempt, Exchange::abandon).body()) {
+                InputStream file = spool(body);
+                queryPatience = PATIENCE;
+                return file;
+            }
         });
     }
 
-    private boolean isItsOwn(byte[] file) {
-        try (var lines = new QueryFileReader(new ByteArrayInputStream(file), "the other cluster's reply")) {
-            return lines.header().cluster().equals(id);
-        } catch (IOException inMemory) {
-            return false;
+    /** The file of all queries is larger than their table, so the heap has no room for it. */
+    private InputStream spool(InputStream body) throws IOException {
+        byte[] first = body.readNBytes(MOST_BYTES_IN_HEAP);
+        if (first.length < MOST_BYTES_IN_HEAP) {
+            return new ByteArrayInputStream(first);
+        }
+        FileChannel rest = FileChannel.open(
+                Files.createTempFile(scratch, "queries-", ".tmp"),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+        try {
+            body.transferTo(Channels.newOutputStream(rest));
+            return new SequenceInputStream(new ByteArrayInputStream(first), Channels.newInputStream(rest.position(0)));
+        } catch (IOException e) {
+            rest.close();
+            throw e;
         }
     }
 
     @Override
-    public CompletableFuture<Long> ask(LogDescription cluster, Switch.Claim claim) {
-        return call(threads, () -> reader().claim(cluster, claim));
+    public CompletableFuture<Long> ask(Switch.Claim claim) {
+        return call(
+                threads,
+                () -> post(Switch.CLAIM_PATH, claim, Switch.Limit.class).tick());
     }
 
+    private <T> T post(String path, Object body, Class<T> reply) throws IOException, InterruptedException {
+        try {
+            return askAny(
+                    server -> envoy.call(server, new Request(path, body, PATIENCE))
+                            .json(reply),
+                    _ -> {});
+        } catch (Exchange.Refused refused) {
+            if (refused.status == 409) {
+                throw new ChangeException(ChangeException.Kind.CONFLICT, refused.reason);
+            }
+            throw refused;
+        }
+    }
+
+    /** At the shard's leader, which saves a hop, unless the cluster's names for its servers mean nothing here. */
     @Override
     public Feed read(LogDescription cluster, int shard, long fromTick) {
-        return new Feed() {
-            private final ExecutorService thread =
-                    Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
-            private volatile @Nullable ShardStream stream;
-
-            @Override
-            public CompletableFuture<ShardTick> next() {
-                return call(thread, () -> {
-                    ShardStream open = stream == null ? reader().open(cluster, shard, fromTick, Query.FOREVER) : stream;
-                    stream = open;
-                    return open.next().orElseThrow(() -> new IOException("the cluster has handed over"));
-                });
-            }
-
-            @Override
-            public void close() {
-                thread.shutdownNow();
-                Thread.startVirtualThread(() -> {
-                    thread.close();
-                    ShardStream open = stream;
-                    if (open != null) {
-                        open.close();
-                    }
-                });
-            }
-        };
+        URI known = lastToAnswer;
+        URI leader = known != null && cluster.servers().contains(known)
+                ? cluster.leaders().get(shard)
+                : null;
+        return new HttpFeed(envoy, cluster, serversFrom(leader), shard, fromTick);
     }
 
-    /** It reads files, so no loop makes it. */
-    private synchronized LogReader reader() {
-        if (threads.isShutdown()) {
-            throw new ClientException(ClientException.NO_REPLY, "closed");
-        }
-        String token = credentials.token().get();
-        if (reader == null) {
-            reader = new LogReader(
-                    ClientOptions.of(urls.stream().map(URI::create).toList())
-                            .withCredentials(credentials.trust().get(), token)
-                            .withGiveUpAfter(GIVE_UP_AFTER));
-        } else if (token != null) {
-            reader.useToken(token);
-        }
-        return reader;
+    private <T> T askAny(Race.Attempt<T> attempt, Consumer<T> discard) throws IOException, InterruptedException {
+        Race.Winner<T> winner = Race.among(serversFrom(null), attempt, discard);
+        lastToAnswer = winner.server();
+        return winner.answer();
     }
 
-    private static <T> CompletableFuture<T> call(ExecutorService on, Callable<T> work) {
+    private List<URI> serversFrom(@Nullable URI first) {
+        return Stream.of(
+                        Stream.ofNullable(first),
+                        Stream.ofNullable(lastToAnswer),
+                        envoy.given.stream(),
+                        described.stream(),
+                        stored.stream())
+                .flatMap(servers -> servers)
+                .distinct()
+                .toList();
+    }
+
+    static <T> CompletableFuture<T> call(ExecutorService on, Callable<T> work) {
         var outcome = new CompletableFuture<T>();
         try {
             on.execute(() -> {
@@ -150,12 +180,5 @@ public final class HttpCluster implements OtherCluster {
     @Override
     public void close() {
         threads.shutdownNow();
-        Thread.startVirtualThread(() -> {
-            synchronized (this) {
-                if (reader != null) {
-                    reader.close();
-                }
-            }
-        });
     }
 }

@@ -3,6 +3,7 @@ package io.tailwatch.server.standby;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.Switch;
+import java.io.InputStream;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -23,13 +24,13 @@ public interface OtherCluster extends AutoCloseable {
 
     CompletableFuture<LogDescription> describe();
 
-    /** A {@link io.tailwatch.control.QueryFile}. */
-    CompletableFuture<byte[]> queries(LogDescription cluster, OptionalLong since);
+    /** A {@link io.tailwatch.control.QueryFile} that has arrived in full, for the caller to close. */
+    CompletableFuture<InputStream> queries(OptionalLong since);
 
     Feed read(LogDescription cluster, int shard, long fromTick);
 
     /** Has it {@link Switchover#answer answer} its successor, and gives the tick of its limit. */
-    CompletableFuture<Long> ask(LogDescription cluster, Switch.Claim claim);
+    CompletableFuture<Long> ask(Switch.Claim claim);
 
     @Override
     void close();

@@ -7,11 +7,12 @@ import io.tailwatch.control.QueryFileReader;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Switch;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.server.standby.ShardCopier.Progress;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.EnumSet;
 import java.util.Optional;
@@ -123,7 +124,7 @@ final class Succession {
                 && untilSettled <= Math.max(CONFIRM_MILLIS, 2 * schedule.tickMillis())
                 && whole.getAsBoolean()) {
             var claim = new Switch.Claim(source.id(), limit.successor(), limit.urls(), limit.tick(), null, false);
-            attend(Duty.CONFIRMING, () -> source.calls().ask(source.description(), claim));
+            attend(Duty.CONFIRMING, () -> source.calls().ask(claim));
         }
     }
 
@@ -160,11 +161,16 @@ final class Succession {
     private CompletableFuture<?> copyQueries(Source source) {
         Executor workers = parts.platform().workers(Priority.LIVE);
         CompletableFuture<QueryFile.Header> copy = source.calls()
-                .queries(source.description(), parts.queries().snapshot().copiedThrough())
-                .thenApplyAsync(Succession::open, workers)
-                .thenCompose(file -> QueryCopy.run(
-                                file, parts.control(), parts.queryLimit().get(), workers)
-                        .thenApply(_ -> file.header()));
+                .queries(parts.queries().snapshot().copiedThrough())
+                .thenCompose(bytes -> Futures.after(
+                        CompletableFuture.supplyAsync(() -> open(bytes), workers)
+                                .thenCompose(file -> QueryCopy.run(
+                                                file,
+                                                parts.control(),
+                                                parts.queryLimit().get(),
+                                                workers)
+                                        .thenApply(_ -> file.header())),
+                        (_, _) -> discard(bytes)));
         loop.when(copy, (header, failure) -> {
             copied = failure == null ? header : copied;
             trouble = failure == null ? null : Switchover.causeOf(failure);
@@ -173,11 +179,19 @@ final class Succession {
         return copy;
     }
 
-    private static QueryFileReader open(byte[] file) {
+    private static QueryFileReader open(InputStream file) {
         try {
-            return new QueryFileReader(new ByteArrayInputStream(file), "the other cluster's reply");
-        } catch (IOException inMemory) {
-            throw new UncheckedIOException(inMemory);
+            return new QueryFileReader(file, "the other cluster's reply");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void discard(InputStream file) {
+        try {
+            file.close();
+        } catch (IOException _) {
+            // It was only read.
         }
     }
 

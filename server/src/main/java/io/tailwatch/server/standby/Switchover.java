@@ -175,7 +175,7 @@ public final class Switchover {
                 ? ""
                 : ", and its map has no place for %d%% of the positions".formatted(status.offMapPercent());
         var claim = new Switch.Claim(source.id(), parts.config().clusterId(), parts.urls(), null, null, false);
-        return inTime(source.calls().ask(source.description(), claim), loop)
+        return inTime(source.calls().ask(claim), loop)
                 .handle((tick, failure) -> failure == null
                         ? new Switch.Report(Stage.HANDING_OVER, tick, "it is to take over at tick " + tick + offMap)
                         : report(Stage.STUCK, "the other cluster sets no limit: " + causeOf(failure)));
@@ -188,9 +188,8 @@ public final class Switchover {
             return CompletableFuture.completedFuture(report(Stage.STUCK, "it has copied nothing to take over"));
         }
         OtherCluster other = parts.abroad().others().at(copy.source(), copy.urls());
-        CompletableFuture<byte[]> queries = other.describe()
-                .thenCompose(cluster ->
-                        other.queries(cluster, parts.queries().snapshot().copiedThrough()));
+        CompletableFuture<?> queries =
+                other.queries(parts.queries().snapshot().copiedThrough()).thenAccept(Succession::discard);
         return Futures.after(inTime(queries, loop), (_, _) -> other.close())
                 .handle((_, failure) -> failure == null)
                 .thenCompose(alive -> alive ? claim(order) : force(copy));

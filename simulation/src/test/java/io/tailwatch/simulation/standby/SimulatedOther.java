@@ -17,8 +17,10 @@ import io.tailwatch.simulation.cluster.SimulatedServer.Running;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +74,7 @@ final class SimulatedOther implements OtherCluster {
     }
 
     @Override
-    public CompletableFuture<byte[]> queries(LogDescription described, OptionalLong since) {
+    public CompletableFuture<InputStream> queries(OptionalLong since) {
         return call(
                 2000,
                 server -> server.core().queries().sync().thenApply(_ -> {
@@ -82,12 +84,12 @@ final class SimulatedOther implements OtherCluster {
                             .snapshot()
                             .file(QueryFile.Source.of(cluster.config, GRAPH), world.millis(), since)
                             .forEachRemaining(file::writeBytes);
-                    return file.toByteArray();
+                    return new ByteArrayInputStream(file.toByteArray());
                 }));
     }
 
     @Override
-    public CompletableFuture<Long> ask(LogDescription described, Switch.Claim claim) {
+    public CompletableFuture<Long> ask(Switch.Claim claim) {
         return call(1000, server -> server.core().answer(claim));
     }
 

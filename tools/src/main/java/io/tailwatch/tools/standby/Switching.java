@@ -22,7 +22,6 @@ import java.util.function.Predicate;
 public final class Switching {
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final Duration NOTE_EVERY = Duration.ofSeconds(15);
-    private static final Duration NOTICE_PATIENCE = Duration.ofSeconds(3);
 
     /** Longer than a restart, or the renewal of a shard. */
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(60);
@@ -39,33 +38,9 @@ public final class Switching {
 
     /** Returns once the cluster owns the current tick. */
     public Switch.Report takeOver(boolean force) throws IOException, InterruptedException {
-        Switch.Report last = repeat(
+        return repeat(
                 new Switch.Order(cluster, force, false),
                 report -> report.stage() == Stage.DONE || report.stage() == Stage.FORCED);
-        Switch.Notice notice = last.notice();
-        if (notice != null && deliver(notice)) {
-            notes.accept("Cluster %s still runs, and has stood down."
-                    .formatted(notice.claim().cluster()));
-        }
-        return last;
-    }
-
-    /** This machine may reach the old site, as clients do, while its successor cannot. */
-    private boolean deliver(Switch.Notice notice) throws InterruptedException {
-        List<Callable<Long>> calls = notice.urls().stream()
-                .map(URI::create)
-                .<Callable<Long>>map(url -> () -> {
-                    try (LogReader old = new LogReader(options.withServers(List.of(url)))) {
-                        return old.claim(old.describe(url), notice.claim());
-                    }
-                })
-                .toList();
-        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            threads.invokeAny(calls, NOTICE_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
-            return true;
-        } catch (ExecutionException | TimeoutException _) {
-            return false;
-        }
     }
 
     /** Returns once the cluster copies ticks, or has taken over. */

@@ -54,7 +54,7 @@ public final class CertificateAuthority {
     public static final Duration LIFETIME = Duration.ofDays(3650);
 
     /** Every server has this name too, because a load balancer checks all that are behind it against one. */
-    private static final String SHARED_NAME = "tailwatch.internal";
+    public static final String SHARED_NAME = "tailwatch.internal";
 
     /** A server whose clock is behind must still accept a new certificate. */
     private static final Duration BACKDATING = Duration.ofDays(1);

@@ -101,11 +101,6 @@ public final class KeyFiles {
         return loaded;
     }
 
-    /** What a client of this cluster, or of one with its keys, is to trust. It waits for the disk. */
-    public Path trustFile() {
-        return trustFile(keys.caCert());
-    }
-
     /** Servers whose hosts a public certificate names show that one, so then it is trusted beside the cluster's own. */
     public static Path trustFile(Path caCert) {
         Path https = caCert.resolveSibling(HTTPS_CERT);

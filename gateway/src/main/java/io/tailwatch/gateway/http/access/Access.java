@@ -11,9 +11,11 @@ import io.tailwatch.gateway.http.tokens.TokenSource;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.transport.tls.KeyFiles;
 import io.vertx.core.Handler;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,11 @@ public final class Access {
     /** With no right, any token of the file will do. */
     private record Need(@Nullable Right right, boolean takesGrant) {}
 
-    private record Pass(Caller caller, Need need) {}
+    /** @param authority behind the caller's certificate, if that is another cluster's server */
+    private record Pass(Caller caller, Need need, @Nullable X509Certificate authority) {}
+
+    /** As the audit log names them. */
+    private static final Caller OTHER_CLUSTER = new Caller(new Tokens.Token("+cluster", "", List.of()), null);
 
     /** How often {@link #review} is due. */
     public static final Duration REVIEW = Duration.ofMillis(250);
@@ -75,6 +81,40 @@ public final class Access {
         return guarded(new Need(right, true), handler);
     }
 
+    /** Also lets in the servers of another cluster with this one's authority. */
+    public Handler<RoutingContext> withServerPassOr(Right right, Handler<RoutingContext> handler) {
+        return withServerPass(handler, with(right, handler));
+    }
+
+    /** Only those servers. A cluster without TLS cannot tell them, so there the right must do. */
+    public Handler<RoutingContext> withServerPass(Right withoutTls, Handler<RoutingContext> handler) {
+        return parts.keys() == null
+                ? with(withoutTls, handler)
+                : withServerPass(handler, withAnyRight(request -> {
+                    throw forbidden(request, "only another cluster's server may do this, from release 0.6.0 on");
+                }));
+    }
+
+    private Handler<RoutingContext> withServerPass(Handler<RoutingContext> handler, Handler<RoutingContext> otherwise) {
+        KeyFiles keys = parts.keys();
+        return request -> {
+            String text = bearerOf(request.request());
+            if (keys == null || text == null || !ServerPass.isOne(text)) {
+                otherwise.handle(request);
+                return;
+            }
+            // Only the majority's time can tell whether it has expired.
+            Refusal.requireMajority(parts.liveness());
+            X509Certificate authority = ServerPass.verify(
+                    text,
+                    keys.loaded().authorities(),
+                    parts.config().clusterId(),
+                    parts.liveness().nowMillis());
+            request.put(CALLER, OTHER_CLUSTER);
+            letIn(request, new Pass(OTHER_CLUSTER, new Need(null, false), authority), handler);
+        };
+    }
+
     /** Breaks off every unfinished request that would not be let in now, as a stream whose token has gone or expired. */
     public void review() {
         TokenSource source = parts.tokens();
@@ -86,7 +126,13 @@ public final class Access {
         long now = parts.liveness().nowMillis();
         unfinished.forEach((request, pass) -> {
             Grant grant = pass.caller().grant();
-            if (outage || (grant != null && grant.millisLeftAt(now) <= 0) || !stillAllows(tokens, pass)) {
+            boolean ended = pass.authority() != null
+                    ? !Objects.requireNonNull(parts.keys())
+                            .loaded()
+                            .authorities()
+                            .contains(pass.authority())
+                    : outage || (grant != null && grant.millisLeftAt(now) <= 0) || !stillAllows(tokens, pass);
+            if (ended) {
                 Connections.breakOff(request.request().connection());
             }
         });
@@ -115,10 +161,14 @@ public final class Access {
                 admit(request, caller.grant());
             }
             require(request, caller, need);
-            unfinished.put(request, new Pass(caller, need));
-            request.addEndHandler(_ -> unfinished.remove(request));
-            handler.handle(request);
+            letIn(request, new Pass(caller, need, null), handler);
         };
+    }
+
+    private void letIn(RoutingContext request, Pass pass, Handler<RoutingContext> handler) {
+        unfinished.put(request, pass);
+        request.addEndHandler(_ -> unfinished.remove(request));
+        handler.handle(request);
     }
 
     /** 503 and not 401, so that clients go to another server. */
@@ -149,11 +199,17 @@ public final class Access {
                 : "this needs a token with the right '" + need.right().label() + "'";
     }
 
-    private Caller identify(HttpServerRequest request, Tokens tokens) {
+    private static @Nullable String bearerOf(HttpServerRequest request) {
         String header = Objects.requireNonNullElse(request.getHeader("Authorization"), "");
-        boolean inHeader = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-        String text =
-                inHeader ? header.substring(BEARER.length()).strip() : request.getParam(Parameters.TOKEN_PARAMETER);
+        return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? header.substring(BEARER.length()).strip()
+                : null;
+    }
+
+    private Caller identify(HttpServerRequest request, Tokens tokens) {
+        String bearer = bearerOf(request);
+        boolean inHeader = bearer != null;
+        String text = inHeader ? bearer : request.getParam(Parameters.TOKEN_PARAMETER);
         if (inHeader && !request.getParam(Parameters.TOKEN_PARAMETER, text).equals(text)) {
             throw new Refusal(
                     400, "Authorization and " + Parameters.TOKEN_PARAMETER + " have different tokens; send one");

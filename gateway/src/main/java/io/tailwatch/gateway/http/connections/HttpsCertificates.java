@@ -2,6 +2,7 @@ package io.tailwatch.gateway.http.connections;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailwatch.transport.tls.CertificateAuthority;
 import io.tailwatch.transport.tls.Credential;
 import io.tailwatch.transport.tls.KeyFiles;
 import java.net.Socket;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the certificate for each handshake with a client, from the files as they are now. A public one goes to those
- * who call a name that it has, and to all if it has the server's host. Others get the cluster's own.
+ * who call a name that it has, and to all if it has the server's host. Others get the cluster's own, as do those who
+ * call the name that only it has.
  */
 public final class HttpsCertificates extends X509ExtendedKeyManager {
     private final KeyFiles keys;
@@ -39,6 +41,7 @@ public final class HttpsCertificates extends X509ExtendedKeyManager {
     public @Nullable String chooseEngineServerAlias(String keyType, Principal @Nullable [] issuers, SSLEngine engine) {
         KeyFiles.Loaded now = keys.loaded();
         Credential credential = now.https()
+                .filter(_ -> namesCalled(engine).noneMatch(CertificateAuthority.SHARED_NAME::equals))
                 .filter(https -> https.covers(host.get()) || namesCalled(engine).anyMatch(https::covers))
                 .orElse(now.own());
         if (!keyType.equals(credential.key().getAlgorithm())) {

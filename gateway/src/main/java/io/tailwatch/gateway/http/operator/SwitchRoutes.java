@@ -11,7 +11,6 @@ import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SwitchRoutes {
     private static final int MAX_BYTES = 512 << 10;
     private static final int MAX_ID_CHARS = 128;
+    private static final int MAX_URL_CHARS = 300;
 
     /** They go into every view of the control state, and the servers name the rest. */
     private static final int URLS_KEPT = 16;
@@ -47,7 +47,7 @@ public final class SwitchRoutes {
             List<String> urls = body.path("urls")
                     .valueStream()
                     .limit(URLS_KEPT)
-                    .map(SwitchRoutes::url)
+                    .map(this::url)
                     .toList();
             if (urls.isEmpty()) {
                 throw new Refusal(400, "urls must list the successor's servers");
@@ -80,15 +80,17 @@ public final class SwitchRoutes {
         return body.hasNonNull(field) && Numbers.flag(field, body.path(field).asText());
     }
 
-    private static String url(JsonNode text) {
+    private String url(JsonNode text) {
+        String scheme = parts.keys() == null ? "http" : "https";
         try {
             URI url = new URI(text.asText());
-            if (url.getHost() != null && Set.of("http", "https").contains(String.valueOf(url.getScheme()))) {
-                return url.toString();
+            String bare = scheme + "://" + url.getHost() + ":" + url.getPort();
+            if (bare.equals(text.asText()) && bare.length() <= MAX_URL_CHARS) {
+                return bare;
             }
         } catch (URISyntaxException _) {
             // Refused below.
         }
-        throw new Refusal(400, "urls must be like https://alpha:7400");
+        throw new Refusal(400, "urls must be like " + scheme + "://alpha:7400");
     }
 }

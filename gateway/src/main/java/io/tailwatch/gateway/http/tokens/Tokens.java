@@ -175,6 +175,14 @@ public record Tokens(
                 .secret;
     }
 
+    /** The secret of the token that has this right and the fewest others. */
+    public Optional<String> secretWith(Right right) {
+        return tokens.stream()
+                .filter(token -> token.rights.contains(right))
+                .min(Comparator.comparingInt(token -> token.rights.size()))
+                .map(Token::secret);
+    }
+
     /** Compares with every token, in a time that depends only on the length of what was presented. */
     public Optional<Token> find(String secret) {
         byte[] presented = secret.getBytes(UTF_8);

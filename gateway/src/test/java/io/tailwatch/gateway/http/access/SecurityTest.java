@@ -150,7 +150,9 @@ class SecurityTest {
         for (Tokens.Right right : Tokens.Right.values()) {
             TestGateway.Reply reply =
                     api.send(method, target, "", "Authorization", "bearer " + secretFor(tokens, right));
-            if (needed.isEmpty() || needed.equals(right.label())) {
+            if (method.equals("POST") && target.startsWith("/v1/log/")) {
+                reply.assertRefused(403, "only another cluster's server");
+            } else if (needed.isEmpty() || needed.equals(right.label())) {
                 assertThat(reply.status()).as(target).isIn(200, 204, 400);
             } else {
                 reply.assertRefused(403, needed);
@@ -385,7 +387,7 @@ class SecurityTest {
                 .isEqualTo(Json.MAPPER.readTree(file.toFile()).get("tokens"));
     }
 
-    private static HttpClient.Builder trusting(Keys keys) throws Exception {
+    static HttpClient.Builder trusting(Keys keys) throws Exception {
         var trust = new PemTrustOptions()
                 .addCertValue(io.vertx.core.buffer.Buffer.buffer(Files.readAllBytes(keys.caCert())));
         SSLContext tls = SSLContext.getInstance("TLS");

@@ -1,0 +1,267 @@
+package io.tailwatch.server.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import io.tailwatch.gateway.http.tokens.Tokens;
+import io.tailwatch.model.wire.ApiNames;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.ShardTickCodec;
+import io.tailwatch.model.wire.Switch;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.CertificateAuthority;
+import io.tailwatch.transport.tls.Credential;
+import io.tailwatch.transport.tls.KeyFiles;
+import io.tailwatch.transport.tls.Keys;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against mocks on loopback. */
+@Timeout(120)
+class HttpClusterTest {
+    private static final Member SERVER = new Member(0, "127.0.0.1", 0, 0);
+    private static final Switch.Claim CLAIM = new Switch.Claim("old", "new", List.of(), null, null, false);
+
+    @TempDir
+    Path folder;
+
+    private final Vertx vertx = Vertx.vertx();
+    private final List<String> shown = new CopyOnWriteArrayList<>();
+    private Keys keys;
+    private Tokens tokens;
+
+    @BeforeEach
+    void makeSecrets() {
+        keys = issue(CertificateAuthority.create(folder, "old"), "own");
+        tokens = Tokens.create(folder.resolve("tokens.json"));
+    }
+
+    @AfterEach
+    void stop() {
+        vertx.close().await();
+    }
+
+    private Keys issue(CertificateAuthority authority, String name) {
+        return authority.issue(SERVER, folder.resolve(name + ".pem"), folder.resolve(name + ".key"));
+    }
+
+    /** Notes what each request shows: a token's name, a pass or nothing. */
+    private String serve(Keys with, Handler<HttpServerRequest> handler) {
+        var options = new HttpServerOptions();
+        if (with != null) {
+            options.setSsl(true)
+                    .setKeyCertOptions(Credential.read(with.cert(), with.key()).options());
+        }
+        int port = vertx.createHttpServer(options)
+                .requestHandler(request -> {
+                    shown.add(bearerOf(request));
+                    handler.handle(request);
+                })
+                .listen(0, "127.0.0.1")
+                .await()
+                .actualPort();
+        return (with == null ? "http" : "https") + "://127.0.0.1:" + port;
+    }
+
+    private String bearerOf(HttpServerRequest request) {
+        String header = request.getHeader("Authorization");
+        return header == null
+                ? "nothing"
+                : tokens.find(header.substring("Bearer ".length()))
+                        .map(Tokens.Token::name)
+                        .orElse("pass");
+    }
+
+    /** Its ticks take an hour, so no stream times out. */
+    private static LogDescription description(String server) {
+        List<URI> servers = List.of(URI.create(server));
+        var tenure = new LogDescription.Tenure("owning", 0L, 0L, null);
+        return new LogDescription(
+                ShardTickCodec.FORMAT,
+                "old",
+                "old",
+                null,
+                "h",
+                "g",
+                1,
+                3,
+                3_600_000,
+                0,
+                "wall",
+                0,
+                0,
+                tenure,
+                servers,
+                servers);
+    }
+
+    private static void describe(HttpServerRequest request) {
+        describe(request, request.scheme() + "://" + request.authority());
+    }
+
+    private static void describe(HttpServerRequest request, String server) {
+        request.response().end(Buffer.buffer(Json.write(description(server))));
+    }
+
+    private HttpCluster reach(KeyFiles own, List<String> given, String... learnt) {
+        var credentials = new Envoy.Credentials(own, () -> tokens, System::currentTimeMillis);
+        return new HttpCluster(new Envoy("old", given, credentials), List.of(learnt), folder);
+    }
+
+    @Test
+    void nothingGoesOutInPlainHttpOrToAnotherCustomerOfThePublicIssuer() throws IOException {
+        var issuer = CertificateAuthority.create(Files.createDirectory(folder.resolve("public")), "public");
+        Keys https = issue(issuer, "https");
+        Files.writeString(https.cert(), Files.readString(https.caCert()), StandardOpenOption.APPEND);
+        String customer = serve(issue(issuer, "customer"), HttpClusterTest::describe);
+
+        try (var old = reach(
+                new KeyFiles(keys),
+                List.of(customer),
+                serve(null, HttpClusterTest::describe),
+                serve(https, HttpClusterTest::describe))) {
+            assertThatThrownBy(old.describe()::get).hasCauseInstanceOf(IOException.class);
+        }
+        assertThat(shown).isEmpty();
+    }
+
+    @Test
+    void aReleaseThatKnowsOnlyTokensAndShowsOnlyThePublicCertificateGetsTheNarrowestToken() throws Exception {
+        Keys https =
+                issue(CertificateAuthority.create(Files.createDirectory(folder.resolve("public")), "public"), "https");
+        String server = serve(https, request -> {
+            request.response().setStatusCode(bearerOf(request).equals("pass") ? 401 : 200);
+            describe(request);
+        });
+
+        try (var old = reach(new KeyFiles(keys), List.of(server))) {
+            old.describe().get();
+            old.ask(CLAIM).get();
+        }
+        assertThat(shown).containsExactly("pass", "export", "admin");
+    }
+
+    @Test
+    void withoutTlsOnlyAGivenAddressGetsAToken() {
+        Handler<HttpServerRequest> refuse =
+                request -> request.response().setStatusCode(503).end();
+
+        try (var old = reach(null, List.of(serve(null, refuse)), serve(null, refuse))) {
+            assertThatThrownBy(old.describe()::get).hasMessageContaining("503");
+        }
+        assertThat(shown).containsExactlyInAnyOrder("export", "nothing");
+    }
+
+    @Test
+    void itTrustsTheAuthoritiesAsTheyAreNow() throws Exception {
+        issue(CertificateAuthority.create(Files.createDirectory(folder.resolve("public")), "public"), "https");
+        var own = new KeyFiles(keys);
+        try (var dropped = reach(own, List.of(serve(keys, HttpClusterTest::describe)))) {
+            dropped.describe().get();
+            var next = CertificateAuthority.addSuccessor(folder, "old", CertificateAuthority.LIFETIME);
+            try (var renewed = reach(own, List.of(serve(issue(next, "own"), HttpClusterTest::describe)))) {
+                assertThatThrownBy(renewed.describe()::get).hasMessageContaining("ca.pem");
+                next.dropOthers();
+                own.reread();
+
+                renewed.describe().get();
+                assertThatThrownBy(dropped.describe()::get).hasMessageContaining("ca.pem");
+            }
+        }
+        assertThat(shown).containsExactly("pass", "pass");
+    }
+
+    @Test
+    void itGoesOnToServersThatReplaceAllTheGivenOnes() throws Exception {
+        String added = serve(keys, HttpClusterTest::describe);
+        var retired = new AtomicBoolean();
+        String founder = serve(keys, request -> {
+            request.response().setStatusCode(retired.getAndSet(true) ? 503 : 200);
+            describe(request, added);
+        });
+
+        try (var old = reach(new KeyFiles(keys), List.of(founder))) {
+            old.describe().get();
+            assertThat(old.describe().get().servers()).containsExactly(URI.create(added));
+        }
+    }
+
+    @Test
+    void serversThatHangAreNotWaitedOut() throws Exception {
+        List<URI> servers = Stream.of("a", "b", "c", "d", "e").map(URI::create).toList();
+        var wake = new CompletableFuture<String>();
+
+        var winner = Race.among(servers, server -> server.equals(servers.getLast()) ? "here" : wake.join(), _ -> {});
+        wake.complete("late");
+
+        assertThat(winner.answer()).isEqualTo("here");
+    }
+
+    @Test
+    void aStreamFailsOnceItsServerHangs() {
+        String server = serve(null, request -> {
+            if (request.path().startsWith("/v1/log/shards")) {
+                request.response()
+                        .setChunked(true)
+                        .putHeader(ApiNames.CLUSTER_HEADER, "old")
+                        .putHeader(ApiNames.HISTORY_HEADER, "h")
+                        .putHeader(ApiNames.TENURE_HEADER, "from-0")
+                        .write("");
+            }
+        });
+
+        try (var old = reach(null, List.of(server))) {
+            OtherCluster.Feed feed = old.read(description(server), 0, 0);
+            assertThatThrownBy(feed.next()::get).hasMessageContaining("does not answer");
+            feed.close();
+        }
+    }
+
+    @Test
+    void aLongFileOfQueriesStaysOutOfTheHeap() throws Exception {
+        long bytes = 128 << 20;
+        Path file = folder.resolve("reply");
+        try (var sparse = new RandomAccessFile(file.toFile(), "rw")) {
+            sparse.setLength(bytes);
+        }
+        String server = serve(
+                null,
+                request -> request.response()
+                        .putHeader(ApiNames.CLUSTER_HEADER, "old")
+                        .sendFile(file.toString()));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getTotalThreadAllocatedBytes();
+
+        try (var old = reach(null, List.of(server));
+                InputStream reply = old.queries(OptionalLong.empty()).get()) {
+            assertThat(reply.transferTo(OutputStream.nullOutputStream())).isEqualTo(bytes);
+        }
+        assertThat(threads.getTotalThreadAllocatedBytes() - before).isLessThan(bytes);
+        assertThat(folder).isDirectoryNotContaining("glob:**.tmp");
+    }
+}
