@@ -199,8 +199,10 @@ paths:
     parameters: [$ref: '#/components/parameters/id']
     put:
       operationId: addQuery
-      summary: Add a query. The same body again is harmless; a different one is 409.
-      parameters: [$ref: '#/components/parameters/unchangedSince']
+      summary: Add a query. The same body again is harmless; a different one is 409, unless added_version names the query to replace.
+      parameters:
+        - $ref: '#/components/parameters/addedVersion'
+        - $ref: '#/components/parameters/unchangedSince'
       security: [{}, token: [query]]
       requestBody:
         required: true
@@ -563,7 +565,7 @@ components:
     addedVersion:
       name: added_version
       in: query
-      description: Means the query with this added_version, and no other that has the id before or after it.
+      description: Means the query with this added_version, and no other that has the id before or after it. Give it if the id is ever used again.
       schema: {$ref: '#/components/schemas/Whole'}
     counted:
       name: counted
@@ -588,7 +590,7 @@ components:
     FirstTick: {description: Where a stream that named no tick begins., schema: {$ref: '#/components/schemas/Whole'}}
   responses:
     Error:
-      description: 400, 401, 403, 404, 405, 408, 409, 412, 413, 429, 503 or 504.
+      description: 400, 401, 403, 404, 405, 408, 409, 412, 413, 428, 429, 503 or 504.
       content:
         application/json:
           schema:

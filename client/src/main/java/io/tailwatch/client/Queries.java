@@ -38,20 +38,26 @@ final class Queries {
                 .toList();
     }
 
+    StandingQuery replace(StandingQuery standing, Query next) throws InterruptedException {
+        if (next.id() != standing.query().id()) {
+            throw new IllegalArgumentException("query %d cannot replace query %d"
+                    .formatted(next.id(), standing.query().id()));
+        }
+        Call call = Call.json("PUT", Call.queryPath(next.id()), WireQuery.stated(next))
+                .with(ADDED_VERSION, standing.addedVersion());
+        Life life = Json.read(new QueryChange(router).make(call), Life.class);
+        return new StandingQuery(next, life.firstTick(), next.untilTick(), life.addedVersion());
+    }
+
     /** Ends the query with that added version, or without one whichever has the id now. */
     Life end(long id, @Nullable Long addedVersion) throws InterruptedException {
         QueryChange change = new QueryChange(router);
-        long version = addedVersion == null ? newest(id, change).addedVersion() : addedVersion;
-        Call call = Call.of("DELETE", Call.queryPath(id)).with(ADDED_VERSION, version);
-        return Json.read(change.makeAnyNumberOfTimes(call), Life.class);
-    }
-
-    private Life newest(long id, QueryChange change) throws InterruptedException {
-        Reply reply = router.lastReply(Call.of("GET", Call.queryPath(id)), change.backoff);
-        if (reply.status() == 404) {
-            change.keepFree(id);
-        }
-        return Json.read(reply.bodyOfRead(), Life.class);
+        Call call = Call.of("DELETE", Call.queryPath(id));
+        return Json.read(
+                addedVersion == null
+                        ? change.makeOnce(call)
+                        : change.makeAnyNumberOfTimes(call.with(ADDED_VERSION, addedVersion)),
+                Life.class);
     }
 
     long endFeed(String feed) throws InterruptedException {

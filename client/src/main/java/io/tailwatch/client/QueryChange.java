@@ -12,7 +12,7 @@ final class QueryChange {
 
     private record Version(long version) {}
 
-    final Backoff backoff;
+    private final Backoff backoff;
     private final Router router;
     private long version;
 
@@ -60,14 +60,6 @@ final class QueryChange {
             } catch (ClientException failure) {
                 throw hidden ? failure.afterAnEffect() : failure;
             }
-        }
-    }
-
-    /** For an id that had no query after the version was read. The cluster then turns away an addition that is on its way. */
-    void keepFree(long id) throws InterruptedException {
-        Reply reply = send(Call.of("DELETE", Call.queryPath(id)));
-        if (!reply.isSuccess() && reply.status() != 404 && !reply.isOvertaken()) {
-            throw reply.asException();
         }
     }
 

@@ -126,12 +126,23 @@ public final class TailwatchClient implements AutoCloseable {
         return addQueries(List.of(query)).get(0);
     }
 
+    /**
+     * Ends a query that was added, and starts another with its id at the next tick. It never ends a later query with
+     * that id.
+     */
+    public StandingQuery replaceQuery(StandingQuery standing, Query next) throws InterruptedException {
+        return queries.replace(standing, next);
+    }
+
     /** Ends a query that was added, and never a later one with its id. Returns its last tick. */
     public long endQuery(StandingQuery standing) throws InterruptedException {
         return end(standing.query().id(), standing.addedVersion());
     }
 
-    /** Ends whichever query has the id now, and returns its last tick. */
+    /**
+     * Ends whichever query has the id now, turns away any addition that is still on its way, and returns the last tick.
+     * If the id is changed meanwhile it fails with 412, and a query may stand.
+     */
     public long endQuery(long id) throws InterruptedException {
         return end(id, null);
     }
@@ -155,7 +166,7 @@ public final class TailwatchClient implements AutoCloseable {
         return subscriptions.open(Call.queryPath(query.id), query, cursor, listener);
     }
 
-    /** Follows the query that has this id at a tick, usually its first, until it ends. */
+    /** Follows the query that has this id at a tick, usually its first, until it ends. It fails if that could be another rider's. */
     public Subscription subscribeToQuery(long id, long fromTick, ResultListener listener) {
         return subscribeToQuery(id, fromTick, Query.FOREVER, listener);
     }

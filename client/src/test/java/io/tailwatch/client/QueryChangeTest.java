@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Query;
+import io.tailwatch.model.StandingQuery;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,8 +26,6 @@ class QueryChangeTest {
         return new FakeServer((number, exchange) -> {
             if (exchange.getRequestURI().getPath().equals("/v1/queries/version")) {
                 reply(exchange, 200, "{'version':" + version.incrementAndGet() + "}");
-            } else if (exchange.getRequestMethod().equals("GET")) {
-                reply(exchange, 200, QUERY + "}");
             } else {
                 changes.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
                 boolean adds = exchange.getRequestMethod().equals("POST");
@@ -45,8 +44,8 @@ class QueryChangeTest {
         }
         assertThat(changes)
                 .containsExactly(
-                        "DELETE /v1/queries/7?added_version=2&unchanged_since=41",
-                        "DELETE /v1/queries/7?added_version=2&unchanged_since=41",
+                        "DELETE /v1/queries/7?unchanged_since=41",
+                        "DELETE /v1/queries/7?unchanged_since=41",
                         "POST /v1/queries?unchanged_since=42",
                         "POST /v1/queries?unchanged_since=42",
                         "DELETE /v1/feeds/app%201/queries?unchanged_since=43");
@@ -66,12 +65,42 @@ class QueryChangeTest {
     void anEndThatMayHaveTakenEffectStartsAgainOnlyIfItNamesItsQuery() throws IOException, InterruptedException {
         try (FakeServer server = answering(504, 412, 200, 504, 412);
                 TailwatchClient client = new TailwatchClient(options(server))) {
-            assertThat(client.endQuery(7)).isEqualTo(9);
+            assertThat(client.endQuery(new StandingQuery(Query.of(7, 5, 10), 3, Query.FOREVER, 2)))
+                    .isEqualTo(9);
             assertThatThrownBy(() -> client.request("DELETE", "/v1/queries/7", null))
                     .hasMessageContaining("412");
         }
         assertThat(changes)
                 .map(change -> change.replaceAll(".*[?]|unchanged_since=", ""))
                 .containsExactly("added_version=2&41", "added_version=2&41", "added_version=2&42", "43", "43");
+    }
+
+    @Test
+    void anEndByIdThatADelayedAdditionOvertakesReportsTheDoubt() throws IOException {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    if (exchange.getRequestURI().getPath().equals("/v1/queries/version")) {
+                        reply(exchange, 200, "{'version':41}");
+                    } else {
+                        reply(exchange, exchange.getRequestMethod().equals("GET") ? 404 : 412, "{'error':'no'}");
+                    }
+                });
+                TailwatchClient client = new TailwatchClient(options(server))) {
+            assertThatThrownBy(() -> client.endQuery(7))
+                    .hasMessageContaining("412")
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            e -> assertThat(e.mayHaveTakenEffect()).isTrue());
+        }
+    }
+
+    @Test
+    void aReplacementIsOneChangeThatNamesBothVersions() throws IOException, InterruptedException {
+        try (FakeServer server = answering(200);
+                TailwatchClient client = new TailwatchClient(options(server))) {
+            Query next = Query.of(7, 5, 3);
+            assertThat(client.replaceQuery(new StandingQuery(Query.of(7, 5, 10), 1, Query.FOREVER, 1), next))
+                    .isEqualTo(new StandingQuery(next, 3, Query.FOREVER, 2));
+        }
+        assertThat(changes).containsExactly("PUT /v1/queries/7?added_version=1&unchanged_since=41");
     }
 }

@@ -73,13 +73,21 @@ class ReusedIdTest {
 
     @Test
     void anEndThatAProxyRepeatsLeavesTheNextQuery() throws InterruptedException {
-        client.addQuery(FIRST);
+        StandingQuery standing = client.addQuery(FIRST);
         cluster.tick = 4;
         cluster.betweenCopies = () -> {
             cluster.tick = 6;
             cluster.add(SECOND);
         };
-        assertThat(client.endQuery(7)).isEqualTo(4);
+        assertThat(client.endQuery(standing)).isEqualTo(4);
+        assertThat(cluster.standing()).containsExactly(SECOND);
+    }
+
+    @Test
+    void soDoesAnEndByIdAlone() throws InterruptedException {
+        client.addQuery(FIRST);
+        cluster.betweenCopies = () -> cluster.add(SECOND);
+        assertThatThrownBy(() -> client.endQuery(7)).hasMessageContaining("412");
         assertThat(cluster.standing()).containsExactly(SECOND);
     }
 

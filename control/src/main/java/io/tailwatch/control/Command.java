@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "v1")
 @JsonSubTypes({
     @JsonSubTypes.Type(Command.AddQueries.class),
+    @JsonSubTypes.Type(Command.ReplaceQuery.class),
     @JsonSubTypes.Type(Command.NoteRefusal.class),
     @JsonSubTypes.Type(Command.EndQuery.class),
     @JsonSubTypes.Type(Command.Fix.class),
@@ -68,25 +69,40 @@ public sealed interface Command {
             @Nullable Long afterTick)
             implements Command {}
 
+    /** Adds one query. If the one with that added version has its id, that one ends just before, so no tick lacks both. */
+    record ReplaceQuery(long addedVersion, AddQueries next) implements Command {}
+
     /** Stands for a large addition that was refused without reaching the log, so that no copy of it succeeds later. */
     record NoteRefusal(long firstId, long unchangedSince) implements Command {}
 
-    /** Ends the query with that added version, or without one the newest with the id. */
+    /**
+     * Ends the query with that added version, or without one the newest with the id.
+     *
+     * @param noted whether an end that finds no query is noted for {@link PlainChanges}; false only in earlier releases' entries
+     */
     record EndQuery(
             long nowTick,
             long id,
             @Nullable Long addedVersion,
             @Nullable Long unchangedSince,
-            @Nullable Long afterTick) implements Command {}
+            @Nullable Long afterTick,
+            boolean noted)
+            implements Command {}
 
-    /** Ends the first so many of a feed's standing queries after that id. It leaves those that were added since. */
+    /**
+     * Ends the first so many of a feed's standing queries after that id. It leaves those that were added since.
+     *
+     * @param noted whether it is noted for {@link PlainChanges}; false only in earlier releases' entries
+     */
     record EndFeed(
             long nowTick,
             String feed,
             long afterId,
             int most,
             long unchangedSince,
-            @Nullable Long afterTick) implements Command {}
+            @Nullable Long afterTick,
+            boolean noted)
+            implements Command {}
 
     /** Fixes the queries of every tick up to this one. On the manual clock, that closes them. */
     record Fix(long tick) implements Command {}

@@ -94,7 +94,10 @@ final class Proposal {
         ByteReader in = new ByteReader(answer);
         long term = in.unsigned();
         CommandReply reply = Json.read(in.block(), CommandReply.class);
-        if (reply.refusal() == null) {
+        if (mayHaveCommitted && reply.feedPart() != null) {
+            // A copy counts only the queries that it ended itself.
+            fail(Kind.UNKNOWN, "a fault hid how many of the feed's queries were ended; repeat the request");
+        } else if (reply.refusal() == null) {
             stage = new Committed(inNanos(Timing.CALL));
             Futures.ifSucceeds(view.whenShows(term, reply.version()), _ -> outcome.complete(reply));
         } else if (reply.refusal() != Kind.UNAVAILABLE) {

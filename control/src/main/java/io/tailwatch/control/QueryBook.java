@@ -20,6 +20,8 @@ public interface QueryBook {
             OVERTAKEN,
             /** The same, and that change was an addition of this very query, which has ended. */
             REPEATED,
+            /** It names no version, and could be a delayed copy or mean another query. */
+            NEEDS_VERSION,
             TOO_MANY,
             UNAVAILABLE,
             /** The cluster has not taken over, or has handed over. */
@@ -69,6 +71,20 @@ public interface QueryBook {
 
     /** Adds all of the queries or none. One that already stands with the same body is returned as it is. */
     CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince);
+
+    /** Adds a query, in place of the one with that added version if that still has the id. No tick lies between the two. */
+    CompletableFuture<List<StandingQuery>> replace(long addedVersion, Query next, long unchangedSince);
+
+    /**
+     * Fails with {@code NEEDS_VERSION} unless these queries may be added for a sender that names no version. The
+     * change must then name one that was read before this call.
+     */
+    CompletableFuture<?> admitPlainAddition(List<Query> queries);
+
+    /** The same for the end of whichever query has the id. */
+    CompletableFuture<?> admitPlainEnd(long id);
+
+    CompletableFuture<?> admitPlainEnd(String feed);
 
     /** Ends the query with that added version, or else the newest. It stays known while its results can be resumed. */
     CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince);

@@ -2,9 +2,12 @@ package io.tailwatch.control;
 
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The version at which each query id was last changed, so that a change made before then can be turned away however
@@ -13,7 +16,7 @@ import java.util.List;
  * @param forgotten the newest version that is no longer listed
  */
 record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int size, long forgotten) {
-    /** The key is a query's id, a {@link #keyOf feed} or a {@link #keyOfRefusal refusal}. The tick is the newest that was fixed at the time. */
+    /** The key is a query's id, a {@link #keyOf feed}, a {@link #keyOfRefusal refusal} or an end. The tick is the newest that was fixed at the time. */
     record Change(long key, long version, long tick) {}
 
     /** Ticks can pass very quickly on the manual clock, so this many are kept however old. */
@@ -47,8 +50,29 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
         return ~firstId;
     }
 
+    /** Of the requests to end an id that had no query. */
+    static long keyOfEnd(long id) {
+        return wideKey("query " + id);
+    }
+
+    /** Of the requests to end a feed. */
+    static long keyOfEnd(String feed) {
+        return wideKey("feed " + feed);
+    }
+
+    /** These refuse a request for good, so no two may meet by chance. */
+    private static long wideKey(String name) {
+        return Long.MIN_VALUE
+                | UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+    }
+
+    @Nullable
+    Change of(long key) {
+        return byKey.lastIn(change -> Long.compare(change.key(), key));
+    }
+
     boolean changedSince(long key, long version) {
-        Change known = byKey.lastIn(change -> Long.compare(change.key(), key));
+        Change known = of(key);
         return forgotten > version || (known != null && known.version() > version);
     }
 

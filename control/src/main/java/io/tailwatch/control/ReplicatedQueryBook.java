@@ -79,6 +79,35 @@ public final class ReplicatedQueryBook implements QueryBook {
                         .thenCompose(_ -> whenSureOfTime())
                         .thenApplyAsync(_ -> checked(queries, unchangedSince), checker)
                         .exceptionallyCompose(failure -> noteIfConflict(failure, queries, unchangedSince));
+        return commit(command, queries);
+    }
+
+    @Override
+    public CompletableFuture<List<StandingQuery>> replace(long addedVersion, Query next, long unchangedSince) {
+        List<Query> one = List.of(next);
+        return commit(
+                whenSureOfTime().thenApply(_ -> new Command.ReplaceQuery(addedVersion, adding(one, unchangedSince))),
+                one);
+    }
+
+    @Override
+    public CompletableFuture<?> admitPlainAddition(List<Query> queries) {
+        return CompletableFuture.runAsync(
+                () -> queries.forEach(new PlainChanges(view.state())::checkAddition),
+                queries.size() <= FEW ? Runnable::run : checker);
+    }
+
+    @Override
+    public CompletableFuture<?> admitPlainEnd(long id) {
+        return CompletableFuture.runAsync(() -> new PlainChanges(view.state()).checkEnd(id), Runnable::run);
+    }
+
+    @Override
+    public CompletableFuture<?> admitPlainEnd(String feed) {
+        return CompletableFuture.runAsync(() -> new PlainChanges(view.state()).checkEnd(feed), checker);
+    }
+
+    private CompletableFuture<List<StandingQuery>> commit(CompletableFuture<Command> command, List<Query> queries) {
         return command.thenCompose(control::commit)
                 .thenApply(reply -> IntStream.range(0, queries.size())
                         .mapToObj(i -> new StandingQuery(
@@ -114,8 +143,8 @@ public final class ReplicatedQueryBook implements QueryBook {
     public CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince) {
         Long named = addedVersion.isPresent() ? addedVersion.getAsLong() : null;
         return whenSureOfTime()
-                .thenCompose(_ ->
-                        control.commit(new Command.EndQuery(nowTick(), id, named, unchangedSince, Command.AT_ONCE)))
+                .thenCompose(_ -> control.commit(
+                        new Command.EndQuery(nowTick(), id, named, unchangedSince, Command.AT_ONCE, true)))
                 .thenApply(reply -> Objects.requireNonNull(reply.lastEnded()));
     }
 
@@ -127,8 +156,8 @@ public final class ReplicatedQueryBook implements QueryBook {
     /** A few at a time, so that a large feed holds up no other entry. */
     private CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince, long afterId, EndedFeed before) {
         return whenSureOfTime()
-                .thenCompose(_ -> control.commit(
-                        new Command.EndFeed(nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince, Command.AT_ONCE)))
+                .thenCompose(_ -> control.commit(new Command.EndFeed(
+                        nowTick(), feed, afterId, ENDED_AT_ONCE, unchangedSince, Command.AT_ONCE, true)))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         before.ended() == 0
                                 ? failure

@@ -32,7 +32,7 @@ final class Transition {
     private static final int FORMERLY_HELD_TICKS = 105;
 
     /** On the wall clock, none is kept longer only because there are few: each names a rider. */
-    private static final int SPARE_KEPT_TICKS = 3600;
+    static final int SPARE_KEPT_TICKS = 3600;
 
     /** More than one command can add, so that forgetting keeps up. */
     private static final int MOST_FORGOTTEN = Query.MAX_PER_REQUEST + 1;
@@ -92,6 +92,9 @@ final class Transition {
         switch (command) {
             case Command.AddQueries add -> {
                 return add(add);
+            }
+            case Command.ReplaceQuery(long addedVersion, var next) -> {
+                return replace(addedVersion, next);
             }
             case Command.EndQuery end -> {
                 return end(end);
@@ -305,6 +308,27 @@ final class Transition {
         return CommandReply.added(version, ticks, addedVersions);
     }
 
+    private CommandReply replace(long addedVersion, Command.AddQueries command) {
+        Query next = QueryCodec.decode(command.queries()).getFirst();
+        StoredQuery old = queries.newest(next.id());
+        if (old == null
+                || old.deleted()
+                || old.addedVersion() != addedVersion
+                || old.query().equals(next)) {
+            return add(command);
+        }
+        requireOwnership(command.nowTick());
+        fix(command.nowTick());
+        QueryTable before = queries;
+        queries = queries.deleting(old, tickBefore(command.afterTick()));
+        try {
+            return add(command);
+        } catch (ChangeException refused) {
+            queries = before;
+            throw refused;
+        }
+    }
+
     /** An end that was put off leaves its query a tick that is not fixed yet. */
     private long firstFreeTick(long id) {
         return queries.lives(id).stream()
@@ -383,6 +407,9 @@ final class Transition {
         // Also if there is no such query, since the request that adds it may still be on its way.
         noteChange(id, since);
         if (query == null) {
+            if (command.noted()) {
+                noteChange(RecentChanges.keyOfEnd(id), since);
+            }
             throw new ChangeException(Kind.NOT_FOUND, QueryBook.noSuchQuery(id, OptionalLong.empty()));
         }
         return CommandReply.ended(
@@ -421,6 +448,9 @@ final class Transition {
             throw overtaken("a query of the feed", since);
         }
         noteChange(RecentChanges.keyOf(command.feed()), since);
+        if (command.noted()) {
+            noteChange(RecentChanges.keyOfEnd(command.feed()), since);
+        }
         long tick = tickBefore(command.afterTick());
         for (StoredQuery query : ending) {
             queries = queries.deleting(query, tick);

@@ -44,11 +44,11 @@ final class AppliedLog {
     }
 
     Command ending(long nowTick, long id) {
-        return new Command.EndQuery(nowTick, id, null, state.version(), Command.AT_ONCE);
+        return new Command.EndQuery(nowTick, id, null, state.version(), Command.AT_ONCE, true);
     }
 
     Command endingFeed(long nowTick, String feed) {
-        return new Command.EndFeed(nowTick, feed, -1, 100, state.version(), Command.AT_ONCE);
+        return new Command.EndFeed(nowTick, feed, -1, 100, state.version(), Command.AT_ONCE, true);
     }
 
     CommandReply add(long nowTick, Query... queries) {

@@ -140,6 +140,25 @@ class ControlTest {
     }
 
     @Test
+    void theEndOfAFeedWhoseFirstReplyIsLostGivesNoFalseCount() {
+        cluster.await(add(follower, feed("rides", 0, 50)));
+        long since = cluster.await(follower.book.version());
+        List<Runnable> held = new ArrayList<>();
+        follower.heldProposals = held;
+        CompletableFuture<?> ending = follower.book.endFeed("rides", since);
+        cluster.advanceMillis(100);
+        follower.heldProposals = null;
+        cluster.losesReplies = true;
+        held.forEach(Runnable::run);
+        cluster.advanceMillis(100);
+        cluster.losesReplies = false;
+        cluster.leader = 2;
+
+        assertFails(ending, Kind.UNKNOWN);
+        assertThat(voter.book.standingIn("rides", 100)).isEmpty();
+    }
+
+    @Test
     void anEntryThatIsHeldUpBetweenServersUndoesNothing() {
         cluster.await(add(voter, Query.of(7, 5, 10)));
         long since = cluster.await(follower.book.version());

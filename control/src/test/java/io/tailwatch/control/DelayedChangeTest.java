@@ -95,7 +95,7 @@ class DelayedChangeTest {
     @Test
     void aVersionThatTheClusterHasNotReachedIsRefused() {
         log.add(100, FIRST);
-        assertThat(log.apply(new Command.EndQuery(100, 7, null, 1_790_000_000_000L, Command.AT_ONCE))
+        assertThat(log.apply(new Command.EndQuery(100, 7, null, 1_790_000_000_000L, Command.AT_ONCE, true))
                         .refusal())
                 .isEqualTo(Kind.OVERTAKEN);
     }

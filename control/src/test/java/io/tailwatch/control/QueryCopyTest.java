@@ -250,8 +250,8 @@ class QueryCopyTest {
         assertThat(first).isGreaterThan(lost).isLessThan(1L << 53);
         for (long before : new long[] {0, backedUp, lost}) {
             assertThat(List.of(
-                            new Command.EndQuery(-1, 0, null, before, Command.AT_ONCE),
-                            new Command.EndFeed(-1, "default", -1, 10, before, Command.AT_ONCE),
+                            new Command.EndQuery(-1, 0, null, before, Command.AT_ONCE, true),
+                            new Command.EndFeed(-1, "default", -1, 10, before, Command.AT_ONCE, true),
                             new Command.AddQueries(
                                     -1, QueryCodec.encode(List.of(Query.of(9, 9, 5))), before, null, true, -1L)))
                     .allSatisfy(change -> {

@@ -16,7 +16,7 @@ class QueryIdentityTest {
     private final AppliedLog log = new AppliedLog(Schedule.WALL);
 
     private CommandReply end(long nowTick, Long addedVersion, long afterTick) {
-        return log.apply(new Command.EndQuery(nowTick, 7, addedVersion, log.state.version(), afterTick));
+        return log.apply(new Command.EndQuery(nowTick, 7, addedVersion, log.state.version(), afterTick, false));
     }
 
     private CommandReply add(long nowTick, Query query, Long afterTick) {
@@ -80,7 +80,7 @@ class QueryIdentityTest {
     void anEarlierReleasesEndOfAFeedStillLeavesIt() {
         add(100, FIRST, null);
         add(105, FIRST, null);
-        assertThat(log.apply(new Command.EndFeed(105, Query.DEFAULT_FEED, -1, 100, 1, null))
+        assertThat(log.apply(new Command.EndFeed(105, Query.DEFAULT_FEED, -1, 100, 1, null, false))
                         .refusal())
                 .isNull();
         assertThat(log.at(106)).containsExactly(FIRST);
@@ -106,7 +106,8 @@ class QueryIdentityTest {
                 .map(StandingQuery::query)
                 .containsExactly(SECOND);
 
-        CommandReply feed = log.apply(new Command.EndFeed(105, Query.DEFAULT_FEED, -1, 1, log.state.version(), -1L));
+        CommandReply feed =
+                log.apply(new Command.EndFeed(105, Query.DEFAULT_FEED, -1, 1, log.state.version(), -1L, false));
         assertThat(feed.ended()).isEqualTo(1);
         assertThat(feed.feedPart().lastTick()).isEqualTo(107);
         assertThat(log.restored().at(107)).containsExactly(FIRST);

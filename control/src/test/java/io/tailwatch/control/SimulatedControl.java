@@ -36,6 +36,9 @@ final class SimulatedControl {
     /** Whether the leader has lost its voters, and does not know it yet. */
     boolean deposed;
 
+    /** While this is set, proposals take effect and get no reply. */
+    boolean losesReplies;
+
     long bytesLogged;
 
     /** Apart from the leap that begins each entry. */
@@ -140,7 +143,7 @@ final class SimulatedControl {
                         .get(topic)
                         .handle(id, request)
                         .thenAccept(answer -> network.after(HOP, () -> {
-                            if (up && other.up) {
+                            if (up && other.up && !(losesReplies && topic == Topic.CONTROL_PROPOSE)) {
                                 reply.complete(answer);
                             }
                         }));

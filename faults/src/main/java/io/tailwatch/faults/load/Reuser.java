@@ -20,7 +20,7 @@ final class Reuser {
     enum Style {
         /** Names a version. It leaves every copy open, and sends some again long after. */
         VERSIONED,
-        /** Names none, and hangs up before it repeats a change. */
+        /** Names none until a server asks for one, and hangs up before it repeats a change. */
         PLAIN
     }
 
@@ -60,24 +60,34 @@ final class Reuser {
                 long first = Replies.json(added).required("first_tick").asLong();
                 long last = Replies.json(ended).required("last_tick").asLong();
                 if (first < last) {
-                    resume(first, random.nextLong(first, last + 1), last);
+                    resume(
+                            Replies.json(added).required("added_version").asLong(),
+                            first,
+                            random.nextLong(first, last + 1),
+                            last);
                 }
             }
         }
     }
 
     /** Comes back to a query once its id has been taken over, and asks for a tick more than it has. */
-    private void resume(long first, long from, long last) {
+    private void resume(long addedVersion, long first, long from, long last) {
         crew.start(() -> {
             crew.sleepUntil(last + 2, 0);
             Topic topic = new Topic(feed, id, first);
-            new Subscriber(crew, topic, Subscriber.Habit.RESTLESS, crew.wire.anyServer(), from, () -> last + 1).run();
+            new Subscriber(crew, topic, Subscriber.Habit.RESTLESS, crew.wire.anyServer(), from, () -> last + 1)
+                    .knowing(addedVersion)
+                    .run();
         });
     }
 
     /** Repeats a change until a reply settles it. */
     private Exchange settle(Query query, int use, boolean ends) throws InterruptedException {
-        String path = "/v1/queries/" + id + (style == Style.VERSIONED ? "?unchanged_since=" + version() : "");
+        return settle(query, use, ends, style == Style.VERSIONED);
+    }
+
+    private Exchange settle(Query query, int use, boolean ends, boolean namesVersion) throws InterruptedException {
+        String path = "/v1/queries/" + id + (namesVersion ? "?unchanged_since=" + version() : "");
         BlockingQueue<Exchange> settled = new ArrayBlockingQueue<>(1);
         for (int attempt = 0; ; attempt++) {
             boolean hasty = attempt == 0 && random.nextBoolean();
@@ -96,6 +106,9 @@ final class Reuser {
             }
             long waitMs = attempt > 1 ? 500 : style == Style.VERSIONED ? HASTY.toMillis() : 0;
             Exchange exchange = settled.poll(waitMs, TimeUnit.MILLISECONDS);
+            if (exchange != null && exchange.status() == 428 && !namesVersion && use > 0) {
+                return settle(query, use, ends, true);
+            }
             if (exchange != null) {
                 if (style == Style.VERSIONED && random.nextInt(8) == 0) {
                     int delayMs = random.nextInt(LONGEST_DELAY_MS);

@@ -30,6 +30,7 @@ final class Subscriber {
     private final LongSupplier lastTick;
     private volatile int server;
     private long nextTick;
+    private String identity = "";
 
     Subscriber(Crew crew, Topic topic, Habit habit, int server, long firstTick, LongSupplier lastTick) {
         this.crew = crew;
@@ -39,6 +40,12 @@ final class Subscriber {
         this.firstTick = firstTick;
         this.lastTick = lastTick;
         nextTick = firstTick;
+    }
+
+    /** For an id that is used again. It names that version until it has a last event to name. */
+    Subscriber knowing(long version) {
+        identity = "&added_version=" + version;
+        return this;
     }
 
     int server() {
@@ -76,7 +83,8 @@ final class Subscriber {
         long number = STREAMS.incrementAndGet();
         String path = topic.wholeFeed() ? "/v1/feeds/" + topic.feed() : "/v1/queries/" + topic.query();
         // The first tick stays in the URL, as with a browser's EventSource, so Last-Event-ID has to win over it.
-        HttpRequest.Builder request = crew.wire.request(server, path + "/results?from=" + firstTick);
+        HttpRequest.Builder request = crew.wire.request(
+                server, path + "/results?from=" + firstTick + (nextTick == firstTick ? identity : ""));
         if (nextTick != firstTick) {
             request.header("Last-Event-ID", Long.toString(nextTick - 1));
         }

@@ -123,7 +123,7 @@ final class Routes {
                 .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
         api.get("/v1/log/queries", "since").handler(access.with(Right.EXPORT, queryFile::get));
         api.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
-        api.put("/v1/queries/:id", ChangeOrder.parameters())
+        api.put("/v1/queries/:id", ChangeOrder.parameters(NamedQuery.PARAMETER))
                 .handler(access.with(Right.QUERY, json(audit.of(queries::put))));
         api.get("/v1/queries/:id", NamedQuery.PARAMETER)
                 .handler(access.with(Right.QUERY, json(audit.of(queries::get))));

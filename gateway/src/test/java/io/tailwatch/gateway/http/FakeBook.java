@@ -25,6 +25,7 @@ public final class FakeBook implements QueryBook {
     public volatile ChangeException.Kind failure;
 
     public volatile CompletableFuture<Long> version = CompletableFuture.completedFuture(40L);
+    public volatile CompletableFuture<?> plainAdmitted = CompletableFuture.completedFuture(true);
     public volatile OptionalLong versionBeforePause = OptionalLong.empty();
 
     /** The event loop stands still at each change until this is done. */
@@ -118,6 +119,26 @@ public final class FakeBook implements QueryBook {
     public CompletableFuture<List<StandingQuery>> add(List<Query> added, long unchangedSince) {
         namedVersions.add(unchangedSince);
         return CompletableFuture.supplyAsync(() -> addNow(added));
+    }
+
+    @Override
+    public CompletableFuture<List<StandingQuery>> replace(long addedVersion, Query next, long unchangedSince) {
+        return end(next.id(), OptionalLong.of(addedVersion), unchangedSince).thenApply(_ -> addNow(List.of(next)));
+    }
+
+    @Override
+    public CompletableFuture<?> admitPlainAddition(List<Query> queries) {
+        return plainAdmitted;
+    }
+
+    @Override
+    public CompletableFuture<?> admitPlainEnd(long id) {
+        return plainAdmitted;
+    }
+
+    @Override
+    public CompletableFuture<?> admitPlainEnd(String feed) {
+        return plainAdmitted;
     }
 
     @Override

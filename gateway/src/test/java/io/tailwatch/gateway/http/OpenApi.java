@@ -32,7 +32,7 @@ public final class OpenApi {
         if (response.isMissingNode()) {
             assertThat(status)
                     .as("%s %s gave %s", method, target, body)
-                    .isIn(400, 401, 403, 404, 405, 408, 409, 412, 413, 429, 503, 504);
+                    .isIn(400, 401, 403, 404, 405, 408, 409, 412, 413, 428, 429, 503, 504);
             response = DOCUMENT.at("/components/responses/Error");
         }
         if (response.has("$ref")) {

@@ -81,14 +81,29 @@ public record SimulatedGateway(
 
     public CompletableFuture<?> put(Query query, OptionalLong unchangedSince) {
         return ownership()
-                .change(() -> change(unchangedSince, since -> book.add(List.of(query), since)))
+                .change(() -> change(
+                        unchangedSince,
+                        ifPlain(
+                                unchangedSince,
+                                () -> book.admitPlainAddition(List.of(query)),
+                                since -> book.add(List.of(query), since))))
                 .thenApply(added -> QueryJson.Added.of(added.getFirst()));
     }
 
     public CompletableFuture<?> delete(long id, OptionalLong unchangedSince) {
         return ownership()
-                .change(() -> change(unchangedSince, since -> book.end(id, OptionalLong.empty(), since)))
+                .change(() -> change(
+                        unchangedSince,
+                        ifPlain(
+                                unchangedSince,
+                                () -> book.admitPlainEnd(id),
+                                since -> book.end(id, OptionalLong.empty(), since))))
                 .thenApply(WireQuery::shown);
+    }
+
+    private static <T> LongFunction<CompletableFuture<T>> ifPlain(
+            OptionalLong named, Supplier<CompletableFuture<?>> admit, LongFunction<CompletableFuture<T>> change) {
+        return named.isPresent() ? change : since -> admit.get().thenCompose(_ -> change.apply(since));
     }
 
     public CompletableFuture<Void> close(long tick) {
@@ -106,12 +121,13 @@ public record SimulatedGateway(
     }
 
     /** A subscriber that resumes names the tick before as its last event. */
-    public CompletableFuture<Optional<Streams.Handle>> followQuery(long id, long from, boolean resumes, Sink sink) {
-        boolean certain = from <= book.fixedThrough() && book.lives(id).stream().anyMatch(life -> life.covers(from));
+    public CompletableFuture<Optional<Streams.Handle>> followQuery(
+            NamedQuery named, long from, boolean resumes, Sink sink) {
+        boolean certain =
+                from <= book.fixedThrough() && named.candidates(book).stream().anyMatch(life -> life.covers(from));
         return sync(!certain)
                 .thenApplyAsync(
                         _ -> {
-                            NamedQuery named = new NamedQuery(id, OptionalLong.empty());
                             Subject subject =
                                     Subject.Single.of(resumes ? named.after(book, from - 1) : named.from(book, from));
                             return open(subject, Format.QUERY_EVENTS, from, sink);

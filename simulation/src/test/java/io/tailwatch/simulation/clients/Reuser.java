@@ -43,7 +43,11 @@ final class Reuser {
         if (first < last) {
             Topic topic = new Topic(query.feed(), query.id(), first);
             long from = world.random().nextLong(first, last + 1);
-            crew.during(last + 2, 0, new Subscriber(crew, topic, Subscriber.Habit.RESTLESS, from)::start);
+            crew.during(
+                    last + 2,
+                    0,
+                    new Subscriber(crew, topic, Subscriber.Habit.RESTLESS, from)
+                            .knowing(Askers.tickIn(ended, "added_version"))::start);
         }
         useAgain();
     }

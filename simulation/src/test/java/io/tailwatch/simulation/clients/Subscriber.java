@@ -3,12 +3,14 @@ package io.tailwatch.simulation.clients;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
+import io.tailwatch.gateway.http.request.NamedQuery;
 import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Follows one topic from a tick to its end, over as many connections as that takes. */
@@ -30,6 +32,7 @@ final class Subscriber {
     private final Habit habit;
     private final long firstTick;
     private long lastTick = Long.MAX_VALUE;
+    private OptionalLong addedVersion = OptionalLong.empty();
     private long nextTick;
     private int server;
     private Crew.Job job;
@@ -45,6 +48,12 @@ final class Subscriber {
 
     Subscriber until(long tick) {
         lastTick = tick;
+        return this;
+    }
+
+    /** For an id that is used again. It names that version until it has a last event to name. */
+    Subscriber knowing(long version) {
+        addedVersion = OptionalLong.of(version);
         return this;
     }
 
@@ -99,7 +108,13 @@ final class Subscriber {
             running = at;
             return (topic.wholeFeed()
                             ? at.gateway().followFeed(topic.feed(), from, this)
-                            : at.gateway().followQuery(topic.query(), from, resumes, this))
+                            : at.gateway()
+                                    .followQuery(
+                                            new NamedQuery(
+                                                    topic.query(), resumes ? OptionalLong.empty() : addedVersion),
+                                            from,
+                                            resumes,
+                                            this))
                     .thenApply(stream -> {
                         handle = stream.orElse(null);
                         if (closed && handle != null) {

@@ -210,7 +210,7 @@ public final class Access {
             require(request, caller, new Need(Right.VEHICLES, false));
         }
         return syncQueries.get().thenApply(_ -> {
-            StandingQuery query = named.newest(parts.book());
+            StandingQuery query = named.only(parts.book());
             AuditLog.concerns(request, List.of(query.query()));
             Grant grant = Grant.of(query, Math.ceilDiv(parts.liveness().nowMillis(), 1000) + seconds, origin, paths);
             return Map.of(

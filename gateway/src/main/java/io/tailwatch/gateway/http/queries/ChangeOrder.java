@@ -13,6 +13,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -20,7 +21,8 @@ import java.util.stream.Stream;
  *
  * <p>The client may name one, which is safe whatever happens. Otherwise the server takes the newest and then makes sure
  * that the client is still waiting: one that has hung up and gone on can only have made its next change after that
- * version. A client that repeats a change without hanging up is covered if the delay was a pause of this process.
+ * version. A client that repeats a change without hanging up is covered if the delay was a pause of this process,
+ * or the cluster can tell that the change may mean another query.
  */
 public final class ChangeOrder {
 
@@ -48,10 +50,15 @@ public final class ChangeOrder {
                 .toArray(String[]::new);
     }
 
-    <T> CompletableFuture<T> make(LongFunction<CompletableFuture<T>> change) {
-        if (named.isPresent()) {
-            return change.apply(named.getAsLong());
-        }
+    /** @param admitPlain asked before each attempt, unless the client named a version */
+    <T> CompletableFuture<T> make(
+            Supplier<CompletableFuture<?>> admitPlain, LongFunction<CompletableFuture<T>> change) {
+        return named.isPresent()
+                ? change.apply(named.getAsLong())
+                : makePlain(since -> admitPlain.get().thenCompose(_ -> change.apply(since)));
+    }
+
+    private <T> CompletableFuture<T> makePlain(LongFunction<CompletableFuture<T>> change) {
         if (beforePause.isPresent()) {
             return ifStillAwaited(beforePause.getAsLong(), change)
                     .exceptionallyCompose(
@@ -61,8 +68,11 @@ public final class ChangeOrder {
     }
 
     /** For a change that passes over what is newer than its version: under an old one it would do too little. */
-    <T> CompletableFuture<T> makeUnlessPaused(LongFunction<CompletableFuture<T>> change) {
-        return named.isEmpty() && beforePause.isPresent() ? CompletableFuture.failedFuture(mayBeOld()) : make(change);
+    <T> CompletableFuture<T> makeUnlessPaused(
+            Supplier<CompletableFuture<?>> admitPlain, LongFunction<CompletableFuture<T>> change) {
+        return named.isEmpty() && beforePause.isPresent()
+                ? CompletableFuture.failedFuture(mayBeOld())
+                : make(admitPlain, change);
     }
 
     private <T> CompletableFuture<T> attempt(LongFunction<CompletableFuture<T>> change, int attempts) {

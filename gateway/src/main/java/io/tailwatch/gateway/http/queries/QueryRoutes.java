@@ -32,6 +32,10 @@ public final class QueryRoutes {
     private static final int JUST_RUN_OUT_TICKS = 120;
     private static final long FURTHEST_START_MILLIS = Duration.ofDays(366).toMillis();
 
+    private interface Addition {
+        CompletableFuture<List<StandingQuery>> make(List<Query> queries, long unchangedSince);
+    }
+
     private final GatewayParts parts;
     private final QueryBook book;
     private final Bodies bodies;
@@ -45,15 +49,21 @@ public final class QueryRoutes {
     }
 
     public CompletableFuture<?> put(RoutingContext request) {
-        long id = NamedQuery.id(request);
+        NamedQuery replaced = NamedQuery.of(request);
         return add(
-                request, json -> List.of(QueryParser.readOne(id, json)), added -> QueryJson.Added.of(added.getFirst()));
+                request,
+                json -> List.of(QueryParser.readOne(replaced.id(), json)),
+                (one, since) -> replaced.addedVersion().isEmpty()
+                        ? book.add(one, since)
+                        : book.replace(replaced.addedVersion().getAsLong(), one.getFirst(), since),
+                added -> QueryJson.Added.of(added.getFirst()));
     }
 
     public CompletableFuture<?> post(RoutingContext request) {
         return add(
                 request,
                 QueryParser::readMany,
+                book::add,
                 added -> added.stream().map(QueryJson.Added::of).toList());
     }
 
@@ -67,7 +77,11 @@ public final class QueryRoutes {
         Refusal.requireMajority(parts.liveness());
         ChangeOrder order = new ChangeOrder(book, request);
         return ownership
-                .change(() -> order.make(since -> book.end(named.id(), named.addedVersion(), since)))
+                .change(() -> order.make(
+                        () -> named.addedVersion().isEmpty()
+                                ? book.admitPlainEnd(named.id())
+                                : CompletableFuture.completedFuture(true),
+                        since -> book.end(named.id(), named.addedVersion(), since)))
                 .thenApply(WireQuery::shown);
     }
 
@@ -75,7 +89,8 @@ public final class QueryRoutes {
         String feed = QueryJson.feedName(request.pathParam("feed"));
         Refusal.requireMajority(parts.liveness());
         ChangeOrder order = new ChangeOrder(book, request);
-        return ownership.change(() -> order.makeUnlessPaused(since -> book.endFeed(feed, since)));
+        return ownership.change(
+                () -> order.makeUnlessPaused(() -> book.admitPlainEnd(feed), since -> book.endFeed(feed, since)));
     }
 
     public CompletableFuture<?> version() {
@@ -103,7 +118,10 @@ public final class QueryRoutes {
     }
 
     private CompletableFuture<byte[]> add(
-            RoutingContext request, Function<byte[], List<Query>> parse, Function<List<StandingQuery>, Object> reply) {
+            RoutingContext request,
+            Function<byte[], List<Query>> parse,
+            Addition addition,
+            Function<List<StandingQuery>, Object> reply) {
         ChangeOrder order = new ChangeOrder(book, request);
         return bodies.read(request, MAX_BYTES, (json, _) -> {
             Refusal.requireMajority(parts.liveness());
@@ -111,19 +129,21 @@ public final class QueryRoutes {
             return CompletableFuture.supplyAsync(() -> inTicks(parse.apply(json)), executor)
                     .thenCompose(queries -> queries.isEmpty()
                             ? CompletableFuture.completedFuture(List.<StandingQuery>of())
-                            : refuseIfOver(request, queries).thenCompose(_ -> add(request, order, queries)))
+                            : refuseIfOver(request, queries).thenCompose(_ -> add(request, order, addition, queries)))
                     .thenApplyAsync(reply.andThen(Json::write), executor);
         });
     }
 
     /** The audit log lists what the request started, or may have. Otherwise repeats could push out all other lines. */
-    private CompletableFuture<List<StandingQuery>> add(RoutingContext request, ChangeOrder order, List<Query> queries) {
+    private CompletableFuture<List<StandingQuery>> add(
+            RoutingContext request, ChangeOrder order, Addition addition, List<Query> queries) {
         Set<StandingQuery> known = queries.stream()
                 .flatMap(query -> book.lives(query.id()).stream())
                 .collect(Collectors.toSet());
         AuditLog.concerns(request, queries);
         return ownership
-                .change(() -> order.make(since -> book.add(queries, since)))
+                .change(() ->
+                        order.make(() -> book.admitPlainAddition(queries), since -> addition.make(queries, since)))
                 .thenApply(added -> {
                     AuditLog.concerns(
                             request,

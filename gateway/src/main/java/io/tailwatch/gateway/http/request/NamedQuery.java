@@ -37,25 +37,38 @@ public record NamedQuery(long id, OptionalLong addedVersion) {
         return known(book).getLast();
     }
 
-    /** The query that starts at this tick, has it, or ended just before it. Otherwise the newest. */
+    /** For a reply that does not show which query it is about. */
+    public StandingQuery only(QueryBook book) {
+        List<StandingQuery> lives = known(book);
+        if (lives.size() > 1 && addedVersion.isEmpty()) {
+            throw new Refusal(
+                    428,
+                    "the id %d has been used again, so this may mean another query; give %s".formatted(id, PARAMETER));
+        }
+        return lives.getLast();
+    }
+
+    /** The query that has this tick, was to start at it, or ended just before it. Otherwise the newest. */
     public StandingQuery from(QueryBook book, long tick) {
         List<StandingQuery> lives = known(book).reversed();
-        Optional<StandingQuery> starting = first(lives, life -> life.firstTick() == tick);
-        Optional<StandingQuery> covering = first(lives, life -> life.covers(tick));
-        if (starting.isPresent()
-                && covering.isPresent()
-                && starting.get().query().rider() != covering.get().query().rider()) {
+        List<StandingQuery> near = lives.stream()
+                .filter(life -> life.firstTick() == tick || life.covers(tick - 1))
+                .toList();
+        // A subscriber of any earlier query may ask for the present.
+        List<StandingQuery> meant = near.isEmpty() || lives.getFirst().covers(tick - 1) ? lives : near;
+        if (meant.stream().map(life -> life.query().rider()).distinct().count() > 1) {
             throw new Refusal(
                     409,
-                    "a query %d that was to start at tick %d has ended, and another rider's has that tick; give %s"
+                    "several riders' queries have had the id %d, and tick %d does not tell which is meant; give %s"
                             .formatted(id, tick, PARAMETER));
         }
-        return covering.or(() -> starting)
-                .or(() -> first(lives, life -> life.covers(tick - 1)))
+        return first(near, life -> life.covers(tick))
+                .or(() -> first(near, life -> life.firstTick() == tick))
+                .or(() -> near.stream().findFirst())
                 .orElse(lives.getFirst());
     }
 
-    /** The query whose event of that tick a subscriber has had, or else the next. */
+    /** The query whose event of that tick a subscriber has had, or else as {@link #from} the next tick. */
     public StandingQuery after(QueryBook book, long tick) {
         List<StandingQuery> lives = known(book);
         StandingQuery found = first(lives, life -> life.lastTick() >= Math.max(tick, life.firstTick()))
@@ -67,7 +80,7 @@ public record NamedQuery(long id, OptionalLong addedVersion) {
                     "no query %d is known to have had tick %d; the one that has that id now began at tick %d"
                             .formatted(id, tick, lives.getLast().firstTick()));
         }
-        return found;
+        return found.covers(tick) ? found : from(book, tick + 1);
     }
 
     private List<StandingQuery> known(QueryBook book) {

@@ -112,7 +112,7 @@ public final class StreamRoutes {
     private Subject single(NamedQuery named, OptionalLong from, boolean resumes) {
         QueryBook book = parts.book();
         if (from.isEmpty()) {
-            return Subject.Single.of(named.newest(book));
+            return Subject.Single.of(named.only(book));
         }
         return Subject.Single.of(
                 resumes ? named.after(book, from.getAsLong() - 1) : named.from(book, from.getAsLong()));

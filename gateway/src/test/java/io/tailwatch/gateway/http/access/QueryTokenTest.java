@@ -108,7 +108,8 @@ class QueryTokenTest {
         api.cluster.book.endNow(7);
         api.cluster.book.addNow(List.of(Query.of(7, 6, 4)));
         api.cluster.book.close(5).join();
-        String later = "access_token=" + token("");
+        api.send("POST", "/v1/queries/7/token", "", as(Right.QUERY)).assertRefused(428, "added_version");
+        String later = "access_token=" + token("?added_version=2");
 
         assertThat(api.get("/v1/queries/7/results?from=5&" + earlier).status()).isEqualTo(204);
         api.get("/v1/vehicles/4/path?" + earlier).assertRefused(403, "latest matches");
@@ -122,7 +123,7 @@ class QueryTokenTest {
         Query booked = new Query(7, 5, 2, Query.DEFAULT_FEED, List.of(), 9, Query.FOREVER);
         api.cluster.book.endNow(7);
         api.cluster.book.addNow(List.of(booked));
-        String before = token("");
+        String before = token("?added_version=2");
         api.cluster.book.endNow(7);
         api.cluster.book.addNow(List.of(booked));
         api.cluster.book.close(9).join();

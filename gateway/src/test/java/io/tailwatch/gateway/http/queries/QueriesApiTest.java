@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.gateway.http.TestGateway;
 import io.tailwatch.gateway.http.request.Refusal;
@@ -78,11 +79,30 @@ class QueriesApiTest {
     }
 
     @Test
-    void aCopyOfAnEndThatNamesNoVersionIsANewChange() {
+    void aChangeThatTheClusterDoubtsNeedsAVersion() {
         api.send("PUT", "/v1/queries/7", "{'rider':5}");
-        api.send("DELETE", "/v1/queries/7", "");
-        api.send("PUT", "/v1/queries/7", "{'rider':6}");
-        assertThat(api.send("DELETE", "/v1/queries/7", "").body()).contains("\"rider\":6", "last_tick");
+        api.cluster.book.plainAdmitted =
+                CompletableFuture.failedFuture(new ChangeException(Kind.NEEDS_VERSION, "used again"));
+
+        api.send("DELETE", "/v1/queries/7", "").assertRefused(428, "used again");
+        api.send("DELETE", "/v1/feeds/default/queries", "").assertRefused(428, "used again");
+        api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(428, "used again");
+        api.send("POST", "/v1/queries", "[{'query':8,'rider':5}]").assertRefused(428, "used again");
+        assertThat(api.cluster.book.namedVersions).hasSize(1);
+
+        assertThat(api.send("DELETE", "/v1/queries/7?added_version=1", "").status())
+                .isEqualTo(200);
+        assertThat(api.send("PUT", "/v1/queries/8?unchanged_since=40", "{'rider':5}")
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aPutWithAnAddedVersionReplacesThatQuery() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5}");
+        api.cluster.book.fix(4);
+        api.send("PUT", "/v1/queries/7?added_version=1", "{'rider':5,'k':3}")
+                .assertJson("{'query':7,'first_tick':5,'added_version':2}");
     }
 
     @Test

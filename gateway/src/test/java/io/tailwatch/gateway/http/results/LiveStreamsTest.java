@@ -198,13 +198,15 @@ class LiveStreamsTest {
         cluster.publish(1003);
         cluster.book.endNow(8);
         cluster.book.addNow(List.of(new Query(8, 6, 1, Query.DEFAULT_FEED, List.of(), 1004, 1300)));
-        String opening = api.stream("/v1/queries/8/results").line().substring("id: ".length());
+        String opening =
+                api.stream("/v1/queries/8/results?added_version=2").line().substring("id: ".length());
         assertThat(Long.parseLong(opening)).isEqualTo(1004);
         cluster.publish(1006);
 
         assertThat(api.get("/v1/queries/8/results", "Last-Event-ID", "1004").status())
                 .isEqualTo(204);
-        EventStream resumed = api.stream("/v1/queries/8/results", "Last-Event-ID", opening);
+        api.get("/v1/queries/8/results", "Last-Event-ID", opening).assertRefused(409, "added_version");
+        EventStream resumed = api.stream("/v1/queries/8/results?added_version=2", "Last-Event-ID", opening);
         assertThat(resumed.header("Tailwatch-Rider")).isEqualTo("6");
         assertThat(resumed.next().tick()).isEqualTo(1005);
     }

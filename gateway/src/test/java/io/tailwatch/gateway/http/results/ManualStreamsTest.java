@@ -98,7 +98,10 @@ class ManualStreamsTest {
             assertThat(resumed.next()).isNull();
         }
         assertThat(api.get(results + "?from=0", "Last-Event-ID", "4").status()).isEqualTo(204);
-        for (String target : List.of(results + "?from=5", "/v1/feeds/default/results?from=5")) {
+        api.get(results).assertRefused(428, "added_version");
+        api.get(results + "?from=5").assertRefused(409, "added_version");
+        api.get(results + "?from=6").assertRefused(409, "added_version");
+        for (String target : List.of(results + "?from=5&added_version=2", "/v1/feeds/default/results?from=5")) {
             EventStream stream = api.stream(target);
             FeedEvent first = stream.next();
             assertThat(first.results().getFirst().vehicles()).hasSize(2);
@@ -140,6 +143,20 @@ class ManualStreamsTest {
         api.get("/v1/queries/7/results?from=9").assertRefused(409, "added_version");
         assertThat(api.get("/v1/queries/7/results?from=9&added_version=1").status())
                 .isEqualTo(204);
+    }
+
+    @Test
+    void norDoesItWhenTheNextRideHasTheSameFirstTick() {
+        close(4);
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':9}");
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6,'from_tick':9,'until_tick':9}");
+        close(9);
+
+        api.get("/v1/queries/7/results?from=9").assertRefused(409, "added_version");
+        for (String lastId : List.of("08", "8", "6", "-1")) {
+            api.get("/v1/queries/7/results", "Last-Event-ID", lastId).assertRefused(409, "added_version");
+        }
     }
 
     @Test

@@ -1,0 +1,47 @@
+package io.tailwatch.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.control.QueryBook.ChangeException.Kind;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import org.junit.jupiter.api.Test;
+
+class ReplacementTest {
+    private static final Query FIRST = Query.of(7, 1, 10);
+    private static final Query SECOND = Query.of(7, 1, 3);
+    private static final Query THIRD = Query.of(7, 2, 10);
+
+    private final AppliedLog log = new AppliedLog(Schedule.WALL);
+    private final long added = log.add(100, FIRST).addedVersions()[0];
+    private final Command replacing = new Command.ReplaceQuery(added, (Command.AddQueries) log.adding(105, SECOND));
+
+    @Test
+    void everyTickHasOneOfTheTwoAndARepeatChangesNothing() {
+        long version = log.apply(replacing).addedVersions()[0];
+        log.apply(new Command.Fix(110));
+
+        assertThat(log.apply(replacing).addedVersions()).containsExactly(version);
+        assertThat(log.at(105)).containsExactly(FIRST);
+        assertThat(log.at(106)).containsExactly(SECOND);
+        assertThat(log.lives(7)).hasSize(2);
+    }
+
+    @Test
+    void aDelayedCopyNeitherRevivesItsQueryNorEndsTheNext() {
+        log.apply(replacing);
+        log.end(110, 7);
+        assertThat(log.apply(replacing).refusal()).isEqualTo(Kind.REPEATED);
+
+        log.add(111, THIRD);
+        assertThat(log.apply(replacing).refusal()).isEqualTo(Kind.CONFLICT);
+        assertThat(log.at(120)).containsExactly(THIRD);
+    }
+
+    @Test
+    void oneThatIsRefusedLeavesTheOldQuery() {
+        log.add(101, FIRST);
+        assertThat(log.apply(replacing).refusal()).isEqualTo(Kind.OVERTAKEN);
+        assertThat(log.at(120)).containsExactly(FIRST);
+    }
+}
