@@ -1,22 +1,10 @@
 package io.tailwatch.model;
 
 import java.math.BigDecimal;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
-import java.time.format.ResolverStyle;
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Times as recordings state them. */
 public final class Ticks {
-    private static final DateTimeFormatter ISO_8601 = DateTimeFormatter.ofPattern(
-                    "[uuuu-MM-dd][uuuuMMdd]['T'][ ]HH[:]mm[[:]ss][ ][XXX][X]", Locale.ROOT)
-            .withResolverStyle(ResolverStyle.STRICT);
-
-    /** Fractions of a second change no tick, and a zone's name adds nothing to its offset. */
-    private static final Pattern NEEDLESS = Pattern.compile("[.,]\\d+|\\[.*\\]$");
-
     /** A number, unless it could be a whole one with a thousands separator. */
     private static final Pattern FRACTION =
             Pattern.compile("(?![1-9]\\d{0,2}\\.\\d{3}$)\\d+\\.\\d+([eE]\\+?\\d{1,2})?");
@@ -58,11 +46,8 @@ public final class Ticks {
     }
 
     private static long unixSecond(String text) {
-        String plain = NEEDLESS.matcher(text.toUpperCase(Locale.ROOT)).replaceAll("");
-        try {
-            return OffsetDateTime.parse(plain.replace("UTC", "Z"), ISO_8601).toEpochSecond();
-        } catch (DateTimeParseException e) {
-            throw new NumberFormatException(e.getMessage());
-        }
+        return IsoTimes.parse(text)
+                .orElseThrow(() -> new NumberFormatException(text + " is not an ISO 8601 time with a zone"))
+                .getEpochSecond();
     }
 }
