@@ -7,12 +7,11 @@ import io.tailwatch.model.wire.Switch;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Reads a cluster's log by shard, as an archive or a standby does. Its token needs the right {@code export}. A call tries
@@ -29,11 +28,16 @@ public final class LogReader implements AutoCloseable {
     final Http http;
 
     /** Calls stay with one server until it fails. */
-    private final AtomicInteger turn = new AtomicInteger();
+    private volatile URI current;
+
+    /** The given addresses, and those of the cluster's own that are known to mean something here. */
+    private final Set<URI> known = ConcurrentHashMap.newKeySet();
 
     public LogReader(ClientOptions options) {
         this.options = options;
         http = new Http(options);
+        current = options.servers().get(0);
+        known.addAll(options.servers());
     }
 
     public void useToken(String token) {
@@ -58,7 +62,7 @@ public final class LogReader implements AutoCloseable {
 
     /** The same cluster's newest description, also from servers that it has gained. */
     public LogDescription describe(LogDescription earlier) throws InterruptedException {
-        return describe(serversOf(earlier), earlier.cluster());
+        return describe(givenAnd(earlier.servers()), earlier.cluster());
     }
 
     private LogDescription describe(List<URI> servers, String cluster) throws InterruptedException {
@@ -105,17 +109,18 @@ public final class LogReader implements AutoCloseable {
     private byte[] send(List<URI> servers, Call call, Duration timeout, Predicate<byte[]> isWanted)
             throws InterruptedException {
         Backoff backoff = new Backoff(options.giveUpAfter());
+        int first = Math.max(0, servers.indexOf(current));
         for (int attempts = 1; ; attempts++) {
-            int at = turn.get();
-            URI server = servers.get(Math.floorMod(at, servers.size()));
+            URI server = servers.get((first + attempts - 1) % servers.size());
             Reply reply = http.send(server, call, timeout);
             if (reply.isSuccess()) {
                 if (isWanted.test(reply.body())) {
+                    current = server;
+                    known.add(server);
                     return reply.body();
                 }
                 reply = ofAnotherCluster(server);
             }
-            turn.compareAndSet(at, at + 1);
             giveUpOrPause(reply, attempts, servers.size(), backoff);
         }
     }
@@ -147,14 +152,34 @@ public final class LogReader implements AutoCloseable {
         return description;
     }
 
-    /** A cluster's own names for its servers may mean nothing here, as behind a load balancer, unless one was given. */
+    /**
+     * The given addresses, and then the cluster's own. Those may mean nothing here, as behind a load balancer, so they
+     * count once one of them was given, has answered, or was listed beside such a one.
+     */
     public List<URI> serversOf(LogDescription cluster) {
-        Set<URI> servers = new LinkedHashSet<>();
-        if (cluster.servers().stream().anyMatch(options.servers()::contains)) {
-            servers.addAll(cluster.servers());
+        if (cluster.servers().stream().anyMatch(known::contains)) {
+            known.addAll(cluster.servers());
         }
-        servers.addAll(options.servers());
-        return new ArrayList<>(servers);
+        return givenAnd(cluster.servers().stream().filter(known::contains).toList());
+    }
+
+    private List<URI> givenAnd(List<URI> learnt) {
+        return Stream.concat(options.servers().stream(), verifiable(options, learnt).stream())
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * Those of some learnt addresses that may be called with these options. If a given one has TLS, so must they, and
+     * then get the token only after their certificate is verified.
+     */
+    public static List<URI> verifiable(ClientOptions given, List<URI> learnt) {
+        boolean needsTls =
+                given.token() != null && given.servers().stream().anyMatch(url -> "https".equals(url.getScheme()));
+        return learnt.stream()
+                .filter(url -> url.getHost() != null)
+                .filter(url -> "https".equals(url.getScheme()) || (!needsTls && "http".equals(url.getScheme())))
+                .toList();
     }
 
     /** Close its streams first. */
