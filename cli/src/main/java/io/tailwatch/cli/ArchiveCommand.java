@@ -1,6 +1,7 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.archive.Archive;
 import io.tailwatch.tools.archive.Archiver;
@@ -43,7 +44,7 @@ final class ArchiveCommand implements Callable<Integer> {
         if (!(keepHours > 0 && keepHours <= 1_000_000)) {
             throw new BadInputException("--keep-hours must be over 0 and at most 1,000,000, not " + keepHours);
         }
-        List<ClientOptions> first = connect.eachCluster();
+        List<ClientOptions> first = connect.eachCluster(Right.EXPORT);
         new Archiver(
                         () -> latestOptionsOr(first).stream()
                                 .map(options -> options.withGiveUpAfter(GIVE_UP_AFTER))
@@ -58,7 +59,7 @@ final class ArchiveCommand implements Callable<Integer> {
 
     private List<ClientOptions> latestOptionsOr(List<ClientOptions> earlier) {
         try {
-            return connect.eachCluster();
+            return connect.eachCluster(Right.EXPORT);
         } catch (IOException | BadInputException beingEdited) {
             return earlier;
         }

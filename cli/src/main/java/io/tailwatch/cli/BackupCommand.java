@@ -4,6 +4,7 @@ import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
@@ -101,7 +102,7 @@ final class BackupCommand implements Callable<Integer> {
                 ? Optional.empty()
                 : Optional.of(folder.get().config().clusterId());
         long giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
-        try (TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
+        try (TailwatchClient client = new TailwatchClient(cluster.clientOptions(Right.EXPORT))) {
             while (true) {
                 List<String> failures = new ArrayList<>();
                 for (URI server : client.servers()) {

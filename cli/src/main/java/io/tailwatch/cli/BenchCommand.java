@@ -3,6 +3,7 @@ package io.tailwatch.cli;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.faults.stress.PlainSender;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.roads.GraphFolder;
@@ -243,14 +244,16 @@ final class BenchCommand implements Callable<Integer> {
         FirstTouch.growHeap(
                 HEAP_BYTES_A_VEHICLE * workload.vehicles() / workload.part().count());
         try (LocalCluster own = connect.namesACluster() ? null : startCluster(settings)) {
-            ClientOptions options = own == null ? connect.clientOptions() : own.clientOptions();
+            ClientOptions options =
+                    own == null ? connect.clientOptions(Right.POSITIONS, Right.QUERY) : own.clientOptions();
             ClusterClock clock = new ClusterClock();
             ClientOptions tuned =
                     options.withJson(json).withPatience(patience()).withClock(clock);
             try (TailwatchClient client = new TailwatchClient(tuned);
                     PlainSender plain = connections == null ? null : new PlainSender(options, connections)) {
                 Bench bench = new Bench(client, clock, graph, workload, generated);
-                Thread tokens = Thread.startVirtualThread(() -> connect.followToken(client));
+                Thread tokens =
+                        Thread.startVirtualThread(() -> connect.followToken(client, Right.POSITIONS, Right.QUERY));
                 try {
                     bench.drive(plain == null ? client::send : plain::send);
                 } finally {

@@ -3,7 +3,7 @@ package io.tailwatch.cli;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.gateway.http.tokens.Tokens;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
@@ -33,11 +33,7 @@ final class ConnectOptions {
     @Option(names = "--ca", paramLabel = "FILE", description = "The cluster's ca.pem, for https URLs.")
     private @Nullable Path caCert;
 
-    @Option(
-            names = "--token",
-            paramLabel = "TOKEN",
-            defaultValue = "${env:TAILWATCH_TOKEN}",
-            description = "A bearer token (default: $TAILWATCH_TOKEN).")
+    @Option(names = "--token", paramLabel = "TOKEN", description = "A bearer token (default: $TAILWATCH_TOKEN).")
     private @Nullable String token;
 
     Optional<ClusterFolder> folder() {
@@ -49,46 +45,54 @@ final class ConnectOptions {
     }
 
     /** Without any option, the first server of a local cluster on the default port. */
-    ClientOptions clientOptions() throws IOException {
+    ClientOptions clientOptions(Right... needed) throws IOException {
         if (folders.size() > 1) {
             throw new BadInputException("give --cluster only once");
         }
-        return eachCluster().getFirst();
+        ClientOptions options = eachCluster(needed).getFirst();
+        return urls.isEmpty() && folder().isPresent() ? options.withServers(Roster.urls(folder().get())) : options;
     }
 
-    /** One for each folder, or else just one. */
-    List<ClientOptions> eachCluster() throws IOException {
+    /** One for each folder, as it is now, or else just one. It asks no server. */
+    List<ClientOptions> eachCluster(Right... needed) throws IOException {
         if (folders.isEmpty()) {
             URI local = URI.create("http://127.0.0.1:" + ClusterSettings.DEFAULT_PORT);
             return List.of(
-                    ClientOptions.of(urls.isEmpty() ? List.of(local) : urls).withCredentials(caCert, token));
+                    ClientOptions.of(urls.isEmpty() ? List.of(local) : urls).withCredentials(caCert, givenToken()));
         }
         List<ClientOptions> each = new ArrayList<>();
         for (Path folder : folders) {
-            each.add(optionsOf(new ClusterFolder(folder)));
+            each.add(optionsOf(new ClusterFolder(folder), needed));
         }
         return each;
     }
 
-    private ClientOptions optionsOf(ClusterFolder cluster) throws IOException {
-        ClientOptions stored = urls.isEmpty() ? Roster.clientOptions(cluster) : Credentials.clientOptions(cluster);
-        return ClientOptions.of(urls.isEmpty() ? stored.servers() : urls)
-                .withCredentials(caCert == null ? stored.caCert() : caCert, token == null ? stored.token() : token);
+    private @Nullable String givenToken() {
+        return token == null || token.isBlank() ? Environment.variable("TAILWATCH_TOKEN") : token;
+    }
+
+    private ClientOptions optionsOf(ClusterFolder cluster, Right... needed) throws IOException {
+        String secret = givenToken() == null ? Credentials.secretWith(cluster, needed) : givenToken();
+        ClientOptions stored = Credentials.withToken(cluster, secret);
+        return stored.withServers(urls.isEmpty() ? stored.servers() : urls)
+                .withCredentials(caCert == null ? stored.caCert() : caCert, secret);
     }
 
     /** Until it is interrupted, gives the client the folder's token whenever that is rotated. */
-    void followToken(TailwatchClient client) {
-        if (folders.isEmpty() || token != null || !Files.exists(new ClusterFolder(folders.getFirst()).tokensFile())) {
+    void followToken(TailwatchClient client, Right... needed) {
+        if (folders.isEmpty()
+                || givenToken() != null
+                || !Files.exists(new ClusterFolder(folders.getFirst()).tokensFile())) {
             return;
         }
-        Path file = new ClusterFolder(folders.getFirst()).tokensFile();
+        var cluster = new ClusterFolder(folders.getFirst());
         try {
-            String inUse = Tokens.read(file).broadestSecret();
+            String inUse = Credentials.secretWith(cluster, needed);
             while (true) {
-                String newest = Tokens.read(file).broadestSecret();
+                String newest = Credentials.secretWith(cluster, needed);
                 // Servers read the file every second, and must have the token first.
                 Thread.sleep(Duration.ofSeconds(2));
-                if (!newest.equals(inUse)) {
+                if (newest != null && !newest.equals(inUse)) {
                     client.useToken(newest);
                     inUse = newest;
                 }
@@ -96,7 +100,7 @@ final class ConnectOptions {
         } catch (InterruptedException _) {
             // The run is over.
         } catch (BadInputException | ClientException e) {
-            Progress.note("The token no longer follows " + file + ": " + e.getMessage());
+            Progress.note("The token no longer follows " + cluster.tokensFile() + ": " + e.getMessage());
         }
     }
 }

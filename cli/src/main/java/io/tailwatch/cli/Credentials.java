@@ -2,6 +2,7 @@ package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.gateway.http.tokens.Tokens;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.tools.ClusterFolder;
@@ -12,7 +13,10 @@ import io.tailwatch.transport.tls.KeyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and tokens in a cluster's folder. */
@@ -76,17 +80,30 @@ final class Credentials {
         return folder.path().resolve("server-" + member.id() + ".key");
     }
 
-    /** Reaches all of the folder's servers, with the token that has the most rights. */
-    static ClientOptions clientOptions(ClusterFolder folder) throws IOException {
-        return clientOptions(
-                folder,
-                Files.exists(folder.tokensFile())
-                        ? Tokens.read(folder.tokensFile()).broadestSecret()
-                        : null);
+    /** Reaches all of the folder's servers, with a token that has these rights. */
+    static ClientOptions clientOptions(ClusterFolder folder, Right... needed) throws IOException {
+        return withToken(folder, secretWith(folder, needed));
     }
 
-    static ClientOptions clientOptions(ClusterFolder folder, @Nullable String token) throws IOException {
+    static ClientOptions withToken(ClusterFolder folder, @Nullable String token) throws IOException {
         return ClientOptions.of(folder.urls())
                 .withCredentials(folder.usesTls() ? KeyFiles.trustFile(folder.caCert()) : null, token);
+    }
+
+    /**
+     * Null if the cluster has no tokens. Of several it takes the one with the most rights, which is the operator's own,
+     * so that the audit log does not blame a program.
+     */
+    static @Nullable String secretWith(ClusterFolder folder, Right... needed) {
+        if (!Files.exists(folder.tokensFile())) {
+            return null;
+        }
+        String rights = Stream.of(needed).map(Right::label).collect(Collectors.joining(" and "));
+        return Tokens.read(folder.tokensFile()).tokens().stream()
+                .filter(token -> token.rights().containsAll(List.of(needed)))
+                .max(Comparator.comparingInt(token -> token.rights().size()))
+                .orElseThrow(() -> new BadInputException("%s has no token%s; make one with token add"
+                        .formatted(folder.tokensFile(), rights.isEmpty() ? "" : " with " + rights)))
+                .secret();
     }
 }

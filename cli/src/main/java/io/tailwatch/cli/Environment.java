@@ -17,7 +17,12 @@ final class Environment implements IDefaultValueProvider {
             return null;
         }
         String name = option.longestName().substring("--".length()).replace('-', '_');
-        String value = System.getenv("TAILWATCH_" + name.toUpperCase(Locale.ROOT));
-        return value == null || value.isEmpty() ? null : value;
+        return variable("TAILWATCH_" + name.toUpperCase(Locale.ROOT));
+    }
+
+    /** Without the line end that a file or a YAML block leaves after it. */
+    static @Nullable String variable(String name) {
+        String value = System.getenv(name);
+        return value == null || value.isBlank() ? null : value.strip();
     }
 }

@@ -5,6 +5,7 @@ import io.tailwatch.faults.check.Findings;
 import io.tailwatch.faults.inject.Fault;
 import io.tailwatch.faults.inject.Sandbox;
 import io.tailwatch.faults.load.Load;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.city.CityGenerator;
@@ -101,7 +102,7 @@ final class FaultsCommand implements Callable<Integer> {
             if (graph == null) {
                 throw new BadInputException("name the running cluster's graph with --graph");
             }
-            test.watch(connect.clientOptions(), Duration.ofSeconds(seconds));
+            test.watch(connect.clientOptions(Right.POSITIONS, Right.QUERY), Duration.ofSeconds(seconds));
         } else if (!recheck) {
             List<Fault> plan = plan();
             Fault.requireFit(plan, servers);

@@ -1,6 +1,7 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.tools.ClusterFolder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +31,6 @@ final class FolderOption {
     }
 
     ClientOptions clientOptions() throws IOException {
-        return Credentials.clientOptions(folder()).withGiveUpAfter(GIVE_UP_AFTER);
+        return Credentials.clientOptions(folder(), Right.ADMIN).withGiveUpAfter(GIVE_UP_AFTER);
     }
 }

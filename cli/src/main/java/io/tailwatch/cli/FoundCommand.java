@@ -1,5 +1,6 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Founders;
@@ -45,7 +46,7 @@ final class FoundCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Instant named = at == null ? null : parse(at);
         ClusterFolder folder = new ClusterFolder(cluster);
-        try (var founders = new Founders(folder, Credentials.clientOptions(folder))) {
+        try (var founders = new Founders(folder, Credentials.clientOptions(folder, Right.ADMIN))) {
             Founders.State state = founders.await();
             if (state.history() != null) {
                 System.out.printf("The cluster was founded before, with history %s.%n", state.history());

@@ -99,7 +99,7 @@ final class Rollout {
     }
 
     private Map<Member, JsonNode> statuses(List<Member> servers) throws IOException {
-        ClientOptions options = Credentials.clientOptions(folder, null);
+        ClientOptions options = Credentials.withToken(folder, null);
         Map<Member, JsonNode> statuses = new ConcurrentHashMap<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<?>> asked = new ArrayList<>();

@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,11 +31,14 @@ final class Roster {
         recorded = folder.members();
     }
 
-    /** Reaches the present members, even if the folder cannot be written. */
-    static ClientOptions clientOptions(ClusterFolder folder) throws IOException {
-        return Credentials.clientOptions(folder)
-                .withServers(
-                        new Roster(folder).follow().stream().map(folder::url).toList());
+    /** Reaches the present members, with a token that has these rights. */
+    static ClientOptions clientOptions(ClusterFolder folder, Right... needed) throws IOException {
+        return Credentials.clientOptions(folder, needed).withServers(urls(folder));
+    }
+
+    /** Of the present members, even if the folder cannot be written. */
+    static List<URI> urls(ClusterFolder folder) throws IOException {
+        return new Roster(folder).follow().stream().map(folder::url).toList();
     }
 
     /** Brings the folder up to date, if the cluster answers. */

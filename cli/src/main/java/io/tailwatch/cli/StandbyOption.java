@@ -1,5 +1,6 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Predecessor;
@@ -34,6 +35,6 @@ final class StandbyOption {
         }
         ClusterFolder old = new ClusterFolder(path);
         boolean resumes = !old.exists() && folder.exists() && folder.config().origin() != null;
-        return resumes ? null : new StandbyOf(old, Roster.clientOptions(old));
+        return resumes ? null : new StandbyOf(old, Roster.clientOptions(old, Right.EXPORT));
     }
 }

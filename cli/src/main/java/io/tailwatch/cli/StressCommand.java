@@ -10,6 +10,7 @@ import io.tailwatch.faults.stress.Flood;
 import io.tailwatch.faults.stress.Hoard;
 import io.tailwatch.faults.stress.NewConnections;
 import io.tailwatch.faults.stress.Resumes;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
@@ -72,7 +73,7 @@ final class StressCommand {
         ClusterSettings.requireRange("--batch", batch, 1, PositionBatch.MAX_SIZE);
         Flood flood = new Flood(
                 GraphFolder.read(graph), rate, Objects.requireNonNullElse(vehicles, rate), batch, grow, latlon);
-        run(target, (caller, _, schedule, duration) -> flood.run(caller, schedule, duration));
+        run(target, Right.POSITIONS, (caller, _, schedule, duration) -> flood.run(caller, schedule, duration));
     }
 
     @Command(name = "hoard", description = "Starts queries in the feed stress-hoard, and never ends them.")
@@ -95,7 +96,7 @@ final class StressCommand {
         ClusterSettings.requireRange("--rate", rate, 1, 1_000_000);
         ClusterSettings.requireRange("--k", k, 1, Query.MAX_K);
         ClusterSettings.requireRange("--riders", riders, 1, Integer.MAX_VALUE);
-        run(target, (caller, _, _, duration) -> new Hoard(rate, k, riders).run(caller, duration));
+        run(target, Right.QUERY, (caller, _, _, duration) -> new Hoard(rate, k, riders).run(caller, duration));
     }
 
     @Command(name = "churn", description = "Starts and ends queries with single PUTs and DELETEs.")
@@ -109,7 +110,7 @@ final class StressCommand {
                     int rate)
             throws IOException, InterruptedException {
         ClusterSettings.requireRange("--rate", rate, 1, 1_000_000);
-        run(target, (caller, _, schedule, duration) -> new Churn(rate).run(caller, schedule, duration));
+        run(target, Right.QUERY, (caller, _, schedule, duration) -> new Churn(rate).run(caller, schedule, duration));
     }
 
     @Command(name = "deaf", description = "Subscribes to a feed of 10,000 queries, and never reads.")
@@ -130,7 +131,7 @@ final class StressCommand {
             throws IOException, InterruptedException {
         ClusterSettings.requireRange("--streams", streams, 1, 100_000);
         ClusterSettings.requireRange("--back", back, 0, 86_400);
-        run(target, new DeafSubscribers(streams, back)::run);
+        run(target, Right.QUERY, new DeafSubscribers(streams, back)::run);
     }
 
     @Command(
@@ -153,7 +154,7 @@ final class StressCommand {
             throws IOException, InterruptedException {
         ClusterSettings.requireRange("--streams", streams, 1, 1_000_000);
         ClusterSettings.requireRange("--back", back, 0, 86_400);
-        run(target, new Resumes(streams, back)::run);
+        run(target, Right.QUERY, new Resumes(streams, back)::run);
     }
 
     @Command(name = "connect", description = "Sends single positions and health checks, each on a new connection.")
@@ -173,12 +174,15 @@ final class StressCommand {
                     int edge)
             throws IOException, InterruptedException {
         ClusterSettings.requireRange("--rate", rate, 1, 100_000);
-        run(target, (caller, _, schedule, duration) -> new NewConnections(rate, edge).run(caller, schedule, duration));
+        run(
+                target,
+                Right.POSITIONS,
+                (caller, _, schedule, duration) -> new NewConnections(rate, edge).run(caller, schedule, duration));
     }
 
-    private static void run(Target target, Stress stress) throws IOException, InterruptedException {
+    private static void run(Target target, Right needed, Stress stress) throws IOException, InterruptedException {
         ClusterSettings.requireRange("--seconds", target.seconds, 1, 86_400);
-        ClientOptions options = target.connect.clientOptions();
+        ClientOptions options = target.connect.clientOptions(needed);
         try (TailwatchClient client = new TailwatchClient(options);
                 Caller caller = new Caller(options)) {
             JsonNode status = client.status();
