@@ -1,5 +1,6 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.tools.ClusterFolder;
@@ -41,7 +42,8 @@ final class SwitchCommand implements Callable<Integer> {
             throw new BadInputException("give --force or --only-follow, not both");
         }
         ClusterFolder folder = new ClusterFolder(to);
-        var switching = new Switching(folder.config().clusterId(), Roster.clientOptions(folder), Progress::note);
+        var switching =
+                new Switching(folder.config().clusterId(), Roster.clientOptions(folder, Right.ADMIN), Progress::note);
         Switch.Report report = onlyFollow ? switching.follow() : switching.takeOver(force);
         if (report.stage() == Switch.Stage.FOLLOWING) {
             System.out.println("It is a standby.");

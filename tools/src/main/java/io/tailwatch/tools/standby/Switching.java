@@ -7,14 +7,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.model.wire.Switch.Stage;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 

@@ -167,14 +167,6 @@ public record Tokens(
                 : token;
     }
 
-    /** The secret of the first token that has the most rights. */
-    public String broadestSecret() {
-        return tokens.stream()
-                .max(Comparator.comparingInt(token -> token.rights.size()))
-                .orElseThrow(() -> new BadInputException("the tokens file has no token"))
-                .secret;
-    }
-
     /** The secret of the token that has this right and the fewest others. */
     public Optional<String> secretWith(Right right) {
         return tokens.stream()
