@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** With keys and tokens, and a server of each cluster in this JVM. */
-@Timeout(240)
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SwitchCommandTest {
     private static final int TICK_MILLIS = 200;
     private static final int WINDOW = 4;
@@ -128,7 +128,8 @@ class SwitchCommandTest {
         assertThat(load.assertExact(before, WINDOW, tick -> tick >= back && tick <= last, QUERIES))
                 .isPositive();
 
-        Run.succeeding(folder, "switch --to @/new --only-follow");
+        assertRefused("switch --to @/old --only-follow", "not a standby");
+        Run.succeeding(folder, "switch --to @/new --allow-force");
         old.close();
         String forced = Run.succeeding(folder, "switch --to @/new --force");
         assertThat(forced).contains("may be lost");
@@ -138,25 +139,27 @@ class SwitchCommandTest {
         load.assertOneEventForEachTick();
 
         start("old");
-        assertThat(folder.resolve("old-data/standbys")).isNotEmptyFile();
-        TailwatchClient returned = connect(options);
-        while (returned.request("GET", "/v1/status", null)
-                        .at("/tenure/limit/tick")
-                        .asLong()
-                != tickIn(forced)) {
+        while (!Run.of(folder, "status --cluster @/old").out().contains("this cluster has stopped after tick")) {
             assertThat(client.isReady(urlOf("old"))).isFalse();
             Thread.sleep(50);
         }
         assertThat(client.isReady(urlOf("old"))).isFalse();
-        assertRefused("switch --to @/old", "replaced by force");
+        assertRefused("switch --to @/old", "remove this cluster");
+        assertRefused("switch --to @/old --release --force", "has taken over");
     }
 
     @Test
     void aStandbyWhoseClusterHasHandedOverToAnotherSaysSo() throws InterruptedException {
         RoadGraph graph = CityGenerator.generate(300, 1);
-        start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+        Server old = start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
         start("new", graph, "--standby-of @/old");
-        start("spare", graph, "--standby-of @/old");
+        Server spare = start("spare", graph, "--standby-of @/old");
+        Run.succeeding(folder, "switch --to @/spare --allow-force");
+        assertRefused(init("chained", "--standby-of @/spare"), "itself a standby");
+        assertRefused("switch --to @/new --allow-force", "--release");
+        assertRefused("switch --to @/new", "--release");
+        assertRefused("switch --to @/old --release --force", "answers");
+        Run.succeeding(folder, "switch --to @/spare --release");
 
         String cause = "at tick %d. Found a new standby".formatted(tickIn(Run.succeeding(folder, "switch --to @/new")));
 
@@ -165,6 +168,27 @@ class SwitchCommandTest {
         }
         assertRefused("switch --to @/spare", cause);
         assertRefused("switch --to @/spare --force", cause);
+        old.close();
+        spare.close();
+        start("spare");
+        assertRefused("switch --to @/spare --force", "init --restore");
+    }
+
+    @Test
+    void aStandbyThatLacksARoadInUseTakesOverOnlyIfToldToDoWithoutIt() throws Exception {
+        RoadGraph before = CityGenerator.generate(300, 1);
+        start("old", before, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+        start("new", CityGenerator.generate(100, 1), "--standby-of @/old");
+        TailwatchClient client =
+                connect(Credentials.clientOptions(cluster("old")).withServers(List.of(urlOf("new"), urlOf("old"))));
+        var load = new SwitchLoad(client, new Traffic(before, Scenario.STEADY, 200, QUERIES, 1), TICK_MILLIS);
+        while (!Run.of(folder, "status --cluster @/new").out().contains("its graph lacks roads")) {
+            Thread.sleep(200);
+        }
+
+        assertRefused("switch --to @/new", "--drop-off-map");
+        Run.succeeding(folder, "switch --to @/new --drop-off-map");
+        load.stop();
     }
 
     @Test

@@ -11,7 +11,6 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
-import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Traffic;
 import io.tailwatch.simulator.oracle.Oracle;
@@ -90,10 +89,13 @@ final class SwitchLoad {
         for (Sent one : sent) {
             PositionBatch batch = one.batch;
             Receipt receipt = one.receipt.join();
-            oracle.add(batch.select(IntStream.range(0, batch.size())
-                    .filter(i -> receipt.outcome(i) == Outcome.ACCEPTED
-                            && graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]) != Point.NONE)
-                    .toArray()));
+            int[] offsets = IntStream.range(0, batch.size())
+                    .map(i -> Math.min(batch.offsetsDm()[i], graph.lengthDm(graph.edgeIndex(batch.edgeIds()[i]))))
+                    .toArray();
+            oracle.add(new PositionBatch(batch.tick(), batch.vehicles(), batch.edgeIds(), offsets)
+                    .select(IntStream.range(0, batch.size())
+                            .filter(i -> receipt.outcome(i) == Outcome.ACCEPTED)
+                            .toArray()));
         }
         List<Result> computed = events.stream()
                 .filter(event -> ticks.test(event.tick()))

@@ -29,9 +29,6 @@ final class Endpoint {
     /** Shared with the rest of its cluster, once it has named that. */
     volatile Cluster cluster = new Cluster("");
 
-    /** See {@link Takeovers}. It gets no request then, even if no other server answers. */
-    volatile boolean shunned;
-
     final AtomicBoolean beingProbed = new AtomicBoolean();
     /** Whether it has been asked for a sign of life since it last answered. */
     final AtomicBoolean beingAsked = new AtomicBoolean();

@@ -101,9 +101,7 @@ final class Leg implements Runnable {
             }
             EventReader events =
                     EventReader.of(connection.body(), router.options.json(), connection.text("Content-Type"));
-            for (byte[] bytes = events.next();
-                    !dropped && !endpoint.shunned && !subscription.isOver();
-                    bytes = events.next()) {
+            for (byte[] bytes = events.next(); !dropped && !subscription.isOver(); bytes = events.next()) {
                 long receivedMillis = router.options.clock().millis();
                 subscription.keptAlive(this);
                 if (bytes.length > 0 && !deliver(events.decode(bytes), receivedMillis)) {

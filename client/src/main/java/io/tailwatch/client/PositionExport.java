@@ -56,10 +56,6 @@ public final class PositionExport implements AutoCloseable {
                 close();
                 throw Router.closed();
             }
-            if (endpoint.shunned) {
-                close();
-                endpoint = router.best(nextTick);
-            }
             Reply reply;
             try {
                 StreamConnection open = connect();

@@ -15,17 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hidesOutcome whether the request may have taken effect without this reply saying so
  * @param notOwner the id of the server's cluster if it refused because the tick is another's, else empty
- * @param tenure the name of the cluster's tenure if it took over by force, else empty
  * @param closesInMillis how long before their tick's close positions arrived
  */
-record Reply(
-        URI server,
-        int status,
-        byte[] body,
-        boolean hidesOutcome,
-        String notOwner,
-        String tenure,
-        OptionalLong closesInMillis) {
+record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String notOwner, OptionalLong closesInMillis) {
 
     /** Stands for a server whose certificate is not trusted, which no retry there will mend. */
     private static final int UNTRUSTED = 495;
@@ -36,11 +28,11 @@ record Reply(
     private static final int COME_AGAIN = 408;
 
     static Reply of(URI server, int status, byte[] body) {
-        return of(server, status, body, "", "");
+        return of(server, status, body, "");
     }
 
-    static Reply of(URI server, int status, byte[] body, String notOwner, String tenure) {
-        return new Reply(server, status, body, status >= 500 && status != 503, notOwner, tenure, OptionalLong.empty());
+    static Reply of(URI server, int status, byte[] body, String notOwner) {
+        return new Reply(server, status, body, status >= 500 && status != 503, notOwner, OptionalLong.empty());
     }
 
     static Reply failed(URI server, Exception cause) {
@@ -74,8 +66,7 @@ record Reply(
     }
 
     static Reply problem(URI server, int status, String text, boolean hidesOutcome) {
-        return new Reply(
-                server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome, "", "", OptionalLong.empty());
+        return new Reply(server, status, text.getBytes(StandardCharsets.UTF_8), hidesOutcome, "", OptionalLong.empty());
     }
 
     private static boolean isCausedBy(@Nullable Throwable cause, Class<? extends Throwable> kind) {
@@ -97,7 +88,7 @@ record Reply(
 
     /** The same failure, as one of this server alone. */
     Reply blamingServer() {
-        return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome, notOwner, tenure, closesInMillis);
+        return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome, notOwner, closesInMillis);
     }
 
     boolean isOvertaken() {
@@ -117,11 +108,11 @@ record Reply(
     }
 
     Reply closingIn(OptionalLong millis) {
-        return new Reply(server, status, body, hidesOutcome, notOwner, tenure, millis);
+        return new Reply(server, status, body, hidesOutcome, notOwner, millis);
     }
 
     Reply hidingOutcome() {
-        return new Reply(server, status, body, true, notOwner, tenure, closesInMillis);
+        return new Reply(server, status, body, true, notOwner, closesInMillis);
     }
 
     byte[] bodyOfChange() {
@@ -133,7 +124,7 @@ record Reply(
 
     /** A read has no effect to hide. */
     byte[] bodyOfRead() {
-        return new Reply(server, status, body, false, notOwner, tenure, closesInMillis).bodyOfChange();
+        return new Reply(server, status, body, false, notOwner, closesInMillis).bodyOfChange();
     }
 
     ClientException asException() {

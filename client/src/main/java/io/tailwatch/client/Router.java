@@ -48,7 +48,6 @@ final class Router implements AutoCloseable {
 
     private final List<Endpoint> endpoints;
     private final Map<String, Cluster> clusters = new ConcurrentHashMap<>();
-    private final Takeovers takeovers;
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicInteger requests = new AtomicInteger();
     private final AtomicLong usualReplyNanos = new AtomicLong();
@@ -70,7 +69,6 @@ final class Router implements AutoCloseable {
         endpoints = options.servers().stream()
                 .map(url -> new Endpoint(url, options.servers().size(), nanos))
                 .toList();
-        takeovers = new Takeovers(this, endpoints);
     }
 
     /** A blocking job that stops when the client is closed. */
@@ -115,8 +113,7 @@ final class Router implements AutoCloseable {
     }
 
     private Optional<Endpoint> pick(int number, Predicate<Endpoint> test) {
-        List<Endpoint> choices =
-                endpoints.stream().filter(one -> !one.shunned && test.test(one)).toList();
+        List<Endpoint> choices = endpoints.stream().filter(test).toList();
         return choices.isEmpty() ? Optional.empty() : Optional.of(choices.get(Math.floorMod(number, choices.size())));
     }
 
@@ -130,12 +127,9 @@ final class Router implements AutoCloseable {
     }
 
     private Endpoint best(long tick, boolean saves, int number) {
-        return healthy(tick, saves, List.of(), number).orElseGet(() -> {
-            synchronized (takeovers) {
-                // The server that told of the newest takeover is never shunned.
-                return pick(number, any -> true).orElseThrow();
-            }
-        });
+        return healthy(tick, saves, List.of(), number)
+                .or(() -> pick(number, any -> true))
+                .orElseThrow();
     }
 
     /** A server of none of these servers' clusters, and if possible one that is known to be. */
@@ -152,13 +146,11 @@ final class Router implements AutoCloseable {
     }
 
     private void learnOfOwner(Endpoint endpoint, long tick, boolean saves, Reply reply) {
-        takeovers.hear(endpoint, reply.tenure());
         if (reply.isOfNoOwner()) {
             endpoint.cluster = clusters.computeIfAbsent(reply.notOwner(), Cluster::new);
             endpoint.cluster.ticks(saves).refused(tick);
         } else if (reply.isSuccess() && !endpoint.cluster.ticks(saves).mayInclude(tick)) {
             endpoint.cluster.ticks(saves).took(tick);
-            takeovers.inquire(endpoint);
         }
     }
 

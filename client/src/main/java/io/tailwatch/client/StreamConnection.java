@@ -88,7 +88,7 @@ final class StreamConnection implements AutoCloseable {
     /** What the head comes to. The body of a 200 is left to be read. */
     Reply reply(URI server) throws IOException {
         byte[] refusal = status == HttpURLConnection.HTTP_OK ? new byte[0] : body().readAllBytes();
-        return Reply.of(server, status, refusal, text(ApiNames.NOT_OWNER_HEADER), text(ApiNames.TENURE_HEADER));
+        return Reply.of(server, status, refusal, text(ApiNames.NOT_OWNER_HEADER));
     }
 
     InputStream body() throws IOException {

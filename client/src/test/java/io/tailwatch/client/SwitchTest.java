@@ -34,14 +34,6 @@ class SwitchTest {
     private final TailwatchClient client;
     private volatile LongPredicate isOldOnes = tick -> true;
 
-    /** The new cluster took over by force at tick 10, and the old one has not heard of it. */
-    private volatile boolean forced;
-
-    private volatile boolean namesTenure;
-    private volatile String down = "";
-    private volatile String oldStatus = "{'tenure':{'first_tick':0,'known_from':0}}";
-    private final Set<String> askedForStatus = ConcurrentHashMap.newKeySet();
-
     SwitchTest() throws IOException {
         for (String cluster : List.of("old", "new")) {
             for (int i = 0; i < SERVERS; i++) {
@@ -60,25 +52,11 @@ class SwitchTest {
     }
 
     private boolean owns(String cluster, long tick) {
-        return forced || isOldOnes.test(tick) == cluster.equals("old");
+        return isOldOnes.test(tick) == cluster.equals("old");
     }
 
     private void answer(String cluster, String name, HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
-        if (path.equals("/v1/status")) {
-            askedForStatus.add(name);
-            String newStatus = "{'tenure':{'first_tick':10,'known_from':%d}}".formatted(forced ? 13 : 1);
-            FakeServer.reply(exchange, 200, cluster.equals("old") ? oldStatus : newStatus);
-            return;
-        }
-        if (forced && cluster.equals("new") && namesTenure) {
-            exchange.getResponseHeaders().add("Tailwatch-Tenure", "from-10");
-        }
-        if (cluster.equals(down)) {
-            refusals.incrementAndGet();
-            FakeServer.reply(exchange, 503, "{}");
-            return;
-        }
         long tick = path.equals("/v1/positions")
                 ? PositionBatchCodec.read(exchange.getRequestBody())
                         .orElseThrow()
@@ -156,34 +134,6 @@ class SwitchTest {
                 assertThat(refusals.get()).isLessThanOrEqualTo(tick < 20 ? SERVERS : 1);
             }
         }
-    }
-
-    @Test
-    void aClusterThatWasReplacedByForceGetsNothingUntilItsAddressesHaveALaterOne() throws InterruptedException {
-        send(1, 9);
-        down = "old";
-        forced = true;
-        send(11, 11);
-        FakeCluster.await(() -> askedForStatus.containsAll(List.of("old0", "old1", "old2")));
-
-        down = "new";
-        refusals.set(0);
-        var waiting = client.send(batchOf(12));
-        FakeCluster.await(() -> waiting.isDone() || refusals.get() > 2 * SERVERS);
-        assertThat(waiting).isNotDone();
-
-        oldStatus = "{'tenure':{'first_tick':50,'known_from':20}}";
-        assertThat(waiting.join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
-    }
-
-    @Test
-    void aClientThatStartsWithTwoOwnersKeepsToTheLater() throws InterruptedException {
-        forced = true;
-        namesTenure = true;
-        send(11, 11);
-        FakeCluster.await(() -> askedForStatus.size() == 2 * SERVERS);
-
-        assertThat(send(12, 13)).isSubsetOf("new0", "new1", "new2");
     }
 
     private static PositionBatch batchOf(long tick) {

@@ -27,7 +27,8 @@ record ControlState(
         RecentChanges changes,
         QueryTable queries,
         CopyProgress copied) {
-    private static final int FORMAT = 8;
+    /** A release that reads only 8 would overlook an enlistment in the tenure. */
+    private static final int FORMAT = 9;
 
     private static final int FIRST_WITH_COPIES = 8;
 

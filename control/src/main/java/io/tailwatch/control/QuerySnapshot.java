@@ -29,6 +29,10 @@ public final class QuerySnapshot {
         return Math.max(state.version(), state.copied().begun());
     }
 
+    public long ownVersion() {
+        return state.version();
+    }
+
     public long fixedThrough() {
         return state.clusterState().fixedThrough();
     }

@@ -167,6 +167,33 @@ class SuccessionTest {
         assertThat(fixed(old)).isEqualTo(T);
     }
 
+    @Test
+    void bothClustersKeepTheOthersNewAddresses() {
+        List<String> moved = List.of("http://127.0.0.1:2");
+        handOver();
+        old.apply(new Command.Locate("new", moved));
+        old.apply(new Command.Locate("another", URLS));
+        old.apply(new Command.Follow(T, "new"));
+        standby.apply(new Command.Locate("old", moved));
+
+        assertThat(tenure(old.restored()).copy().urls()).isEqualTo(moved);
+        assertThat(tenure(standby.restored()).copy().urls()).isEqualTo(moved);
+    }
+
+    @Test
+    void anotherTenureOfTheSourceMustGiveAllQueriesAfresh() {
+        var first = new Command.FeedFrom("old", new Tenure.Feed("from-0", 500));
+        byte[] rows = new CopiedRows(List.of(), List.of()).encode();
+        var changes = new Command.CopyQueries("old", 9, 7L, rows, 0, -1, true);
+        standby.apply(first);
+        standby.apply(new Command.CopyQueries("old", 7, null, rows, 0, -1, true));
+        standby.apply(first);
+        assertThat(standby.apply(changes).refusal()).isNull();
+
+        standby.apply(new Command.FeedFrom("old", new Tenure.Feed("from-2000", 500)));
+        assertThat(standby.apply(changes).refusal()).isEqualTo(Kind.OVERTAKEN);
+    }
+
     /** Entries come late, twice or never, and any view that either log has ever shown may still be in use. */
     @Test
     void noTwoViewsOfTwoClustersEverLeaseOneTick() {

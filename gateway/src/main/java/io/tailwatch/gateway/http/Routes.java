@@ -20,7 +20,6 @@ import io.tailwatch.gateway.http.queries.QueryRoutes;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.NamedQuery;
-import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Parameters;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
@@ -84,10 +83,8 @@ final class Routes {
     /** A query string is decoded when it is first used, which could be after the request has had its effect. */
     Handler<HttpServerRequest> handler(Context eventLoop, int maxStreams) {
         Router router = router(eventLoop, maxStreams);
-        Ownership ownership = new Ownership(parts);
         return request -> {
             request.response().putHeader("Cache-Control", "no-store");
-            ownership.announceForce(request.response());
             if (Drain.of(parts.liveness(), parts.self().id()).givesUp(Drain.Work.CLIENTS)) {
                 // A pool that connects anew reaches another server, since this one is not ready.
                 request.response().putHeader("Connection", "close").putHeader("Tailwatch-Draining", "1");
@@ -149,6 +146,7 @@ final class Routes {
         api.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));
         api.post(Switch.PATH).handler(access.with(Right.ADMIN, json(audit.of(switches::order))));
         api.post(Switch.CLAIM_PATH).handler(access.withServerPass(Right.ADMIN, json(audit.of(switches::claim))));
+        api.post(Switch.GRANT_PATH).handler(access.withServerPass(Right.ADMIN, json(audit.of(switches::grant))));
         api.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
         api.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
         api.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));

@@ -38,7 +38,8 @@ import java.util.stream.Stream;
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     public volatile long noRoomFor = -1;
 
-    volatile BooleanSupplier doubt = () -> false;
+    /** While it holds, the time is a minute later. */
+    volatile BooleanSupplier late = () -> false;
 
     public record Collect(long tick, int queries) {}
 
@@ -252,8 +253,8 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
-    public boolean mayBeReplaced() {
-        return doubt.getAsBoolean();
+    public CompletableFuture<Switch.Answer> accept(Switch.Grant grant) {
+        return CompletableFuture.completedFuture(new Switch.Answer(null));
     }
 
     @Override
@@ -301,7 +302,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public long nowMillis() {
-        return now;
+        return late.getAsBoolean() ? now + 60_000 : now;
     }
 
     @Override

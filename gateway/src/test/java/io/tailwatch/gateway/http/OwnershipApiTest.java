@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.TestGateway.Reply;
+import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
@@ -19,6 +20,7 @@ class OwnershipApiTest {
     private static final long T = 1003;
     private static final Tenure LIMITED = Tenure.FOUNDER.limiting(T, "new", List.of(), 900);
     private static final Tenure HANDED_OVER = LIMITED.confirming(T, "new").reaching(T - 1);
+    private static final Tenure LEASED = Tenure.FOUNDER.enlisting(new Enlistment("new", List.of(), 1, T, true), 900);
     private static final Tenure STANDBY = Tenure.standbyOf("old", List.of());
 
     @AutoClose
@@ -58,18 +60,20 @@ class OwnershipApiTest {
     }
 
     @Test
-    void aClusterThatTookOverByForceSaysSoInEveryReply() {
-        post(1001, 17);
-        assertThat(api.lastHeaders.firstValue("Tailwatch-Tenure")).isEmpty();
-        cluster.book.tenure = STANDBY.replacing(1000, 1003);
+    void anOwnerWhoseLeaseHasRunOutAnswersNoClient() {
+        cluster.book.tenure = LEASED;
+        assertThat(reasonOf(post(1001, 17))).isEqualTo("accepted");
+        cluster.now = (T + 1) * 1000;
 
-        post(1001, 17);
-        assertThat(api.lastHeaders.firstValue("Tailwatch-Tenure")).contains("from-1000");
+        assertKnowsNoQueries();
+        assertElsewhere(post(T + 1, 17));
+        assertElsewhere(api.get("/v1/feeds/default/results"));
+        assertElsewhere(api.get("/readyz"));
     }
 
     @Test
     void aStandbyAnswersNoClient() {
-        cluster.book.tenure = STANDBY.copying("old", 1000, 900, true);
+        cluster.book.tenure = STANDBY.copying("old", 1000, 900, true, null);
 
         assertKnowsNoQueries();
         assertElsewhere(post(1000, 17));
@@ -126,18 +130,20 @@ class OwnershipApiTest {
     }
 
     @Test
-    void whatWasUnderWayWhenAStandbyCameToLightIsNotAcknowledged() {
-        cluster.doubt = () -> !cluster.senders.isEmpty();
+    void whatWasUnderWayWhenTheLeaseRanOutIsNotAcknowledged() {
+        cluster.book.tenure = LEASED;
+        cluster.late = () -> !cluster.senders.isEmpty();
         assertThat(reasonOf(post(1001, 17))).isEqualTo("unknown");
 
-        cluster.doubt = () -> !cluster.book.lives(8).isEmpty();
+        cluster.late = () -> !cluster.book.lives(8).isEmpty();
         api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(504, "may have taken over");
     }
 
     @Test
-    void whatWasUnderWayWhenAStandbyCameToLightIsNotDeniedEither() {
+    void whatWasUnderWayWhenTheLeaseRanOutIsNotDeniedEither() {
+        cluster.book.tenure = LEASED;
         AtomicBoolean begun = new AtomicBoolean();
-        cluster.doubt = () -> begun.getAndSet(true);
+        cluster.late = () -> begun.getAndSet(true);
         api.send("DELETE", "/v1/queries/8", "").assertRefused(503, "taken over");
 
         begun.set(false);
@@ -166,7 +172,7 @@ class OwnershipApiTest {
 
     @Test
     void aSuccessorTellsOnlyWhatItKnowsOfEarlierTicks() {
-        cluster.book.tenure = STANDBY.copying("old", 999, 990, false).succeeding(1001);
+        cluster.book.tenure = STANDBY.copying("old", 999, 990, false, null).succeeding(1001);
 
         assertElsewhere(post(1000, 17));
         assertThat(reasonOf(post(989, 17))).isEqualTo("expired");
@@ -182,7 +188,7 @@ class OwnershipApiTest {
     void invalidComesBeforeExpiredUnlessThePredecessorHadOtherRoads() {
         for (Tenure tenure : List.of(
                 Tenure.SUCCESSOR.replacing(1001, 1001),
-                STANDBY.copying("old", 999, 990, true).succeeding(1001))) {
+                STANDBY.copying("old", 999, 990, true, null).succeeding(1001))) {
             cluster.book.tenure = tenure;
 
             assertThat(reasonOf(post(989, 99))).isEqualTo("invalid");

@@ -15,7 +15,7 @@ public record Lease(long fixedThrough, Generations generations, Tenure tenure) {
 
     /** Wall clock: the last tick that a shard's group may accept or seal; -1 if this view does not have its generation. */
     public long lastTick(int group) {
-        long ofTheCluster = Math.min(fixedThrough + TICKS, tenure.lastTick());
+        long ofTheCluster = Math.min(fixedThrough + TICKS, Math.min(tenure.lastTick(), tenure.grantedThrough()));
         return Math.min(ofTheCluster, generations.of(Groups.shardOf(group)).lastTickOf(Groups.generationOf(group)));
     }
 

@@ -1,9 +1,13 @@
 package io.tailwatch.log.lease;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.LogDescription;
 import java.net.URI;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * FOLLOWING   -> OWNING        it has read that its predecessor has handed over, or is told that none is left
+ * FOLLOWING   -> OWNING        it is forced, after the bound of its enlistment
  * OWNING      -> HANDED_OVER   it comes to its limit, and the successor has confirmed that; else the limit is dropped
- * OWNING      -> HANDED_OVER   it hears that a successor has taken over by force; that limit is never confirmed
+ * OWNING      -> HANDED_OVER   only in release 0.5.0: a successor took over by force; that limit is never confirmed
  * HANDED_OVER -> FOLLOWING     it is told to become its successor's standby, and the limit was confirmed
  * </pre>
  *
@@ -22,13 +27,15 @@ import org.jspecify.annotations.Nullable;
  *     cluster came before it
  * @param limit where another cluster is to take over, or has
  * @param copy what it has from the cluster that it follows or last followed; null unless it has been a standby
+ * @param enlistment its own while it follows, and otherwise its standby's; null if none may be forced
  */
 public record Tenure(
         Role role,
         long firstTick,
         long knownFrom,
         @Nullable Limit limit,
-        @Nullable Copy copy) {
+        @Nullable Copy copy,
+        @JsonInclude(Include.NON_NULL) @Nullable Enlistment enlistment) {
     public enum Role {
         /** It is being given another cluster's queries, from a backup or as a standby. */
         FOLLOWING,
@@ -53,8 +60,33 @@ public record Tenure(
      * @param source the other cluster's id
      * @param through the newest tick that is copied or given up, or -1
      * @param alike whether both have one graph and one window, so that their results are the same
+     * @param feed null until it has been given queries
+     * @param offMapTick the newest that was given up for a position on a road that this graph lacks
+     * @param dropsOffMap whether an operator has chosen to do without such positions
      */
-    public record Copy(String source, List<String> urls, long through, boolean alike) {}
+    public record Copy(
+            String source,
+            List<String> urls,
+            long through,
+            boolean alike,
+            @JsonInclude(Include.NON_NULL) @Nullable Feed feed,
+            @JsonInclude(Include.NON_NULL) @Nullable Long offMapTick,
+            @JsonInclude(Include.NON_DEFAULT) boolean dropsOffMap) {
+        static Copy after(long tick, String source, List<String> urls) {
+            return new Copy(source, urls, tick, false, null, null, false);
+        }
+
+        Copy reaching(long tick, boolean isAlike, @Nullable Long offMap) {
+            return new Copy(source, urls, tick, isAlike, feed, offMap == null ? offMapTick : offMap, dropsOffMap);
+        }
+    }
+
+    /**
+     * What the copied queries come from.
+     *
+     * @param tenure names the source's. Its versions say what has changed only within one.
+     */
+    public record Feed(String tenure, long closeDelayMs) {}
 
     /** A confirmation says nothing of the successor once the limit is further back than this. Part of the log's format. */
     private static final int CONFIRMED_TICKS = 2;
@@ -63,11 +95,11 @@ public record Tenure(
     public static final Tenure SUCCESSOR = new Tenure(Role.FOLLOWING, TickClock.NEVER, TickClock.NEVER, null);
 
     public Tenure(Role role, long firstTick, long knownFrom, @Nullable Limit limit) {
-        this(role, firstTick, knownFrom, limit, null);
+        this(role, firstTick, knownFrom, limit, null, null);
     }
 
     public static Tenure standbyOf(String source, List<String> urls) {
-        return new Tenure(Role.FOLLOWING, TickClock.NEVER, 0, null, new Copy(source, urls, -1, false));
+        return new Tenure(Role.FOLLOWING, TickClock.NEVER, 0, null, Copy.after(-1, source, urls), null);
     }
 
     public long lastTick() {
@@ -83,14 +115,27 @@ public record Tenure(
         return copy != null && copy.through() < firstTick - 1;
     }
 
-    /** Whether it took over from a cluster that never handed over, and so may have accepted positions for its first ticks. */
-    public boolean wasForced() {
-        return copy != null && knownFrom > firstTick;
+    /** Any later tick may be its standby's, by force. */
+    public long grantedThrough() {
+        return role == Role.OWNING && enlistment != null ? enlistment.through() : TickClock.NEVER;
     }
 
     /** No later tick closes, whatever the time. Until a standby's first copy it has no lease to seal by. */
     public long lastToClose() {
         return copy != null && copy.through() >= 0 && copies() ? copy.through() : lastTick();
+    }
+
+    /**
+     * What a tick's deadlines count from: its close, unless the other cluster closes later. The own ticks that wait for
+     * that one's last then follow at twice the usual pace.
+     */
+    long searchableMillis(Schedule own, long tick) {
+        Feed feed = copy == null ? null : copy.feed();
+        if (feed == null || feed.closeDelayMs() <= own.closeDelayMillis()) {
+            return own.closeMillis(tick);
+        }
+        long madeUp = tick < firstTick ? 0 : (tick - firstTick + 1) * own.tickMillis() / 2;
+        return own.closeMillis(tick) + Math.max(0, feed.closeDelayMs() - own.closeDelayMillis() - madeUp);
     }
 
     /**
@@ -108,7 +153,10 @@ public record Tenure(
 
     /** No view that lacks the limit has a lease that reaches it, since the fixed tick never falls. */
     public Tenure limiting(long tick, String successor, List<String> urls, long fixedThrough) {
-        return role == Role.OWNING && limit == null && tick > fixedThrough + Lease.TICKS
+        return role == Role.OWNING
+                        && limit == null
+                        && tick > fixedThrough + Lease.TICKS
+                        && (enlistment == null || enlistment.standby().equals(successor))
                 ? with(role, new Limit(tick, successor, urls, false))
                 : this;
     }
@@ -118,6 +166,7 @@ public record Tenure(
                         && limit != null
                         && limit.tick() == tick
                         && limit.successor().equals(successor)
+                        && lastTick() <= grantedThrough()
                 ? with(role, new Limit(tick, successor, limit.urls(), true))
                 : this;
     }
@@ -151,30 +200,83 @@ public record Tenure(
                         TickClock.NEVER,
                         knownFrom,
                         null,
-                        new Copy(successor, limit.urls(), lastTick(), false))
+                        Copy.after(lastTick(), successor, limit.urls()),
+                        null)
                 : this;
     }
 
-    public Tenure copying(String source, long tick, long wholeFrom, boolean alike) {
+    public Tenure copying(String source, long tick, long wholeFrom, boolean alike, @Nullable Long offMapTick) {
         return copy != null && copy.source().equals(source) && copy.through() < tick && tick < firstTick
                 ? new Tenure(
                         role,
                         firstTick,
                         Math.max(knownFrom, wholeFrom),
                         limit,
-                        new Copy(source, copy.urls(), tick, alike))
+                        copy.reaching(tick, alike, offMapTick),
+                        enlistment)
                 : this;
+    }
+
+    /** Takes the present addresses of its source, or of its successor. */
+    public Tenure locating(String cluster, List<String> urls) {
+        if (limit != null && limit.successor().equals(cluster)) {
+            return with(role, new Limit(limit.tick(), cluster, urls, limit.confirmed()));
+        }
+        return withCopyOf(
+                cluster,
+                was -> new Copy(cluster, urls, was.through, was.alike, was.feed, was.offMapTick, was.dropsOffMap));
+    }
+
+    public Tenure fedBy(String source, Feed feed) {
+        return withCopyOf(
+                source,
+                was -> new Copy(source, was.urls, was.through, was.alike, feed, was.offMapTick, was.dropsOffMap));
+    }
+
+    public Tenure droppingOffMap(String source) {
+        return withCopyOf(
+                source, was -> new Copy(source, was.urls, was.through, was.alike, was.feed, was.offMapTick, true));
+    }
+
+    /** The standby's side: begins an enlistment. */
+    public Tenure offering(String standby, long number) {
+        return role == Role.FOLLOWING && copy != null && enlistment == null
+                ? with(new Enlistment(standby, List.of(), number, -1, false))
+                : this;
+    }
+
+    /** The owner's side. No view that lacks the enlistment has a lease that passes its bound. */
+    public Tenure enlisting(Enlistment offered, long fixedThrough) {
+        boolean free = enlistment == null
+                || (enlistment.standby().equals(offered.standby()) && enlistment.number() < offered.number());
+        return role == Role.OWNING && limit == null && free && offered.through() >= fixedThrough + Lease.TICKS
+                ? with(offered)
+                : extending(offered);
+    }
+
+    public Tenure extending(Enlistment news) {
+        return enlistment != null && enlistment.isSameAs(news) ? with(enlistment.joining(news)) : this;
+    }
+
+    public Tenure releasing(String standby, long number) {
+        return enlistment != null && enlistment.standby().equals(standby) && enlistment.number() <= number
+                ? with(null)
+                : this;
+    }
+
+    public boolean mayForce(long first) {
+        return role == Role.FOLLOWING && enlistment != null && enlistment.agreed() && first > enlistment.through();
     }
 
     /** After a handover. The ticks before the first go on being copied. */
     public Tenure succeeding(long first) {
-        return new Tenure(Role.OWNING, first, knownFrom, null, copy);
+        return new Tenure(Role.OWNING, first, knownFrom, null, copy, null);
     }
 
     /** Without a word from the predecessor, of which no more is expected. */
     public Tenure replacing(long first, long wholeFrom) {
-        Copy ended = copy == null ? null : new Copy(copy.source(), copy.urls(), first - 1, copy.alike());
-        return new Tenure(Role.OWNING, first, wholeFrom, null, ended);
+        Copy ended = copy == null ? null : copy.reaching(first - 1, copy.alike(), null);
+        return new Tenure(Role.OWNING, first, wholeFrom, null, ended, null);
     }
 
     /** As the API gives it. */
@@ -188,10 +290,24 @@ public record Tenure(
                         : new LogDescription.Limit(
                                 limit.tick(),
                                 limit.successor(),
-                                limit.urls().stream().map(URI::create).toList()));
+                                limit.urls().stream().map(URI::create).toList()),
+                enlistment == null || !enlistment.agreed()
+                        ? null
+                        : new LogDescription.Forcible(enlistment.standby(), enlistment.through()),
+                copies());
+    }
+
+    private Tenure withCopyOf(String source, UnaryOperator<Copy> step) {
+        return role == Role.FOLLOWING && copy != null && copy.source().equals(source)
+                ? new Tenure(role, firstTick, knownFrom, limit, step.apply(copy), enlistment)
+                : this;
+    }
+
+    private Tenure with(@Nullable Enlistment changed) {
+        return new Tenure(role, firstTick, knownFrom, limit, copy, changed);
     }
 
     private Tenure with(Role next, @Nullable Limit changed) {
-        return new Tenure(next, firstTick, knownFrom, changed, copy);
+        return new Tenure(next, firstTick, knownFrom, changed, copy, enlistment);
     }
 }

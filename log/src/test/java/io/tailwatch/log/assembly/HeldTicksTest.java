@@ -28,11 +28,11 @@ class HeldTicksTest {
 
     private List<Boolean> leaptAfterAHoldFrom(long first) {
         Tenure held = Tenure.standbyOf("old", List.of())
-                .copying("old", first - 2, 0, true)
+                .copying("old", first - 2, 0, true, null)
                 .succeeding(first);
         grant(held);
         cluster.advance(9000);
-        grant(held.copying("old", first - 1, 0, true));
+        grant(held.copying("old", first - 1, 0, true, null));
         return LongStream.range(first, first + 5)
                 .mapToObj(
                         tick -> cluster.await(cluster.log(2).readTick(0, tick)).leapt())

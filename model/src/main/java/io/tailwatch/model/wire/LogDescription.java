@@ -37,12 +37,20 @@ public record LogDescription(
      * @param role {@code following}, {@code owning} or {@code handed_over}
      * @param firstTick null while it follows
      * @param knownFrom it has every acknowledged position from this tick on; null if of none yet
+     * @param forcible null unless this cluster, or a standby of it, may be forced
+     * @param copying whether some of its predecessor's ticks are still to come
      */
     public record Tenure(
             String role,
             @Nullable Long firstTick,
             @Nullable Long knownFrom,
-            @Nullable Limit limit) {
+            @Nullable Limit limit,
+            @Nullable Forcible forcible,
+            boolean copying) {
+        public Tenure(String role, @Nullable Long firstTick, @Nullable Long knownFrom, @Nullable Limit limit) {
+            this(role, firstTick, knownFrom, limit, null, false);
+        }
+
         public boolean hasHandedOver() {
             return role.equals("handed_over");
         }
@@ -60,6 +68,9 @@ public record LogDescription(
      * @param urls where the successor can be reached, if that is known
      */
     public record Limit(long tick, String successor, List<URI> urls) {}
+
+    /** That standby may be forced after that tick, so its owner takes no later one until the standby has put it off. */
+    public record Forcible(String standby, long afterTick) {}
 
     public boolean onManualClock() {
         return clock.equals("manual");

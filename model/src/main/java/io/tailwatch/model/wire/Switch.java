@@ -12,13 +12,28 @@ public final class Switch {
     /** Takes a standby's {@link Claim} to the cluster that it follows, and gives a {@link Limit}. */
     public static final String CLAIM_PATH = "/v1/log/successor";
 
+    /** Takes a standby's {@link Grant} to the cluster that it follows, and gives an {@link Answer}. */
+    public static final String GRANT_PATH = "/v1/log/lease";
+
+    /** Another cluster's addresses go into every view of the control state, and its servers name the rest. */
+    public static final int URLS_KEPT = 16;
+
     /**
      * An operator's wish that a cluster should own the ticks.
      *
      * @param force whether to take over even if the other cluster does not answer
      * @param onlyFollow whether to stop at being a standby
+     * @param allowForce whether to stop at being a standby that may be forced
+     * @param release whether only to end that. An owner does so alone only with {@code force}.
+     * @param dropOffMap whether it may be whole without the positions on roads that its graph lacks
      */
-    public record Order(String cluster, boolean force, boolean onlyFollow) {}
+    public record Order(
+            String cluster,
+            boolean force,
+            boolean onlyFollow,
+            boolean allowForce,
+            boolean release,
+            boolean dropOffMap) {}
 
     public enum Stage {
         /** Something is wrong, which may pass. */
@@ -34,43 +49,48 @@ public final class Switch {
         @JsonProperty("forced")
         FORCED,
         @JsonProperty("done")
-        DONE
+        DONE,
+        @JsonProperty("enlisted")
+        ENLISTED,
+        @JsonProperty("released")
+        RELEASED
     }
 
     /**
      * How far a switch has got.
      *
      * @param tick the first that is to be this cluster's, once there is one
-     * @param notice null unless it has taken over by force
      */
-    public record Report(
-            Stage stage,
-            @Nullable Long tick,
-            String detail,
-            @Nullable Notice notice) {
-        public Report(Stage stage, @Nullable Long tick, String detail) {
-            this(stage, tick, detail, null);
-        }
-    }
-
-    /** What makes a cluster that was replaced by force stand down, for anyone who can reach its servers. */
-    public record Notice(List<String> urls, Claim claim) {}
+    public record Report(Stage stage, @Nullable Long tick, String detail) {}
 
     /**
      * A standby's request for its predecessor's ticks.
      *
      * @param urls of the successor's servers
      * @param confirms the limit's tick, when that is near and the successor is whole; null asks for a limit
-     * @param forced the tick at which the successor has taken over by force, if it has
-     * @param onlyFollows whether it asks only to be known as a standby
      */
     public record Claim(
             String cluster,
             String successor,
             List<String> urls,
-            @Nullable Long confirms,
-            @Nullable Long forced,
-            boolean onlyFollows) {}
+            @Nullable Long confirms) {}
+
+    /**
+     * A standby's word that it forces no tick up to {@code through}, or with null none at all.
+     *
+     * @param number of its enlistment
+     * @param enlists whether the owner is to begin that enlistment, if it has not
+     */
+    public record Grant(
+            String cluster,
+            String standby,
+            List<String> urls,
+            long number,
+            @Nullable Long through,
+            boolean enlists) {}
+
+    /** @param objection why the owner is not bound by that enlistment; null if it is, or has been released */
+    public record Answer(@Nullable String objection) {}
 
     /**
      * The answer to a claim.

@@ -94,7 +94,7 @@ final class Itinerary {
         return parts.clock().manual()
                 ? silences.skipFrom(
                         Math.max(tick, parts.control().clusterState().firstUnfinished()))
-                : Math.max(tick, parts.clock().closed());
+                : Math.max(tick, parts.clock().due());
     }
 
     /** Whether the held tick was given a new map, as after a server's loss, and so has to be searched again. */

@@ -11,6 +11,7 @@ import java.util.Optional;
 final class CopyLedger {
     private final Map<Integer, Long> through = new HashMap<>();
     private long lostThrough = -1;
+    private long offMapTick = -1;
 
     /** A report counts only if it leaves no gap after what is known. */
     void note(Progress report, Tenure.Copy copy) {
@@ -19,6 +20,7 @@ final class CopyLedger {
             through.put(report.shard(), report.through());
             // Another copier may have saved what this one gave up.
             lostThrough = report.lostThrough() > known ? Math.max(lostThrough, report.lostThrough()) : lostThrough;
+            offMapTick = Math.max(offMapTick, report.offMapTick());
         }
     }
 
@@ -29,8 +31,9 @@ final class CopyLedger {
             tick = Math.min(tick, throughOf(shard, copy));
         }
         long knownFrom = lostThrough > copy.through() ? Math.min(lostThrough, tick) + 1 : 0;
+        Long offMap = offMapTick > copy.through() ? Long.valueOf(Math.min(offMapTick, tick)) : null;
         return tick > copy.through()
-                ? Optional.of(new Command.Copied(copy.source(), tick, knownFrom, alike, lead))
+                ? Optional.of(new Command.Copied(copy.source(), tick, knownFrom, alike, lead, offMap))
                 : Optional.empty();
     }
 

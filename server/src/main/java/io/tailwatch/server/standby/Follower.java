@@ -11,10 +11,11 @@ import io.tailwatch.control.QueryLimit;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
-import io.tailwatch.model.wire.Switch;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
 import io.tailwatch.server.standby.ShardCopier.Progress;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +41,11 @@ public final class Follower {
      * @param graph the fingerprint of this one's
      * @param tls whether this one's URLs are https
      */
-    public record Abroad(String graph, boolean tls, OtherCluster.Finder others, StandbyWatch.Memory standbys) {
+    public record Abroad(String graph, boolean tls, OtherCluster.Finder others) {
         /** For a cluster that never follows another. */
-        public static final Abroad ALONE = new Abroad(
-                "",
-                false,
-                (cluster, _) -> {
-                    throw new IllegalStateException("there is no way to cluster " + cluster);
-                },
-                new StandbyWatch.Memory.InHeap());
+        public static final Abroad ALONE = new Abroad("", false, (cluster, _) -> {
+            throw new IllegalStateException("there is no way to cluster " + cluster);
+        });
     }
 
     /**
@@ -70,6 +68,16 @@ public final class Follower {
             Abroad abroad) {
         Tenure tenure() {
             return control.view().clusterState().tenure();
+        }
+
+        long nowTick() {
+            return config.schedule().tickAt(liveness.nowMillis());
+        }
+
+        <T> CompletableFuture<T> callOnce(
+                String cluster, List<String> urls, Function<OtherCluster, CompletableFuture<T>> call) {
+            OtherCluster other = abroad.others.at(cluster, urls);
+            return Futures.after(call.apply(other), (_, _) -> other.close());
         }
 
         /** Of this cluster's servers. */
@@ -102,7 +110,6 @@ public final class Follower {
 
     static final Duration PERIOD = Duration.ofMillis(20);
     private static final Duration DESCRIBE_EVERY = Duration.ofSeconds(1);
-    private static final Duration ANNOUNCE_EVERY = Duration.ofSeconds(30);
 
     /** Two commits and a few calls take no less with shorter ticks. */
     private static final long LEAST_LAG_ALLOWED_MILLIS = 250;
@@ -112,10 +119,8 @@ public final class Follower {
     private final Parts parts;
     private final Loop loop;
     private final Copiers copiers;
-    private final StandbyWatch standbys;
     private Loop.@Nullable Timer steps;
     private @Nullable OtherCluster calls;
-    private long announceAtMillis;
     private volatile @Nullable Source source;
     private volatile @Nullable Succession leading;
     private volatile @Nullable String trouble;
@@ -124,7 +129,6 @@ public final class Follower {
     public Follower(Parts parts, MeterRegistry registry) {
         this.parts = parts;
         loop = parts.platform.newLoop("follower");
-        standbys = new StandbyWatch(parts, loop);
         copiers = new Copiers(parts, loop, () -> Objects.requireNonNull(source));
         parts.peers.serve(Topic.COPY_REPORT, (_, message) -> {
             Progress[] reports = Json.read(message, Progress[].class);
@@ -141,38 +145,28 @@ public final class Follower {
         Gauge.builder("tailwatch.standby.whole", () -> isWhole() ? 1 : 0)
                 .description("Whether this standby could take over now at no cost")
                 .register(registry);
+        Gauge.builder(
+                        "tailwatch.standby.lease.overdue",
+                        () -> new HeldLease(parts).problem().isPresent() ? 1 : 0)
+                .description("Whether this cluster stops, or soon will, because a standby that may be forced is silent")
+                .register(registry);
         FunctionCounter.builder("tailwatch.standby.off.map.positions", copiers, Copiers::offTheMap)
                 .description("The other cluster's positions on roads that this graph lacks")
                 .register(registry);
     }
 
-    /** Before this server's replicas vote, so that others hear of its standbys first. */
-    public void recallStandbys() {
-        standbys.recall();
-    }
-
     public void start() {
-        standbys.start();
-        Fence fence = new Fence(parts, loop);
+        var successor = new SuccessorWatch(parts, loop);
         parts.control
                 .view()
                 .onChange(() -> loop.execute(() -> {
                     step();
-                    fence.review();
+                    successor.review();
                 }));
     }
 
-    StandbyWatch standbys() {
-        return standbys;
-    }
-
-    /** Whether a standby may have taken over by force, for all that this server knows yet. For any thread. */
-    public boolean mayBeReplaced() {
-        return standbys.mayBeReplaced();
-    }
-
     public Switchover switchover() {
-        return new Switchover(parts, this, loop);
+        return new Switchover(parts, this);
     }
 
     /** Empty unless the cluster is a standby. For any thread. */
@@ -182,7 +176,7 @@ public final class Follower {
         if (copy == null || state.tenure().role() != Tenure.Role.FOLLOWING) {
             return Optional.empty();
         }
-        long needed = parts.control.view().queryLoad().longestMeasure().ticksNeeded(parts.config.window());
+        long needed = ticksNeeded();
         Source known = source;
         Arrival last = arrival;
         if (copy.through() < 0) {
@@ -195,6 +189,7 @@ public final class Follower {
                 parts.liveness.nowMillis() - schedule.closeMillis(last.tick + 1));
         boolean whole = missing == 0
                 && known != null
+                && parts.queries.snapshot().copiedThrough().isPresent()
                 && lag < Math.max(schedule.tickMillis() / 2, LEAST_LAG_ALLOWED_MILLIS)
                 && parts.ready.getAsBoolean();
         return Optional.of(new Status(
@@ -204,6 +199,11 @@ public final class Follower {
                 missing,
                 copiers.offMapPercent(),
                 whole));
+    }
+
+    /** A query of either measure may be added at any moment. */
+    private long ticksNeeded() {
+        return Measure.TRAIL.ticksNeeded(parts.config.window());
     }
 
     /** Of the ticks that the next result would be made from. */
@@ -225,7 +225,21 @@ public final class Follower {
 
     /** For any thread. */
     public Optional<String> problem() {
-        return stranding().or(this::stall);
+        return stranding().or(this::stall).or(this::offMap).or(new HeldLease(parts)::problem);
+    }
+
+    Optional<String> offMap() {
+        Tenure tenure = parts.tenure();
+        Tenure.Copy copy = tenure.role() == Tenure.Role.FOLLOWING ? tenure.copy() : null;
+        if (copy == null || copy.dropsOffMap()) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(copy.offMapTick())
+                .filter(tick -> copy.through() - tick < ticksNeeded())
+                .map(tick ->
+                        ("this standby is not whole: its graph lacks roads on which cluster %s has accepted positions,"
+                                        + " last in tick %d. To do without those positions, give switch --drop-off-map")
+                                .formatted(copy.source(), tick));
     }
 
     Optional<String> stranding() {
@@ -281,7 +295,7 @@ public final class Follower {
         }
         if (parts.groups.leads(Groups.CONTROL) && parts.liveness.hasMajority()) {
             Succession own = Objects.requireNonNullElseGet(
-                    leading, () -> new Succession(parts, loop, standbys, this::isWhole, this::step));
+                    leading, () -> new Succession(parts, loop, this::isWhole, this::step));
             leading = own;
             own.step(tenure, copy, source);
         } else {
@@ -293,39 +307,15 @@ public final class Follower {
         if (!other.equals(calls)) {
             return;
         }
-        loop.when(other.describe().thenComposeAsync(found -> introduce(other, found), loop), (description, failure) -> {
+        loop.when(other.describe(), (description, failure) -> {
             if (other.equals(calls)) {
                 trouble = failure == null ? objectionTo(description) : Switchover.causeOf(failure);
                 if (trouble == null) {
-                    source = new Source(other, description);
-                    remind(other, description);
+                    source = new Source(other, description, parts.liveness.nowMillis());
                 }
                 loop.after(DESCRIBE_EVERY, () -> describe(other));
             }
         });
-    }
-
-    /** From its first copy on it can be forced, so the other cluster must know it before that. */
-    private CompletableFuture<LogDescription> introduce(OtherCluster other, LogDescription description) {
-        Tenure.Copy copy = parts.tenure().copy();
-        return copy != null && copy.through() < 0 && objectionTo(description) == null
-                ? announceTo(other, description).thenApply(_ -> description)
-                : CompletableFuture.completedFuture(description);
-    }
-
-    private void remind(OtherCluster other, LogDescription description) {
-        long now = parts.liveness.nowMillis();
-        if (now >= announceAtMillis) {
-            announceAtMillis = now + ANNOUNCE_EVERY.toMillis();
-            loop.when(
-                    announceTo(other, description),
-                    (_, failure) -> announceAtMillis = failure == null ? announceAtMillis : 0);
-        }
-    }
-
-    private CompletableFuture<Long> announceTo(OtherCluster other, LogDescription description) {
-        return other.ask(
-                new Switch.Claim(description.cluster(), parts.config.clusterId(), parts.urls(), null, null, true));
     }
 
     private @Nullable String objectionTo(LogDescription other) {
@@ -341,7 +331,6 @@ public final class Follower {
             copiers.stop();
             calls.close();
             calls = null;
-            announceAtMillis = 0;
             source = null;
             leading = null;
             trouble = null;

@@ -119,6 +119,20 @@ public final class HttpCluster implements OtherCluster {
                 () -> post(Switch.CLAIM_PATH, claim, Switch.Limit.class).tick());
     }
 
+    @Override
+    public CompletableFuture<Switch.Answer> grant(Switch.Grant grant) {
+        return call(threads, () -> {
+            try {
+                return post(Switch.GRANT_PATH, grant, Switch.Answer.class);
+            } catch (Exchange.Refused refused) {
+                if (refused.status == 404 && grant.enlists()) {
+                    return new Switch.Answer("its release is older than 0.6.0");
+                }
+                throw refused;
+            }
+        });
+    }
+
     private <T> T post(String path, Object body, Class<T> reply) throws IOException, InterruptedException {
         try {
             return askAny(

@@ -32,6 +32,8 @@ public interface OtherCluster extends AutoCloseable {
     /** Has it {@link Switchover#answer answer} its successor, and gives the tick of its limit. */
     CompletableFuture<Long> ask(Switch.Claim claim);
 
+    CompletableFuture<Switch.Answer> grant(Switch.Grant grant);
+
     @Override
     void close();
 }

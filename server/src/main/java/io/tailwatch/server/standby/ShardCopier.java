@@ -1,10 +1,12 @@
 package io.tailwatch.server.standby;
 
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.roads.Point;
+import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
@@ -18,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves one shard of the other cluster in this one's log, tick by tick. Any number may do the same work. On its loop. */
 final class ShardCopier {
-    /** Each tick in the range is saved here, but for some up to {@code lostThrough}. */
-    record Progress(String source, int shard, long from, long through, long lostThrough) {}
+    /** Each tick in the range is saved here, but for some up to {@code lostThrough}. Of those, {@code offMapTick} is the newest to have a road that this graph lacks. */
+    record Progress(String source, int shard, long from, long through, long lostThrough, long offMapTick) {}
 
-    private record Batch(long[] vehicles, long[] points) {}
+    private record Batch(long[] vehicles, long[] points, boolean leavesTheMap) {}
 
     /** Outlasts an election or a restart. A tick that is given up costs two windows of results. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -39,6 +41,7 @@ final class ShardCopier {
     private Progress progress;
     private OtherCluster.@Nullable Feed feed;
     private @Nullable Long failingSinceNanos;
+    private long offMapTick = -1;
     private boolean closed;
 
     ShardCopier(
@@ -54,7 +57,7 @@ final class ShardCopier {
         this.source = source;
         this.onProgress = onProgress;
         this.onPlaced = onPlaced;
-        progress = new Progress(source.get().id(), shard, from, from - 1, -1);
+        progress = new Progress(source.get().id(), shard, from, from - 1, -1, -1);
         later(Duration.ZERO, this::read);
     }
 
@@ -91,7 +94,13 @@ final class ShardCopier {
                     .map(batch -> CompletableFuture.supplyAsync(
                             () -> place(batch), parts.platform().workers(Priority.SAVING)))
                     .toList();
-            loop.then(Futures.all(placed), batches -> save(read.tick(), batches));
+            loop.then(Futures.all(placed), batches -> {
+                Tenure.Copy copy = parts.tenure().copy();
+                if (batches.stream().anyMatch(Batch::leavesTheMap) && (copy == null || !copy.dropsOffMap())) {
+                    offMapTick = read.tick();
+                }
+                save(read.tick(), batches);
+            });
         } else if (read.mark() == ShardTick.Mark.GONE || isOutOfPatience()) {
             advance(read.tick(), read.tick());
         } else {
@@ -99,11 +108,20 @@ final class ShardCopier {
         }
     }
 
-    /** On a worker. */
+    /** On a worker. A position past the end of an edge that has got shorter is put at that end. */
     private Batch place(PositionBatch batch) {
-        long[] points = parts.graph().points(batch.edgeIds(), batch.offsetsDm());
+        RoadGraph graph = parts.graph();
+        long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
+        boolean leavesTheMap = false;
+        for (int i = 0; i < points.length; i++) {
+            if (points[i] == Point.NONE) {
+                int edge = graph.edgeIndex(batch.edgeIds()[i]);
+                points[i] = edge < 0 ? Point.NONE : Point.of(edge, graph.lengthDm(edge));
+                leavesTheMap |= edge < 0;
+            }
+        }
         onPlaced.accept(points);
-        return new Batch(batch.vehicles(), points);
+        return new Batch(batch.vehicles(), points, leavesTheMap);
     }
 
     private void save(long tick, List<Batch> batches) {
@@ -145,7 +163,7 @@ final class ShardCopier {
                 left[i] = batch.points()[i];
             }
         }
-        return left == null ? List.of() : List.of(new Batch(batch.vehicles(), left));
+        return left == null ? List.of() : List.of(new Batch(batch.vehicles(), left, batch.leavesTheMap()));
     }
 
     /** Once it is, every tick that fails is given up at once, until one succeeds. */
@@ -158,7 +176,13 @@ final class ShardCopier {
     }
 
     private void advance(long through, long lostThrough) {
-        progress = new Progress(progress.source(), progress.shard(), progress.from(), through, lostThrough);
+        progress = new Progress(
+                progress.source(),
+                progress.shard(),
+                progress.from(),
+                through,
+                Math.max(lostThrough, offMapTick),
+                offMapTick);
         onProgress.run();
         later(Duration.ZERO, this::read);
     }

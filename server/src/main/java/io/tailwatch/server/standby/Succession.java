@@ -4,8 +4,11 @@ import io.tailwatch.control.Command;
 import io.tailwatch.control.QueryCopy;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;
+import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
@@ -24,7 +27,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a standby's control leader does: it copies the queries, closes the ticks that have come, confirms a limit, and
+ * What a standby's control leader does: it copies the queries, closes the ticks that have come, renews a lease, confirms a limit, and
  * takes over. All that it commits is true whoever leads by then, so a new leader just begins afresh. On its loop.
  */
 final class Succession {
@@ -32,7 +35,8 @@ final class Succession {
     private enum Duty {
         QUERIES,
         TICKS,
-        NOTING,
+        LOCATING,
+        GRANTING,
         CONFIRMING,
         TAKING_OVER
     }
@@ -43,9 +47,11 @@ final class Succession {
     /** Waiting for the predecessor's last ticks costs only the ticks of the wait, and giving them up two windows. */
     private static final long LAST_TICKS_MILLIS = 5000;
 
+    /** While the predecessor answers, they may only be waiting for an election there. */
+    private static final long LAST_TICKS_OF_THE_LIVING_MILLIS = 15_000;
+
     private final Follower.Parts parts;
     private final Loop loop;
-    private final StandbyWatch standbys;
     private final BooleanSupplier whole;
     private final Runnable onStep;
     private final CopyLedger ledger = new CopyLedger();
@@ -54,17 +60,17 @@ final class Succession {
     /** Of the newest file that is here in full. */
     private QueryFile.@Nullable Header copied;
 
-    /** The limit for which most servers have listed the predecessor, which can be forced back as soon as it has handed over. */
-    private long notedLimit = -1;
+    /** A bound is put off only after an answer, so that the lease of a silent owner runs out. */
+    private boolean ownerAnswered;
 
+    private long grantedMillis;
     private long askedMillis;
     private long owningSinceMillis = Long.MAX_VALUE;
     private volatile @Nullable String trouble;
 
-    Succession(Follower.Parts parts, Loop loop, StandbyWatch standbys, BooleanSupplier whole, Runnable onStep) {
+    Succession(Follower.Parts parts, Loop loop, BooleanSupplier whole, Runnable onStep) {
         this.parts = parts;
         this.loop = loop;
-        this.standbys = standbys;
         this.whole = whole;
         this.onStep = onStep;
     }
@@ -85,7 +91,29 @@ final class Succession {
             owningSinceMillis = Math.min(owningSinceMillis, now);
             finish(tenure.firstTick() - 1, copy, source, now);
         } else if (source != null) {
+            Source.moveOf(source.description(), copy.urls()).ifPresent(move -> commit(Duty.LOCATING, move));
+            tendLease(tenure.enlistment(), source, now);
             follow(copy, source, now);
+        }
+    }
+
+    /** Also while the copies lag, since the owner stops without it. */
+    private void tendLease(@Nullable Enlistment own, Source source, long now) {
+        if (Math.abs(now - grantedMillis) < Grants.EVERY_MILLIS || busy.contains(Duty.GRANTING)) {
+            return;
+        }
+        grantedMillis = now;
+        var grants = new Grants(parts, source.id(), source.calls());
+        LogDescription.Forcible held = source.description().tenure().forcible();
+        if (own != null) {
+            attend(
+                    Duty.GRANTING,
+                    () -> Futures.after(
+                            ownerAnswered || !own.agreed() ? grants.renew(own) : grants.send(own),
+                            loop,
+                            (_, failure) -> ownerAnswered = failure == null));
+        } else if (held != null && held.standby().equals(parts.config().clusterId())) {
+            attend(Duty.GRANTING, grants::tellOfRelease);
         }
     }
 
@@ -97,7 +125,8 @@ final class Succession {
         // Nobody takes a change of a query between the handover and the news of it.
         if (now - askedMillis
                         >= (untilSettled <= 0 ? Follower.PERIOD.toMillis() : Math.min(schedule.tickMillis() / 2, 500))
-                && !busy.contains(Duty.QUERIES)) {
+                && !busy.contains(Duty.QUERIES)
+                && (header != null || source.description().tenure().firstTick() != null)) {
             askedMillis = now;
             attend(Duty.QUERIES, () -> copyQueries(source));
         }
@@ -115,15 +144,10 @@ final class Succession {
         }
         if (header.tenure().role() == Tenure.Role.HANDED_OVER) {
             commit(Duty.TAKING_OVER, new Command.TakeOver(limit.tick(), 0, header.version(), header.lead(), false));
-        } else if (notedLimit != limit.tick()) {
-            attend(
-                    Duty.NOTING,
-                    () -> standbys.note(new StandbyWatch.Standby(copy.source(), copy.urls()))
-                            .thenAcceptAsync(noted -> notedLimit = noted ? limit.tick() : -1, loop));
         } else if (!limit.confirmed()
                 && untilSettled <= Math.max(CONFIRM_MILLIS, 2 * schedule.tickMillis())
                 && whole.getAsBoolean()) {
-            var claim = new Switch.Claim(source.id(), limit.successor(), limit.urls(), limit.tick(), null, false);
+            var claim = new Switch.Claim(source.id(), limit.successor(), limit.urls(), limit.tick());
             attend(Duty.CONFIRMING, () -> source.calls().ask(claim));
         }
     }
@@ -143,7 +167,9 @@ final class Succession {
         if (source != null) {
             close(copy, source, lastTick, 0);
         }
-        if (now - Math.max(owningSinceMillis, schedule.closeMillis(lastTick)) > LAST_TICKS_MILLIS) {
+        boolean answers = source != null && now - source.heardMillis() < LAST_TICKS_MILLIS;
+        long patience = answers ? LAST_TICKS_OF_THE_LIVING_MILLIS : LAST_TICKS_MILLIS;
+        if (now - Math.max(owningSinceMillis, schedule.closeMillis(lastTick)) > patience) {
             commit(Duty.TICKS, new Command.Copied(copy.source(), lastTick, lastTick + 1, copy.alike(), 0));
         }
     }
@@ -164,12 +190,7 @@ final class Succession {
                 .queries(parts.queries().snapshot().copiedThrough())
                 .thenCompose(bytes -> Futures.after(
                         CompletableFuture.supplyAsync(() -> open(bytes), workers)
-                                .thenCompose(file -> QueryCopy.run(
-                                                file,
-                                                parts.control(),
-                                                parts.queryLimit().get(),
-                                                workers)
-                                        .thenApply(_ -> file.header())),
+                                .thenCompose(file -> copy(file, source, workers)),
                         (_, _) -> discard(bytes)));
         loop.when(copy, (header, failure) -> {
             copied = failure == null ? header : copied;
@@ -177,6 +198,24 @@ final class Succession {
             onStep.run();
         });
         return copy;
+    }
+
+    /** After news of another tenure a file of changes is refused, and the next one has all queries. */
+    private CompletableFuture<QueryFile.Header> copy(QueryFileReader file, Source source, Executor workers) {
+        QueryFile.Header header = file.header();
+        if (header.tenure().role() == Tenure.Role.FOLLOWING) {
+            throw new BadInputException(source.isNoOwner());
+        }
+        var feed = new Tenure.Feed(
+                source.description().history() + " " + header.tenure().shown().name(),
+                header.settings().closeDelayMs());
+        Tenure.Copy copy = parts.tenure().copy();
+        CompletableFuture<?> bound = copy != null && feed.equals(copy.feed())
+                ? CompletableFuture.completedFuture(null)
+                : parts.control().submit(new Command.FeedFrom(source.id(), feed));
+        return bound.thenCompose(_ ->
+                        QueryCopy.run(file, parts.control(), parts.queryLimit().get(), workers))
+                .thenApply(_ -> header);
     }
 
     private static QueryFileReader open(InputStream file) {
@@ -187,7 +226,7 @@ final class Succession {
         }
     }
 
-    static void discard(InputStream file) {
+    private static void discard(InputStream file) {
         try {
             file.close();
         } catch (IOException _) {

@@ -2,66 +2,38 @@ package io.tailwatch.server.standby;
 
 import io.tailwatch.control.Command;
 import io.tailwatch.control.QueryBook.ChangeException;
-import io.tailwatch.control.QuerySnapshot;
+import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.model.wire.Switch.Stage;
-import io.tailwatch.runtime.Futures;
-import io.tailwatch.runtime.Loop;
 import io.tailwatch.transport.Failures;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 
 /**
  * The two sides of a switch. Each call takes one step from whatever the control log shows, and remembers nothing, so it
  * may be repeated on any server. For any thread.
  */
 public final class Switchover {
-    /** A cluster that is silent for longer may be gone. */
-    static final Duration PATIENCE = Duration.ofSeconds(4);
-
     /** For a limit to be committed before the lease has reached it. */
     private static final long COMMIT_MILLIS = 1000;
 
-    /** The other cluster may have accepted positions for the current tick and the two after it. */
-    private static final int OPEN_TICKS = 3;
-
     private final Follower.Parts parts;
     private final Follower follower;
-    private final Loop loop;
+    private final Forcing forcing;
 
-    Switchover(Follower.Parts parts, Follower follower, Loop loop) {
+    Switchover(Follower.Parts parts, Follower follower) {
         this.parts = parts;
         this.follower = follower;
-        this.loop = loop;
+        forcing = new Forcing(parts);
     }
 
-    /** The owner's side: learns of a standby, sets a limit for it, notes that it has confirmed that, or yields to its force. Gives the limit's tick. */
+    /** The owner's side: sets a limit for a standby, or notes that it has confirmed that. Gives the limit's tick. */
     public CompletableFuture<Long> answer(Switch.Claim claim) {
         requireSelf(claim.cluster());
-        if (claim.onlyFollows()) {
-            return follower.standbys()
-                    .note(new StandbyWatch.Standby(claim.successor(), claim.urls()))
-                    .thenApply(noted -> {
-                        if (!noted) {
-                            throw new ChangeException(
-                                    ChangeException.Kind.UNAVAILABLE,
-                                    "most servers have not saved the standby's addresses yet");
-                        }
-                        return firstBeyondTheLease();
-                    });
-        }
-        Long forced = claim.forced();
-        if (forced != null) {
-            return parts.control()
-                    .submit(new Command.Yield(forced, claim.successor(), claim.urls()))
-                    .thenApply(_ -> forced);
-        }
         Long confirmed = claim.confirms();
         CompletableFuture<Void> committed = confirmed != null
                 ? parts.control().submit(new Command.Confirm(confirmed, claim.successor()))
@@ -71,6 +43,10 @@ public final class Switchover {
                                 .submit(new Command.Limit(firstBeyondTheLease(), claim.successor(), claim.urls())));
         return committed.thenApply(_ -> {
             Tenure.Limit limit = parts.tenure().limit();
+            Enlistment held = parts.tenure().enlistment();
+            if (held != null && !held.standby().equals(claim.successor())) {
+                throw new ChangeException(ChangeException.Kind.CONFLICT, HeldLease.rivalryOf(held));
+            }
             if (limit == null) {
                 throw new ChangeException(ChangeException.Kind.UNAVAILABLE, "this cluster cannot hand over just now");
             }
@@ -83,6 +59,12 @@ public final class Switchover {
         });
     }
 
+    /** The owner's side too. */
+    public CompletableFuture<Switch.Answer> accept(Switch.Grant grant) {
+        requireSelf(grant.cluster());
+        return new HeldLease(parts).accept(grant);
+    }
+
     private long firstBeyondTheLease() {
         long soon = parts.config().schedule().tickAt(parts.liveness().nowMillis() + COMMIT_MILLIS);
         return Math.max(soon, parts.queries().fixedThrough()) + Lease.TICKS + 1;
@@ -93,12 +75,55 @@ public final class Switchover {
         requireSelf(order.cluster());
         return parts.queries().sync().thenCompose(_ -> {
             Tenure tenure = parts.tenure();
+            if (order.release()) {
+                return release(tenure, order.force());
+            }
             return switch (tenure.role()) {
-                case OWNING -> CompletableFuture.completedFuture(owning(tenure));
+                case OWNING -> CompletableFuture.completedFuture(owning(tenure, order));
                 case HANDED_OVER -> follow(Objects.requireNonNull(tenure.limit()), order.force());
-                case FOLLOWING -> order.force() ? forceUnlessAlive(order) : claim(order);
+                case FOLLOWING -> following(tenure, order);
             };
         });
+    }
+
+    private CompletableFuture<Switch.Report> release(Tenure tenure, boolean force) {
+        Enlistment held = tenure.enlistment();
+        if (tenure.role() == Tenure.Role.FOLLOWING) {
+            return forcing.releaseAsStandby(copyOf(tenure));
+        }
+        return held != null && tenure.role() == Tenure.Role.OWNING
+                ? forcing.releaseAsOwner(held, force)
+                : CompletableFuture.completedFuture(report(Stage.RELEASED, "This cluster depends on no standby."));
+    }
+
+    private CompletableFuture<Switch.Report> following(Tenure tenure, Switch.Order order) {
+        Tenure.Copy copy = copyOf(tenure);
+        Enlistment own = tenure.enlistment();
+        if (order.dropOffMap() && !copy.dropsOffMap()) {
+            return parts.control()
+                    .submit(new Command.DropOffMap(copy.source()))
+                    .thenApply(_ -> report(Stage.STARTING, "it drops the positions that are off its map"));
+        }
+        if (!order.force() || order.onlyFollow() || order.allowForce()) {
+            return claim(order);
+        }
+        if (own != null && own.agreed()) {
+            return forcing.forceUnlessAlive(copy, own, () -> claim(order));
+        }
+        return claim(order).thenApply(report -> {
+            if (report.stage() == Stage.STUCK) {
+                throw Forcing.notAllowed(report.detail());
+            }
+            return report;
+        });
+    }
+
+    private static Tenure.Copy copyOf(Tenure following) {
+        Tenure.Copy copy = following.copy();
+        if (copy == null) {
+            throw new BadInputException("this cluster is not a standby: it is being restored");
+        }
+        return copy;
     }
 
     private void requireSelf(String cluster) {
@@ -110,37 +135,60 @@ public final class Switchover {
         }
     }
 
-    private Switch.Report owning(Tenure tenure) {
+    private Switch.Report owning(Tenure tenure, Switch.Order order) {
+        Tenure.Limit limit = tenure.limit();
+        if (order.allowForce()) {
+            throw new BadInputException("this cluster owns its ticks: give --allow-force the standby's folder");
+        }
+        if (!order.onlyFollow() && parts.nowTick() > tenure.grantedThrough()) {
+            throw new BadInputException(new HeldLease(parts).problem().orElse("this cluster's lease has run out"));
+        }
+        if (!order.onlyFollow() && limit != null) {
+            throw new BadInputException(
+                    "this cluster is about to hand over to cluster %s, at tick %d. Repeat this after that"
+                            .formatted(limit.successor(), limit.tick()));
+        }
         if (tenure.copy() == null) {
             throw new BadInputException("this cluster is not a standby: it owns its ticks already");
         }
         long first = tenure.firstTick();
-        if (tenure.copies() || nowTick() < first) {
+        if (tenure.copies() || parts.nowTick() < first) {
             return new Switch.Report(Stage.HANDING_OVER, first, "taking over at tick " + first);
         }
-        return new Switch.Report(Stage.DONE, first, gapOf(tenure), Fence.noticeOf(parts));
+        return new Switch.Report(Stage.DONE, first, gapOf(parts));
     }
 
-    private String gapOf(Tenure tenure) {
+    static String gapOf(Follower.Parts parts) {
+        Tenure tenure = parts.tenure();
         Measure longest = parts.control().view().queryLoad().longestMeasure();
         long exactFrom = tenure.knownFrom() + longest.ticksNeeded(parts.config().window()) - 1;
         return exactFrom > tenure.firstTick() ? "Results before tick " + exactFrom + " are incomplete." : "";
     }
 
-    /** Until the successor has read of the handover, this cluster must go on showing it. */
+    /** This cluster must go on showing the handover until it has served its last tick, and the successor has copied that. */
     private CompletableFuture<Switch.Report> follow(Tenure.Limit limit, boolean force) {
         if (!limit.confirmed()) {
             throw new BadInputException(
                     "this cluster was replaced by force, and its log differs from its successor's: found a new standby");
         }
-        OtherCluster successor = parts.abroad().others().at(limit.successor(), limit.urls());
-        return Futures.after(inTime(successor.describe(), loop), (_, _) -> successor.close())
+        if (parts.liveness().nowMillis() <= parts.config().schedule().deadlineMillis(limit.tick())) {
+            return CompletableFuture.completedFuture(report(Stage.STARTING, "it is serving its last tick"));
+        }
+        return parts.callOnce(limit.successor(), limit.urls(), OtherCluster::describe)
                 .handle((other, failure) -> {
                     if (failure != null) {
-                        return force ? "" : "its successor does not answer: " + causeOf(failure);
+                        String silence = "its successor does not answer: " + causeOf(failure);
+                        if (force) {
+                            throw Forcing.notAllowed(silence);
+                        }
+                        return silence;
                     }
                     Long first = other.tenure().firstTick();
-                    return first != null && first >= limit.tick() ? "" : "its successor has not taken over";
+                    return first != null
+                                    && first >= limit.tick()
+                                    && !other.tenure().copying()
+                            ? ""
+                            : "its successor has not taken over";
                 })
                 .thenCompose(objection -> objection.isEmpty()
                         ? parts.control()
@@ -150,11 +198,13 @@ public final class Switchover {
     }
 
     private CompletableFuture<Switch.Report> claim(Switch.Order order) {
-        if (!order.onlyFollow()) {
-            follower.stranding().ifPresent(why -> {
-                throw new BadInputException(why);
-            });
-        }
+        boolean takesOver = !order.onlyFollow() && !order.allowForce();
+        follower.stranding()
+                .filter(_ -> takesOver || order.allowForce())
+                .or(() -> follower.offMap().filter(_ -> takesOver))
+                .ifPresent(why -> {
+                    throw new BadInputException(why);
+                });
         Follower.Status status = follower.status().orElse(null);
         Source source = follower.source();
         String problem = follower.problem().orElse(null);
@@ -163,6 +213,11 @@ public final class Switchover {
         }
         if (status == null || source == null || status.lagMs() == null) {
             return CompletableFuture.completedFuture(report(Stage.STARTING, "it has copied no tick yet"));
+        }
+        if (order.allowForce()) {
+            return parts.queries().snapshot().copiedThrough().isPresent()
+                    ? forcing.allow(source)
+                    : CompletableFuture.completedFuture(report(Stage.STARTING, "it has not copied the queries yet"));
         }
         if (!status.whole() || order.onlyFollow()) {
             return CompletableFuture.completedFuture(report(
@@ -174,54 +229,21 @@ public final class Switchover {
         String offMap = status.offMapPercent() == 0
                 ? ""
                 : ", and its map has no place for %d%% of the positions".formatted(status.offMapPercent());
-        var claim = new Switch.Claim(source.id(), parts.config().clusterId(), parts.urls(), null, null, false);
-        return inTime(source.calls().ask(claim), loop)
-                .handle((tick, failure) -> failure == null
-                        ? new Switch.Report(Stage.HANDING_OVER, tick, "it is to take over at tick " + tick + offMap)
-                        : report(Stage.STUCK, "the other cluster sets no limit: " + causeOf(failure)));
+        var claim = new Switch.Claim(source.id(), parts.config().clusterId(), parts.urls(), null);
+        return source.calls().ask(claim).handle((tick, failure) -> {
+            if (failure == null) {
+                return new Switch.Report(Stage.HANDING_OVER, tick, "it is to take over at tick " + tick + offMap);
+            }
+            String objection = "the other cluster sets no limit: " + causeOf(failure);
+            if (Failures.cause(failure) instanceof ChangeException refused
+                    && refused.kind() == ChangeException.Kind.CONFLICT) {
+                throw new BadInputException(objection);
+            }
+            return report(Stage.STUCK, objection);
+        });
     }
 
-    /** Only a cluster whose control group works gives its queries, and such a one can hand over in order. */
-    private CompletableFuture<Switch.Report> forceUnlessAlive(Switch.Order order) {
-        Tenure.Copy copy = parts.tenure().copy();
-        if (copy == null || copy.through() < 0) {
-            return CompletableFuture.completedFuture(report(Stage.STUCK, "it has copied nothing to take over"));
-        }
-        OtherCluster other = parts.abroad().others().at(copy.source(), copy.urls());
-        CompletableFuture<?> queries =
-                other.queries(parts.queries().snapshot().copiedThrough()).thenAccept(Succession::discard);
-        return Futures.after(inTime(queries, loop), (_, _) -> other.close())
-                .handle((_, failure) -> failure == null)
-                .thenCompose(alive -> alive ? claim(order) : force(copy));
-    }
-
-    private CompletableFuture<Switch.Report> force(Tenure.Copy copy) {
-        QuerySnapshot here = parts.queries().snapshot();
-        long first = Math.max(nowTick(), here.fixedThrough() + 1);
-        return parts.control()
-                .submit(new Command.TakeOver(first, first + OPEN_TICKS, here.version(), 0, true))
-                .thenApply(_ -> new Switch.Report(
-                        Stage.FORCED,
-                        first,
-                        ("The positions and changes of queries that cluster %s took after tick %d may be lost. %s"
-                                        + " Take its addresses from clients and the load balancer, and disable its servers."
-                                        + " If they run, they are a second owner until either cluster reaches the other:"
-                                        + " what they accept is lost, and results that either calls exact can lack positions.")
-                                .formatted(copy.source(), copy.through(), gapOf(parts.tenure())),
-                        Fence.noticeOf(parts)));
-    }
-
-    private long nowTick() {
-        return parts.config().schedule().tickAt(parts.liveness().nowMillis());
-    }
-
-    static <T> CompletableFuture<T> inTime(CompletableFuture<T> call, Loop loop) {
-        CompletableFuture<T> limited = call.copy();
-        loop.after(PATIENCE, () -> limited.completeExceptionally(new TimeoutException("no reply came in time")));
-        return limited;
-    }
-
-    private static Switch.Report report(Stage stage, String detail) {
+    static Switch.Report report(Stage stage, String detail) {
         return new Switch.Report(stage, null, detail);
     }
 

@@ -45,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class HttpClusterTest {
     private static final Member SERVER = new Member(0, "127.0.0.1", 0, 0);
-    private static final Switch.Claim CLAIM = new Switch.Claim("old", "new", List.of(), null, null, false);
+    private static final Switch.Claim CLAIM = new Switch.Claim("old", "new", List.of(), null);
 
     @TempDir
     Path folder;

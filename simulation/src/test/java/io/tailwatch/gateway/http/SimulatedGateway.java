@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -41,8 +40,7 @@ public record SimulatedGateway(
         Liveness liveness,
         PositionLog log,
         QueryBook book,
-        Streams streams,
-        BooleanSupplier mayBeReplaced) {
+        Streams streams) {
 
     public static int statusOf(Throwable failure) {
         return Refusal.of(failure).status();
@@ -53,7 +51,7 @@ public record SimulatedGateway(
     }
 
     private Ownership ownership() {
-        return new Ownership(config, liveness, book, mayBeReplaced);
+        return new Ownership(config, liveness, book);
     }
 
     public CompletableFuture<?> save(PositionBatch batch) {

@@ -73,8 +73,7 @@ public final class SimulatedServer {
                 liveness,
                 seams.around(jvm, PositionLog.class, core.log()),
                 seams.around(jvm, QueryBook.class, core.queries()),
-                core.streams(),
-                core::mayBeReplaced);
+                core.streams());
         running = new Running(jvm, eventLoop, peers.liveness(), core, gateway);
         core.start();
     }

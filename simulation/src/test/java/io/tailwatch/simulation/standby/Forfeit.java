@@ -3,9 +3,7 @@ package io.tailwatch.simulation.standby;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.simulation.clients.Crew;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
@@ -14,24 +12,20 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Takes out of a history just what a takeover by force may lose: all that the old cluster did in its successor's ticks,
- * and the queries that it changed after the last copy.
+ * Takes out of a history just what a takeover by force may lose: the queries that the old cluster changed after the last copy.
  */
 final class Forfeit {
-    private final long firstTick;
     private final long copiedMillis;
     private final Set<Long> changed = new HashSet<>();
-    private final Set<Long> oldStreams = new HashSet<>();
     private final Set<Long> lostStreams = new HashSet<>();
 
-    private Forfeit(long firstTick, long copiedMillis) {
-        this.firstTick = firstTick;
+    private Forfeit(long copiedMillis) {
         this.copiedMillis = copiedMillis;
     }
 
     /** @param copiedMillis the start of the last tick that was copied */
-    static List<Event> from(List<Event> history, long firstTick, long copiedMillis) {
-        var forfeit = new Forfeit(firstTick, copiedMillis);
+    static List<Event> from(List<Event> history, long copiedMillis) {
+        var forfeit = new Forfeit(copiedMillis);
         forfeit.findChanged(history);
         return history.stream().flatMap(forfeit::kept).toList();
     }
@@ -58,36 +52,23 @@ final class Forfeit {
         return isOld(change) && !change.isRefusal() && change.repliedMs() >= copiedMillis;
     }
 
-    /** Until it stands down, the old cluster denies the queries that were added at the new one. */
-    private boolean isOfTheSuccessorsQuery(Exchange exchange) {
-        return isOld(exchange) && exchange.status() == 404 && Schedule.WALL.tickAt(exchange.repliedMs()) >= firstTick;
-    }
-
     private static boolean isOld(Exchange exchange) {
         return Crew.clusterOf(exchange) == 0;
     }
 
     private Stream<Event> kept(Event event) {
         if (event instanceof Event.Opened opened) {
-            if (changed.contains(opened.topic().query()) || isOfTheSuccessorsQuery(opened.exchange())) {
+            if (changed.contains(opened.topic().query())) {
                 lostStreams.add(opened.stream());
-            } else if (isOld(opened.exchange())) {
-                oldStreams.add(opened.stream());
             }
         }
         boolean lost = switch (event) {
-            case Event.Sent sent ->
-                isOld(sent.exchange())
-                        && PositionBatchCodec.decode(sent.batch()).tick() >= firstTick;
             case Event.Put put -> changed.contains(put.query().id());
-            case Event.Deleted deleted ->
-                changed.contains(deleted.query()) || isOfTheSuccessorsQuery(deleted.exchange());
+            case Event.Deleted deleted -> changed.contains(deleted.query());
             case Event.Reused _ -> true;
             case Event.Opened opened -> lostStreams.contains(opened.stream());
             case Event.Closed closed -> lostStreams.contains(closed.stream());
-            case Event.Received received ->
-                lostStreams.contains(received.stream())
-                        || (oldStreams.contains(received.stream()) && received.id() >= firstTick);
+            case Event.Received received -> lostStreams.contains(received.stream());
             default -> false;
         };
         return lost ? Stream.empty() : Stream.of(event instanceof Event.Received received ? without(received) : event);

@@ -94,6 +94,11 @@ final class SimulatedOther implements OtherCluster {
     }
 
     @Override
+    public CompletableFuture<Switch.Answer> grant(Switch.Grant grant) {
+        return call(2000 + 2 * link.oneWayMillis, server -> server.core().accept(grant));
+    }
+
+    @Override
     public Feed read(LogDescription described, int shard, long fromTick) {
         return new Feed() {
             private long tick = fromTick;

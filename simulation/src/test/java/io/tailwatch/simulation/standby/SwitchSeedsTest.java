@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
+import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.simulation.standby.TwoClusters.Cut;
 import io.tailwatch.simulation.standby.TwoClusters.Disks;
@@ -11,11 +12,13 @@ import io.tailwatch.simulation.standby.TwoClusters.Outcome;
 import io.tailwatch.simulation.standby.TwoClusters.Plan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dswitches=100-199} on all cores. {@code -Dtrace} prints all that happens. */
@@ -63,40 +66,40 @@ class SwitchSeedsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ALL_UNAWARE")
-    void aSiteThatRestartsAsksItsStandbyBeforeItServes(Disks disks) {
+    @EnumSource
+    void aSiteThatRestartsAfterForceIsNoSecondOwner(Disks disks) {
         LongStream.range(0, 6).parallel().forEach(seed -> assertOneOwner(seed, Cut.FROM_THE_SUCCESSOR, disks));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A site cannot tell a successor that it cannot reach from a standby that has died",
-            withExceptions = AssertionError.class)
-    void aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner() {
-        assertOneOwner(0, Cut.BOTH_WAYS, Disks.INTACT);
+    @ParameterizedTest
+    @EnumSource
+    void aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner(Disks disks) {
+        assertOneOwner(0, Cut.BOTH_WAYS, disks);
     }
 
     @Test
     @ExpectedToFail(
-            value = "A site whose disks have all lost the standby does not ask it, and so must be told",
+            value = "An owner acknowledges before its standby has a copy",
             withExceptions = AssertionError.class)
-    void aSiteThatHasLostEveryListAndCannotBeToldIsNoSecondOwner() {
-        assertOneOwner(0, Cut.FROM_THE_SUCCESSOR, Disks.ALL_UNAWARE);
+    void forceLosesNothingThatWasAcknowledged() {
+        assertThat(TwoClusters.ticksLostToForceInACut(0)).isZero();
     }
 
     @Test
-    void aStandbyHasNothingToTakeOverUntilMostServersHaveItOnDisk() {
-        LongStream.range(0, 3).parallel().forEach(seed -> {
-            assertThat(TwoClusters.firstCopyWithFullDisks(seed, servers -> (servers + 1) / 2))
-                    .isBetween(20_000L, 30_000L);
-            assertThat(TwoClusters.firstCopyWithFullDisks(seed, servers -> (servers - 1) / 2))
-                    .isLessThan(20_000L);
-        });
+    void theWayBackCannotBeForcedWithoutANewEnlistment() {
+        LongStream.range(0, 3)
+                .parallel()
+                .forEach(seed -> assertThat(TwoClusters.rolesAfterForcingTheWayBack(seed))
+                        .containsExactly(Set.of(Role.FOLLOWING), Set.of(Role.OWNING)));
     }
 
-    @Test
-    void aSuccessorThatRestartsAsksItsPredecessorThoughThatNeverFollowed() {
-        assertThat(LongStream.range(0, 3)).allMatch(TwoClusters::successorYieldsToItsPredecessor);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeadEnlistedStandbyStopsItsOwnerUntilItReturnsOrIsReleased(boolean returns) {
+        assertThat(TwoClusters.answersAroundADeadLease(0, returns))
+                .anyMatch(seconds -> seconds >= 25 && seconds < 35)
+                .noneMatch(seconds -> seconds >= 35 && seconds < 60)
+                .anyMatch(seconds -> seconds >= 60);
     }
 
     private static void assertOneOwner(long seed, Cut cut, Disks disks) {
@@ -109,13 +112,7 @@ class SwitchSeedsTest {
     @Test
     void aDeadStandbyCostsItsClusterOnlySecondsOfARestart() {
         assertThat(TwoClusters.refusalsWithoutTheStandby(0))
-                .isNotEmpty()
                 .allSatisfy(millis -> assertThat(millis).isBetween(0L, 5000L));
-    }
-
-    @Test
-    void aServerThatRestartsWithAnOldListStopsNoOther() {
-        assertThat(TwoClusters.doubtersOfAnOldList(0)).containsExactly(0);
     }
 
     public static void main(String[] arguments) {

@@ -11,8 +11,8 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.model.wire.Switch;
+import io.tailwatch.model.wire.Switch.Stage;
 import io.tailwatch.server.standby.Follower;
-import io.tailwatch.server.standby.StandbyWatch;
 import io.tailwatch.simulation.clients.Clients;
 import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.Seams;
@@ -20,11 +20,9 @@ import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
-import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -38,8 +36,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -68,9 +66,9 @@ final class TwoClusters {
 
     /**
      * @param faultChance at each step
-     * @param losesSite whether the old site fails or is cut off, and the operator then uses force
+     * @param losesSite whether the operator allows force, and uses it once the old site has failed or is cut off
      * @param viewsLag whether some of a successor's servers are slow to learn what became of the last copies
-     * @param returns unless null, the site that is lost restarts so after the takeover, and is excused nothing from then on
+     * @param returns unless null, the site that is lost restarts so after the takeover
      */
     record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag, Return returns) {
         static Plan siteReturns(Cut cut, Disks disks) {
@@ -94,9 +92,7 @@ final class TwoClusters {
         ONE_EMPTY,
         ONE_OLD,
         /** One is empty and one was away while the standby followed. They start first, and may be a majority. */
-        TWO_UNAWARE,
-        /** Every list of standbys is lost, as if all disks were from before the standby. */
-        ALL_UNAWARE
+        TWO_UNAWARE
     }
 
     enum Cut {
@@ -123,8 +119,8 @@ final class TwoClusters {
     /** For a renewal, two windows, a limit that is dropped and another. */
     private static final double SWITCH_MILLIS = 400_000;
 
-    /** For a cluster that was replaced to stand down, once all faults have ended. */
-    private static final double YIELD_MILLIS = 15_000;
+    /** For a cluster that was replaced to be back, once all faults have ended. */
+    private static final double RETURN_MILLIS = 15_000;
 
     private static final Schedule SCHEDULE = Schedule.WALL;
 
@@ -134,7 +130,6 @@ final class TwoClusters {
     /** By the cluster that calls. */
     private final List<SimulatedOther.Link> links = List.of(new SimulatedOther.Link(), new SimulatedOther.Link());
 
-    private final Map<Host, StandbyWatch.Memory> standbyFiles = new HashMap<>();
     private final Crew crew;
     private final List<Injector> injectors;
     private final Accounts accounts;
@@ -170,8 +165,7 @@ final class TwoClusters {
         clusters.forEach(cluster -> cluster.abroad = jvm -> new Follower.Abroad(
                 SimulatedOther.GRAPH,
                 false,
-                (_, _) -> new SimulatedOther(other(cluster), links.get(clusters.indexOf(cluster))),
-                standbyFiles.computeIfAbsent(jvm.host, _ -> new StandbyWatch.Memory.InHeap())));
+                (_, _) -> new SimulatedOther(other(cluster), links.get(clusters.indexOf(cluster)))));
         crew = new Crew(clusters, this::record);
         accounts = new Accounts(clusters);
         injectors = clusters.stream()
@@ -202,12 +196,8 @@ final class TwoClusters {
                 seed, plan, plantedBug, System.getProperty("trace") == null ? null : System.out::println);
         try {
             run.play();
-            List<Event> owed = run.forced
-                    ? Forfeit.from(
-                            run.history,
-                            plan.returns == null ? run.switches.getFirst() : Long.MAX_VALUE,
-                            run.lastCopied * SCHEDULE.tickMillis())
-                    : run.history;
+            List<Event> owed =
+                    run.forced ? Forfeit.from(run.history, run.lastCopied * SCHEDULE.tickMillis()) : run.history;
             Set<Rule> broken = EnumSet.noneOf(Rule.class);
             var report = new StringBuilder(plan.toString());
             for (int cluster = 0; cluster < run.clusters.size(); cluster++) {
@@ -243,78 +233,89 @@ final class TwoClusters {
                 .toList();
     }
 
-    /** Server 0 restarts with a dead standby on its disk that the others never knew. Gives the servers that ever doubted. */
-    static Set<Integer> doubtersOfAnOldList(long seed) {
-        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
-        run.world.run(20_000);
-        run.clusters.getLast().servers().forEach(server -> server.stop(true));
-        List<SimulatedServer> servers = run.clusters.getFirst().servers();
-        servers.getFirst().stop(false);
-        var _ = run.standbyFiles
-                .get(servers.getFirst().host)
-                .save(List.of(new StandbyWatch.Standby("gone", List.of("http://gone"))));
-        servers.getFirst().start();
-        Set<Integer> doubters = new HashSet<>();
-        run.world.every(
-                10,
-                () -> servers.stream()
-                        .filter(server -> server.running().core().mayBeReplaced())
-                        .forEach(server -> doubters.add(server.host.id)));
-        run.world.run(30_000);
-        return doubters;
-    }
-
-    /** So many of the old site's servers cannot write their lists for 20 s. Gives the milliseconds until the standby has a copy. */
-    static long firstCopyWithFullDisks(long seed, IntUnaryOperator ofServers) {
-        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
-        long began = run.world.millis();
-        List<SimulatedServer> servers = run.clusters.getFirst().servers();
-        for (SimulatedServer server : servers.subList(0, ofServers.applyAsInt(servers.size()))) {
-            run.standbyFiles.put(server.host, new StandbyWatch.Memory() {
-                @Override
-                public List<StandbyWatch.Standby> load() {
-                    return List.of();
-                }
-
-                @Override
-                public CompletableFuture<Void> save(List<StandbyWatch.Standby> standbys) {
-                    return run.world.millis() < began + 20_000
-                            ? CompletableFuture.failedFuture(new IOException("the disk is full"))
-                            : CompletableFuture.completedFuture(null);
-                }
-            });
-        }
-        new Clients(run.crew, 10).start();
-        run.world.runUntil(
-                () -> run.views(run.clusters.getLast())
-                        .anyMatch(view -> view.tenure().copy().through() >= 0),
-                SWITCH_MILLIS);
-        return run.world.millis() - began;
-    }
-
     /**
-     * Just after a switch the new site stops, and the old one is forced back. The new one then returns, and the old cannot call it.
-     * Gives whether it stood down, having accepted nothing.
+     * An enlisted standby's site dies for a minute. Then it returns, or the operator releases its owner. Gives the seconds
+     * from its death to each batch that the owner answered.
      */
-    static boolean successorYieldsToItsPredecessor(long seed) {
+    static List<Long> answersAroundADeadLease(long seed, boolean returns) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        new Clients(run.crew, 10).start();
+        run.allowForce();
+        long died = run.world.millis();
+        run.clusters.getLast().servers().forEach(server -> server.stop(true));
+        run.world.run(60_000);
+        if (returns) {
+            run.clusters.getLast().servers().forEach(SimulatedServer::start);
+        } else {
+            run.carryOut(
+                    run.clusters.getFirst(), new Switch.Order("old", true, false, false, true, false), Stage.RELEASED);
+        }
+        run.world.run(20_000);
+        return run.answeredBy(0)
+                .map(sent -> (sent.exchange().repliedMs() - died) / 1000)
+                .toList();
+    }
+
+    /** The sites are cut apart, and the standby is forced. Gives how many ticks the old one took that the new one lacks. */
+    static long ticksLostToForceInACut(long seed) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        new Clients(run.crew, 10).start();
+        run.world.every(10, run::look);
+        run.allowForce();
+        run.cutSitesApart(SWITCH_MILLIS);
+        run.mayForce = true;
+        run.switchOver();
+        return run.answeredBy(0)
+                .mapToLong(sent -> PositionBatchCodec.decode(sent.batch()).tick())
+                .filter(tick -> tick > run.lastCopied && tick < run.switches.getFirst())
+                .distinct()
+                .count();
+    }
+
+    /** Just after a switch the new site stops, and the operator tries to force the old one back. Gives the roles once both run. */
+    static List<Set<Role>> rolesAfterForcingTheWayBack(long seed) {
         var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
         new Clients(run.crew, 10).start();
         SimulatedCluster successor = run.clusters.getLast();
+        run.allowForce();
         run.switchOver();
         successor.servers().forEach(server -> server.stop(true));
-        run.links.getFirst().cutUntilMillis = run.world.millis() + 2 * (long) SWITCH_MILLIS;
         run.mayForce = true;
-        run.switchOver();
-        int before = run.history.size();
+        run.order(run.target());
+        run.world.run(60_000);
         successor.servers().forEach(SimulatedServer::start);
-        run.world.run(YIELD_MILLIS);
-        return run.views(successor).allMatch(view -> view.tenure().role() == Role.HANDED_OVER)
-                && run.history.stream()
-                        .skip(before)
-                        .noneMatch(event -> event instanceof Event.Sent sent
-                                && Crew.clusterOf(sent.exchange()) == 1
-                                && sent.exchange().isOk()
-                                && PositionBatchCodec.decode(sent.batch()).tick() >= run.switches.getLast());
+        run.world.run(RETURN_MILLIS);
+        return run.clusters.stream()
+                .map(cluster ->
+                        run.views(cluster).map(view -> view.tenure().role()).collect(Collectors.toSet()))
+                .toList();
+    }
+
+    private Stream<Event.Sent> answeredBy(int cluster) {
+        return history.stream()
+                .flatMap(event -> event instanceof Event.Sent sent ? Stream.of(sent) : Stream.empty())
+                .filter(sent -> Crew.clusterOf(sent.exchange()) == cluster
+                        && sent.exchange().isOk());
+    }
+
+    private void allowForce() {
+        carryOut(clusters.getLast(), new Switch.Order("new", false, false, true, false, false), Stage.ENLISTED);
+    }
+
+    private void carryOut(SimulatedCluster at, Switch.Order order, Stage last) {
+        for (long end = world.millis() + (long) SWITCH_MILLIS; world.millis() < end; world.run(250)) {
+            var report = send(at, order);
+            world.runUntil(report::isDone, SWITCH_MILLIS);
+            if (!report.isCompletedExceptionally() && report.join().stage() == last) {
+                return;
+            }
+        }
+        world.fail("it never came to " + last + ": " + tenures(), null);
+    }
+
+    private static CompletableFuture<Switch.Report> send(SimulatedCluster to, Switch.Order order) {
+        return new SimulatedOther(to, new SimulatedOther.Link())
+                .call(10_000, server -> server.core().advance(order));
     }
 
     private void switchOver() {
@@ -343,6 +344,13 @@ final class TwoClusters {
         clients.start();
         world.every(10, this::look);
         world.every(500, () -> clusters.forEach(cluster -> cluster.observe(event -> recordOf(cluster, event))));
+        if (plan.losesSite) {
+            allowForce();
+            world.after(
+                    // After 30 s the switch may have ended in order.
+                    world.between(0, plan.returns == null ? 40_000 : 30_000),
+                    plan.returns == null ? this::loseSite : this::loseSiteAndItsLink);
+        }
         for (int left = !plan.losesSite && world.chance(0.3) ? 2 : 1; left > 0; left--) {
             switchOver();
             world.run(world.spread(10, 8000));
@@ -356,10 +364,8 @@ final class TwoClusters {
         if (lacksRecentTicks && faults == 0) {
             record(new Event.Trouble(world.millis(), "a successor lacked ticks without a fault"));
         }
-        if (forced
-                && !world.runUntil(
-                        this::oldClusterHasYielded, (double) (healedMillis - world.millis()) + YIELD_MILLIS)) {
-            record(new Event.Trouble(world.millis(), "the old cluster never stood down: " + tenures()));
+        if (forced) {
+            world.run((double) (healedMillis - world.millis()) + RETURN_MILLIS);
         }
         if (!world.runUntil(() -> hasResultsSince(healedMillis), SWITCH_MILLIS)) {
             record(new Event.Trouble(world.millis(), "results never became exact: " + tenures()));
@@ -368,14 +374,6 @@ final class TwoClusters {
         if (!world.runUntil(() -> crew.unfinished().isEmpty(), SWITCH_MILLIS)) {
             clients.giveUp();
         }
-    }
-
-    private boolean oldClusterHasYielded() {
-        SimulatedCluster old = clusters.getFirst();
-        return views(old)
-                        .filter(view -> view.tenure().role() == Role.HANDED_OVER)
-                        .count()
-                == old.ids().size();
     }
 
     private SimulatedCluster target() {
@@ -392,11 +390,10 @@ final class TwoClusters {
 
     /** As the command does. A pause stands for its death and its repetition. */
     private void order(SimulatedCluster to) {
-        var _ = new SimulatedOther(to, new SimulatedOther.Link())
-                .call(10_000, server -> server.core().advance(new Switch.Order(to.config.clusterId(), mayForce, false)))
+        var _ = send(to, new Switch.Order(to.config.clusterId(), mayForce, false, false, false, false))
                 .whenComplete((report, _) -> {
                     world.trace(report);
-                    if (report != null && report.stage() == Switch.Stage.DONE) {
+                    if (report != null && report.stage() == Stage.DONE) {
                         switches.add(report.tick());
                         reached.clear();
                     } else {
@@ -422,19 +419,12 @@ final class TwoClusters {
         for (SimulatedCluster cluster : clusters) {
             views(cluster).forEach(view -> {
                 noteCopies(cluster, view.tenure());
-                if (!forced) {
-                    noteLease(cluster, view);
-                }
+                noteLease(cluster, view);
                 Step step = cluster == target() ? stepOfSuccessor(view.tenure()) : stepOfOwner(view.tenure());
                 if (step != null && reached.add(step)) {
                     world.trace("STEP " + step + " " + view.tenure());
                     strike();
-                    if (step == Step.FOLLOWING && plan.losesSite && switches.isEmpty()) {
-                        world.after(
-                                // After 30 s the switch may have ended in order.
-                                world.between(0, plan.returns == null ? 40_000 : 30_000),
-                                plan.returns == null ? this::loseSite : this::loseSiteAndItsLink);
-                    } else if (step == Step.TAKEN_OVER && plan.viewsLag) {
+                    if (step == Step.TAKEN_OVER && plan.viewsLag) {
                         freezeViews(cluster);
                     }
                 }
@@ -447,7 +437,7 @@ final class TwoClusters {
         if (copy != null && tenure.role() == Role.FOLLOWING) {
             lastCopied = Math.max(lastCopied, copy.through());
         } else if (copy != null && tenure.role() == Role.OWNING && takeovers.add(tenure)) {
-            forced |= mayForce && tenure.wasForced();
+            forced |= mayForce && tenure.knownFrom() > tenure.firstTick();
             lacksRecentTicks |= tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * cluster.config.window() + 2);
             record(new Event.TookOver(
                     Crew.names(clusters.indexOf(cluster), cluster.ids()),
@@ -461,7 +451,8 @@ final class TwoClusters {
     /** It comes back by itself, as a site does. */
     private void loseSite() {
         faults++;
-        double lasts = world.between(6000, 40_000);
+        // Force waits for the lease to run out.
+        double lasts = world.between(6000, 40_000) + (world.chance(0.8) ? 30_000 : 0);
         if (world.chance(0.3)) {
             cutSitesApart(lasts);
         } else {
@@ -474,7 +465,7 @@ final class TwoClusters {
     private void loseSiteAndItsLink() {
         faults++;
         List<Fault> ofUnaware = switch (plan.returns.disks) {
-            case INTACT, ALL_UNAWARE -> List.of();
+            case INTACT -> List.of();
             case ONE_EMPTY -> List.of(Fault.EMPTY_DISK);
             case ONE_OLD -> List.of(Fault.ROLLED_BACK_DISK);
             case TWO_UNAWARE -> List.of(Fault.EMPTY_DISK, Fault.POWER_CUT);
@@ -483,15 +474,11 @@ final class TwoClusters {
         for (Fault fault : ofUnaware) {
             SimulatedServer server = servers.next();
             injectors.getFirst().inject(fault, server, 15_000);
-            standbyFiles.remove(server.host);
             // The successor answers in time, but only after the shards have leaders.
             links.getFirst().oneWayMillis = 1000;
         }
         double lasts = plan.returns.disks == Disks.TWO_UNAWARE ? 27_000 : 15_000;
         servers.forEachRemaining(server -> injectors.getFirst().inject(Fault.POWER_CUT, server, lasts));
-        if (plan.returns.disks == Disks.ALL_UNAWARE) {
-            standbyFiles.clear();
-        }
         (plan.returns.cut == Cut.BOTH_WAYS ? links : List.of(links.getLast()))
                 .forEach(link -> link.cutUntilMillis = world.millis() + 45_000);
         mayForce = true;

@@ -55,7 +55,11 @@ public final class StandbyOf implements Predecessor {
                             .formatted(old.path(), theirs.tickMillis()));
         }
         try (LogReader log = new LogReader(options.withGiveUpAfter(PATIENCE))) {
-            var _ = log.describe(config.clusterId());
+            if (log.describe(config.clusterId()).tenure().firstTick() == null) {
+                throw new BadInputException(
+                        old.path() + " is itself a standby, or is being restored, and feeds no other:"
+                                + " name the owner's folder, or repeat this once it has taken over");
+            }
         } catch (ClientException e) {
             if (e.status() == 404) {
                 throw new BadInputException(

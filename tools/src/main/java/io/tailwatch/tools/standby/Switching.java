@@ -3,6 +3,7 @@ package io.tailwatch.tools.standby;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.LogReader;
+import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.model.wire.Switch.Stage;
@@ -30,25 +31,47 @@ public final class Switching {
     }
 
     /** Returns once the cluster owns the current tick. */
-    public Switch.Report takeOver(boolean force) throws IOException, InterruptedException {
+    public Switch.Report takeOver(boolean force, boolean dropOffMap) throws IOException, InterruptedException {
         return repeat(
-                new Switch.Order(cluster, force, false),
+                new Switch.Order(cluster, force, false, false, false, dropOffMap),
                 report -> report.stage() == Stage.DONE || report.stage() == Stage.FORCED);
     }
 
     /** Returns once the cluster copies ticks, or has taken over. */
-    public Switch.Report follow() throws IOException, InterruptedException {
+    public Switch.Report follow(boolean dropOffMap) throws IOException, InterruptedException {
         return repeat(
-                new Switch.Order(cluster, false, true),
+                new Switch.Order(cluster, false, true, false, false, dropOffMap),
                 report -> report.stage() != Stage.STARTING && report.stage() != Stage.STUCK);
     }
 
     /** The same, but it does not wait for a predecessor that is gone: that is when a standby is needed. */
     void startFollowing() throws IOException, InterruptedException {
-        Switch.Report last = repeat(new Switch.Order(cluster, false, true), report -> report.stage() != Stage.STARTING);
+        Switch.Report last = repeat(
+                new Switch.Order(cluster, false, true, false, false, false),
+                report -> report.stage() != Stage.STARTING);
         if (last.stage() == Stage.STUCK) {
             notes.accept("Warning: " + last.detail());
         }
+    }
+
+    /** Returns once the standby may be forced. */
+    public Switch.Report allowForce(boolean dropOffMap) throws IOException, InterruptedException {
+        return reach(Stage.ENLISTED, new Switch.Order(cluster, false, true, true, false, dropOffMap));
+    }
+
+    /** Returns once the owner no longer depends on its standby. */
+    public Switch.Report release(boolean force) throws IOException, InterruptedException {
+        return reach(Stage.RELEASED, new Switch.Order(cluster, force, true, false, true, false));
+    }
+
+    /** Release 0.5.0 would overlook the order's fields, and carry out the rest. */
+    private Switch.Report reach(Stage last, Switch.Order order) throws IOException, InterruptedException {
+        try (var client = new TailwatchClient(options)) {
+            if (!client.request("GET", "/v1/status", null).path("tenure").has("forcible")) {
+                throw new BadInputException("this cluster runs a release before 0.6.0, which has no such order");
+            }
+        }
+        return repeat(order, report -> report.stage() == last);
     }
 
     private Switch.Report repeat(Switch.Order order, Predicate<Switch.Report> isLast)
@@ -65,8 +88,9 @@ public final class Switching {
                 long now = System.nanoTime();
                 movingNanos = report.stage() == Stage.STUCK ? movingNanos : now;
                 if (now - movingNanos > GIVE_UP_AFTER.toNanos()) {
-                    throw new IOException(report.detail()
-                            + ". Repeat this when both clusters run, or use --force if the other is gone for good");
+                    throw new IOException(
+                            report.detail()
+                                    + ". Repeat this when both clusters run, or see switch --help if the other is gone for good");
                 }
                 if (now - notedNanos > NOTE_EVERY.toNanos() || isNews(report, noted)) {
                     notes.accept("Waiting: " + report.detail() + ".");

@@ -14,14 +14,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Takes an operator's order to a standby, and a standby's claim to the cluster that it follows. */
+/** Takes an operator's order to a standby, and a standby's claim or grant to the cluster that it follows. */
 public final class SwitchRoutes {
     private static final int MAX_BYTES = 512 << 10;
     private static final int MAX_ID_CHARS = 128;
     private static final int MAX_URL_CHARS = 300;
-
-    /** They go into every view of the control state, and the servers name the rest. */
-    private static final int URLS_KEPT = 16;
 
     private final GatewayParts parts;
     private final Bodies bodies;
@@ -36,7 +33,13 @@ public final class SwitchRoutes {
             Refusal.requireMajority(parts.liveness());
             JsonNode body = QueryJson.tree(json);
             return parts.admin()
-                    .advance(new Switch.Order(id(body, "cluster"), flag(body, "force"), flag(body, "only_follow")));
+                    .advance(new Switch.Order(
+                            id(body, "cluster"),
+                            flag(body, "force"),
+                            flag(body, "only_follow"),
+                            flag(body, "allow_force"),
+                            flag(body, "release"),
+                            flag(body, "drop_off_map")));
         });
     }
 
@@ -44,24 +47,41 @@ public final class SwitchRoutes {
         return bodies.read(request, MAX_BYTES, (json, _) -> {
             Refusal.requireMajority(parts.liveness());
             JsonNode body = QueryJson.tree(json);
-            List<String> urls = body.path("urls")
-                    .valueStream()
-                    .limit(URLS_KEPT)
-                    .map(this::url)
-                    .toList();
-            if (urls.isEmpty()) {
-                throw new Refusal(400, "urls must list the successor's servers");
+            if (flag(body, "only_follows") || body.hasNonNull("forced")) {
+                throw new Refusal(400, "a standby of release 0.5.0 cannot follow this release: upgrade it");
             }
             return parts.admin()
                     .answer(new Switch.Claim(
-                            id(body, "cluster"),
-                            id(body, "successor"),
-                            urls,
-                            tick(body, "confirms"),
-                            tick(body, "forced"),
-                            flag(body, "only_follows")))
+                            id(body, "cluster"), id(body, "successor"), urls(body), tick(body, "confirms")))
                     .thenApply(Switch.Limit::new);
         });
+    }
+
+    public CompletableFuture<?> grant(RoutingContext request) {
+        return bodies.read(request, MAX_BYTES, (json, _) -> {
+            Refusal.requireMajority(parts.liveness());
+            JsonNode body = QueryJson.tree(json);
+            return parts.admin()
+                    .accept(new Switch.Grant(
+                            id(body, "cluster"),
+                            id(body, "standby"),
+                            urls(body),
+                            Numbers.whole("number", Numbers.text(body.path("number")), 0, Long.MAX_VALUE),
+                            tick(body, "through"),
+                            flag(body, "enlists")));
+        });
+    }
+
+    private List<String> urls(JsonNode body) {
+        List<String> urls = body.path("urls")
+                .valueStream()
+                .limit(Switch.URLS_KEPT)
+                .map(this::url)
+                .toList();
+        if (urls.isEmpty()) {
+            throw new Refusal(400, "urls must list the standby's servers");
+        }
+        return urls;
     }
 
     private static String id(JsonNode body, String field) {

@@ -26,6 +26,6 @@ public interface Admin {
     /** Gives the tick at which this cluster is to hand over to that standby. */
     CompletableFuture<Long> answer(Switch.Claim claim);
 
-    /** Whether this server has yet to learn that no standby has taken over by force. That takes seconds at most. */
-    boolean mayBeReplaced();
+    /** Takes a lease from a standby that may be forced, or its end. */
+    CompletableFuture<Switch.Answer> accept(Switch.Grant grant);
 }

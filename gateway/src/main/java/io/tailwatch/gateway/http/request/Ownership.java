@@ -4,29 +4,17 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Outcome;
-import io.tailwatch.model.Query;
-import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.roads.Point;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
-import io.vertx.core.http.HttpServerResponse;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Turns away what is another cluster's to answer, so that to a client a switch is a failover. */
-public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book, BooleanSupplier mayBeReplaced) {
+public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
     public Ownership(GatewayParts parts) {
-        this(parts.config(), parts.liveness(), parts.book(), parts.admin()::mayBeReplaced);
-    }
-
-    /** The cluster that this one replaced may be answering too, and a client must know which is the later. */
-    public void announceForce(HttpServerResponse response) {
-        Tenure tenure = book.tenure();
-        if (tenure.wasForced()) {
-            response.putHeader(ApiNames.TENURE_HEADER, tenure.shown().name());
-        }
+        this(parts.config(), parts.liveness(), parts.book());
     }
 
     /** For all that concerns the queries or the vehicles as they are now. */
@@ -43,7 +31,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
         return change.get()
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(refusalOfChange(failure)))
                 .thenApply(changed -> {
-                    if (mayBeLost(Query.FOREVER)) {
+                    if (mayBeReplaced()) {
                         throw new ChangeException(
                                 ChangeException.Kind.UNKNOWN, "a standby may have taken over meanwhile");
                     }
@@ -54,10 +42,10 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
     private Throwable refusalOfChange(Throwable failure) {
         if (Failures.cause(failure) instanceof ChangeException refused
                 && refused.kind() == ChangeException.Kind.NOT_OWNER) {
-            return Refusal.notOwner(config.clusterId(), "this cluster has just handed over", true);
+            return Refusal.notOwner(config.clusterId(), "this cluster's ticks have just ended", true);
         }
         // Only the owner can say that a query is missing or in conflict.
-        return mayBeLost(Query.FOREVER) && Refusal.of(failure).status() < 500
+        return mayBeReplaced() && Refusal.of(failure).status() < 500
                 ? new Refusal(503, "a standby may have taken over; try another server")
                 : failure;
     }
@@ -83,7 +71,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
         Tenure tenure = undoubtedTenure();
         if (tenure.owns(tick)) {
             return save.get()
-                    .thenApply(outcomes -> mayBeLost(tick)
+                    .thenApply(outcomes -> mayBeReplaced()
                             ? replacing(outcomes, Outcome.UNKNOWN, Outcome.ACCEPTED, Outcome.CONFLICT, Outcome.LATE)
                             : outcomes);
         }
@@ -100,24 +88,17 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
                         codes -> replacing(codes, Outcome.EXPIRED, Outcome.INVALID, Outcome.CONFLICT, Outcome.LATE));
     }
 
-    /** Of what has just been committed for the ticks up to that one. It may have waited for the very server that knew of a standby. */
-    private boolean mayBeLost(long tick) {
-        boolean doubted = mayBeReplaced.getAsBoolean();
-        Tenure tenure = book.tenure();
-        Tenure.Limit limit = tenure.limit();
-        return tenure.role() == Tenure.Role.OWNING
-                ? doubted
-                : limit != null && !limit.confirmed() && tick >= limit.tick();
+    /** What is committed after that is not acknowledged, since a standby that was forced would not have it. */
+    private boolean mayBeReplaced() {
+        return config.schedule().tickAt(liveness.nowMillis()) > book.tenure().grantedThrough();
     }
 
     private Tenure undoubtedTenure() {
-        // In this order, since the doubt also ends when the cluster has stood down.
-        boolean doubted = mayBeReplaced.getAsBoolean();
-        Tenure tenure = book.tenure();
-        if (doubted && tenure.role() == Tenure.Role.OWNING) {
-            throw new Refusal(503, "this server is asking whether a standby has taken over; try another server");
+        if (mayBeReplaced()) {
+            throw Refusal.notOwner(
+                    config.clusterId(), "this cluster's lease has run out, so its standby may have taken over", true);
         }
-        return tenure;
+        return book.tenure();
     }
 
     private static byte[] expired(long[] points) {

@@ -1,0 +1,29 @@
+package io.tailwatch.log.lease;
+
+import java.util.List;
+
+/**
+ * The bargain between an owner and the one standby that may be forced: the owner takes no tick after a bound, and the
+ * standby forces none up to it. Both control logs have it. The standby commits each later bound, and its release, before
+ * the owner hears of them, so the owner's bound is never the later of the two.
+ *
+ * @param urls of the standby's servers; empty in its own log
+ * @param number rises with each of that standby's enlistments
+ * @param through the bound
+ * @param agreed whether the owner is known to have committed it. Until then the standby cannot be forced.
+ */
+public record Enlistment(String standby, List<String> urls, long number, long through, boolean agreed) {
+    public boolean isSameAs(Enlistment other) {
+        return standby.equals(other.standby) && number == other.number;
+    }
+
+    /** News of it may come in any order. */
+    Enlistment joining(Enlistment news) {
+        return new Enlistment(
+                standby,
+                news.through >= through ? news.urls : urls,
+                number,
+                Math.max(through, news.through),
+                agreed || news.agreed);
+    }
+}

@@ -1,0 +1,125 @@
+package io.tailwatch.server.standby;
+
+import static io.tailwatch.server.standby.Switchover.causeOf;
+import static io.tailwatch.server.standby.Switchover.report;
+
+import io.tailwatch.control.Command;
+import io.tailwatch.control.QuerySnapshot;
+import io.tailwatch.log.lease.Enlistment;
+import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.wire.Switch.Report;
+import io.tailwatch.model.wire.Switch.Stage;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The steps of the orders that allow force, use it, and rule it out again. For any thread. */
+record Forcing(Follower.Parts parts) {
+    CompletableFuture<Report> allow(Source source) {
+        return parts.control()
+                .submit(new Command.AllowForce(parts.config().clusterId()))
+                .thenCompose(_ -> {
+                    Tenure tenure = parts.tenure();
+                    Enlistment own = tenure.enlistment();
+                    if (own == null || tenure.role() != Tenure.Role.FOLLOWING) {
+                        return CompletableFuture.completedFuture(report(Stage.STUCK, "it has not been enlisted"));
+                    }
+                    return new Grants(parts, source.id(), source.calls())
+                            .renew(own)
+                            .handle((answer, failure) -> {
+                                if (failure != null) {
+                                    return report(
+                                            Stage.STUCK, "the other cluster has not enlisted it: " + causeOf(failure));
+                                }
+                                if (answer.objection() != null) {
+                                    throw new BadInputException("cluster %s cannot enlist this standby: %s"
+                                            .formatted(source.id(), answer.objection()));
+                                }
+                                return report(
+                                        Stage.ENLISTED,
+                                        ("This standby may now be forced. If it dies or is cut off, cluster %s stops within %d ticks."
+                                                        + " Run switch --release before you stop it.")
+                                                .formatted(
+                                                        source.id(),
+                                                        Grants.ticksAhead(
+                                                                parts.config().schedule())));
+                            });
+                });
+    }
+
+    CompletableFuture<Report> releaseAsStandby(Tenure.Copy copy) {
+        long newest = parts.queries().snapshot().ownVersion();
+        return parts.control()
+                .submit(new Command.Release(parts.config().clusterId(), newest))
+                .thenCompose(_ -> parts.callOnce(
+                                copy.source(),
+                                copy.urls(),
+                                owner -> new Grants(parts, copy.source(), owner).tellOfRelease())
+                        .handle((told, failure) -> failure == null && told
+                                ? report(Stage.RELEASED, "This standby cannot be forced, and may be stopped.")
+                                : report(
+                                        Stage.STUCK,
+                                        "the other cluster has not heard of the release"
+                                                + (failure == null ? "" : ": " + causeOf(failure)))));
+    }
+
+    /** Only the operator can know that a silent standby has not been forced, and never will be. */
+    CompletableFuture<Report> releaseAsOwner(Enlistment held, boolean onOperatorsWord) {
+        return parts.callOnce(held.standby(), held.urls(), OtherCluster::describe)
+                .handle((standby, failure) -> {
+                    if (failure == null) {
+                        throw new BadInputException(
+                                standby.tenure().firstTick() == null
+                                        ? "standby %s answers, so run switch --release with its folder"
+                                                .formatted(held.standby())
+                                        : "standby %s has taken over, so remove this cluster"
+                                                .formatted(held.standby()));
+                    }
+                    if (!onOperatorsWord) {
+                        throw new BadInputException(
+                                ("standby %s cannot be asked: %s. Add --force only if it has not been"
+                                                + " forced and never will be, or there will be two owners")
+                                        .formatted(held.standby(), causeOf(failure)));
+                    }
+                    return new Command.Release(held.standby(), held.number());
+                })
+                .thenCompose(parts.control()::submit)
+                .thenApply(_ -> report(
+                        Stage.RELEASED,
+                        "This cluster goes on alone. Never force standby %s.".formatted(held.standby())));
+    }
+
+    /** An owner whose control group works can hand over in order. */
+    CompletableFuture<Report> forceUnlessAlive(
+            Tenure.Copy copy, Enlistment own, Supplier<CompletableFuture<Report>> inOrder) {
+        return parts.callOnce(copy.source(), copy.urls(), owner -> new Grants(parts, copy.source(), owner).send(own))
+                .handle((_, failure) -> failure == null ? inOrder.get() : force(copy, causeOf(failure)))
+                .thenCompose(step -> step);
+    }
+
+    private CompletableFuture<Report> force(Tenure.Copy copy, String silence) {
+        QuerySnapshot here = parts.queries().snapshot();
+        long first = Math.max(parts.nowTick(), here.fixedThrough() + 1);
+        Report waiting = report(Stage.FOLLOWING, "the other cluster's lease has yet to run out, and " + silence);
+        if (!here.tenure().mayForce(first) || parts.liveness().mayBeAhead()) {
+            return CompletableFuture.completedFuture(waiting);
+        }
+        return parts.control()
+                .submit(new Command.Force(first, here.version()))
+                .thenApply(_ -> parts.tenure().firstTick() != first
+                        ? waiting
+                        : new Report(
+                                Stage.FORCED,
+                                first,
+                                ("The positions and changes of queries that cluster %s took after tick %d may be lost. %s"
+                                                + " That cluster takes no more, even if it returns. Remove it, and never release it.")
+                                        .formatted(copy.source(), copy.through(), Switchover.gapOf(parts))));
+    }
+
+    static BadInputException notAllowed(String trouble) {
+        return new BadInputException(
+                trouble + ". It cannot be forced, since switch --allow-force has not enlisted it and"
+                        + " the other cluster may still be serving. If that one is gone for good, keep its servers stopped, run"
+                        + " backup with this cluster's folder, and found a cluster with init --restore");
+    }
+}

@@ -1,0 +1,77 @@
+package io.tailwatch.server.standby;
+
+import io.tailwatch.control.Command;
+import io.tailwatch.control.QuerySnapshot;
+import io.tailwatch.log.lease.Enlistment;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Switch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A standby's side of its {@link Enlistment}. It sends only what its control log shows, so any server may. For any thread. */
+record Grants(Follower.Parts parts, String ownerId, OtherCluster owner) {
+    static final long EVERY_MILLIS = 1000;
+
+    /** With short ticks a lease still outlasts an election in the standby. */
+    private static final long LEAST_AHEAD_MILLIS = 10_000;
+
+    /** For a first bound to be committed before the owner's shards may pass it. */
+    private static final long ENLISTING_MILLIS = 3000;
+
+    static long ticksAhead(Schedule schedule) {
+        return Math.max(Lease.TICKS, Math.ceilDiv(LEAST_AHEAD_MILLIS, schedule.tickMillis()));
+    }
+
+    /** Commits a later bound, and then sends it. */
+    CompletableFuture<Switch.Answer> renew(Enlistment own) {
+        Schedule schedule = parts.config().schedule();
+        long through = schedule.tickAt(parts.liveness().nowMillis() + (own.agreed() ? 0 : ENLISTING_MILLIS))
+                + ticksAhead(schedule);
+        if (through <= own.through() || (own.agreed() && parts.liveness().mayBeAhead())) {
+            return send(own);
+        }
+        return commit(own, through, own.agreed()).thenCompose(_ -> {
+            // The entry has had no effect if the standby was forced meanwhile.
+            Tenure tenure = parts.tenure();
+            Enlistment committed = tenure.enlistment();
+            return committed != null && committed.isSameAs(own)
+                    ? send(committed)
+                    : CompletableFuture.failedFuture(new IllegalStateException("the enlistment has just ended"));
+        });
+    }
+
+    /** Succeeds only if the owner's control group works. It commits what the answer teaches. */
+    CompletableFuture<Switch.Answer> send(Enlistment own) {
+        return owner.grant(new Switch.Grant(
+                        ownerId, own.standby(), parts.urls(), own.number(), own.through(), !own.agreed()))
+                .thenCompose(answer -> learn(own, answer).thenApply(_ -> answer));
+    }
+
+    private CompletableFuture<?> learn(Enlistment own, Switch.Answer answer) {
+        if (answer.objection() != null) {
+            return parts.control().submit(new Command.Release(own.standby(), own.number()));
+        }
+        return own.agreed() ? CompletableFuture.completedFuture(null) : commit(own, own.through(), true);
+    }
+
+    private CompletableFuture<Void> commit(Enlistment own, long through, boolean agreed) {
+        return parts.control()
+                .submit(new Command.Grant(
+                        new Enlistment(own.standby(), List.of(), own.number(), through, agreed), false));
+    }
+
+    /** Frees the owner of all enlistments so far. False if this cluster may be forced, or has been. */
+    CompletableFuture<Boolean> tellOfRelease() {
+        return parts.queries().sync().thenCompose(_ -> {
+            QuerySnapshot here = parts.queries().snapshot();
+            if (here.tenure().role() != Tenure.Role.FOLLOWING || here.tenure().enlistment() != null) {
+                return CompletableFuture.completedFuture(false);
+            }
+            return owner.grant(new Switch.Grant(
+                            ownerId, parts.config().clusterId(), parts.urls(), here.ownVersion(), null, false))
+                    .thenApply(_ -> true);
+        });
+    }
+}
