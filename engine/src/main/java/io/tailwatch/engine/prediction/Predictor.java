@@ -4,6 +4,8 @@ import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.store.Rider;
 import io.tailwatch.roads.distance.Distances;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Predictor {
     /** As many forecasts as keep each other's state in the cache. */
     public static final int MOST_TOGETHER = 32;
+
+    /** A batch takes no more forecasts once it has so many sleepers, since none is charged to the budget until it ends. */
+    private static final int MOST_SLEEPERS_TOGETHER = 1 << 15;
 
     /** The mean distance to the k-th path up to which prediction is used. */
     public static final long FARTHEST_DM = 15_000;
@@ -58,12 +63,10 @@ public final class Predictor {
         waker = new Waker(indexes, sketcher, reader);
     }
 
-    /** Between ticks, moves {@link Forecast#ordinary} forecasts to the newest index. */
-    public void turnTogether(Forecast[] forecasts, int count) {
-        for (int i = 0; i < count; i++) {
-            forecaster.moveToNewest(forecasts[i]);
-            collectAsExpected(forecasts[i]);
-        }
+    /** Between ticks, moves an {@link Forecast#ordinary} forecast to the newest index. */
+    public void turn(Forecast forecast) {
+        forecaster.moveToNewest(forecast);
+        collectAsExpected(forecast);
     }
 
     private void collectAsExpected(Forecast forecast) {
@@ -76,13 +79,12 @@ public final class Predictor {
      * Searches several {@link Forecast#ordinary} forecasts at once, step by step, so that their cache misses overlap.
      * Says of each whether its {@link Forecast#best} are the k best, as they are if they are under its guard.
      */
-    public void runTogether(Forecast[] forecasts, int count, boolean[] settled) {
+    public void runTogether(Forecast[] forecasts, int offered, boolean[] settled) {
+        int caughtUp = whileThereIsRoom(forecasts, offered, forecaster::catchUp);
+        reader.advance(forecasts, caughtUp);
+        int count = whileThereIsRoom(forecasts, caughtUp, this::collectAsExpected);
+        Arrays.fill(settled, count, offered, false);
         for (int i = 0; i < count; i++) {
-            forecaster.catchUp(forecasts[i]);
-        }
-        reader.advance(forecasts, count);
-        for (int i = 0; i < count; i++) {
-            collectAsExpected(forecasts[i]);
             long bar = forecasts[i].pairs.bar();
             bars[i] = bar <= forecasts[i].guard ? bar : Math.min(forecasts[i].guard, firstGuess(forecasts[i]));
         }
@@ -93,6 +95,16 @@ public final class Predictor {
                 conclude(forecasts[i], Forecast.HIGHEST);
             }
         }
+    }
+
+    /** Returns how many it got to. */
+    private static int whileThereIsRoom(Forecast[] forecasts, int count, Consumer<Forecast> addingSleepers) {
+        int done = 0;
+        for (int sleepers = 0; done < count && sleepers < MOST_SLEEPERS_TOGETHER; done++) {
+            addingSleepers.accept(forecasts[done]);
+            sleepers += forecasts[done].sleepers.size();
+        }
+        return done;
     }
 
     /** Null if prediction does not suit the rider, and has given it up. */

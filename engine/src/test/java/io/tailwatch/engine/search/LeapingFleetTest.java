@@ -39,6 +39,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every phone leaps in every tick, which is valid load, and the engine holds no more than admission has counted on. */
 class LeapingFleetTest {
@@ -106,6 +107,47 @@ class LeapingFleetTest {
         answers.add(found);
         // The watches and their engine, without the arrays that a thread works in.
         return arrayBytes(engine, false);
+    }
+
+    @Test
+    void aFleetThatGathersOnOnePointIsNotListedForAWholeBatchOfRiders() throws IllegalAccessException {
+        assertThat(scratchForEachPathOnOnePoint(40_000)).isLessThan(Predictor.MOST_TOGETHER * Long.BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the arrays that a thread works in are not charged", withExceptions = AssertionError.class)
+    void sixteenThreadsTakeNoMoreForSuchAFleetThanItIsChargedFor() throws IllegalAccessException {
+        assertThat(16 * scratchForEachPathOnOnePoint(40_000)).isLessThan(PredictingEngine.mostBytesPerPath(20));
+    }
+
+    /** Late in the window every path is a sleeper of every rider, and their tails still differ. */
+    private static long scratchForEachPathOnOnePoint(int vehicles) throws IllegalAccessException {
+        int window = 20;
+        Engine engine = new PredictingEngine(ROADS, new Window(window), Predictor.FARTHEST_DM, 1 << 21);
+        int[] slots = IntStream.range(0, vehicles).toArray();
+        int edges = ROADS.graph().edgeCount();
+        List<Watch> watches = LongStream.range(0, Predictor.MOST_TOGETHER)
+                .mapToObj(rider -> engine.watch(10, new long[] {rider}))
+                .toList();
+        long[] onePoint =
+                LongStream.generate(() -> Point.of(0, 0)).limit(vehicles).toArray();
+        for (int tick = 0; tick <= window; tick++) {
+            engine.beginLoad(tick, Workers.INLINE);
+            for (int slot = 0; tick == 0 && slot < vehicles; slot++) {
+                long[] parked = new long[window];
+                Arrays.fill(parked, Point.of(slot % edges, slot / edges));
+                engine.add(new VehiclePath(slot, parked, 0));
+            }
+            engine.append(slots, onePoint, tick == 0 ? 0 : vehicles);
+            engine.endLoad(Workers.INLINE);
+            engine.expect(watches);
+            for (int rider = 0; rider < watches.size(); rider++) {
+                assertThat(watches.get(rider).search(rider, Watch.NO_LIMIT).size())
+                        .isEqualTo(10);
+            }
+            engine.plan(Workers.INLINE, () -> false);
+        }
+        return (arrayBytes(engine, true) - arrayBytes(engine, false)) / vehicles;
     }
 
     /** A region may close a watch whose id has gone to another query while a late probe still searches it. */
