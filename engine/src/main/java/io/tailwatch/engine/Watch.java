@@ -1,5 +1,8 @@
 package io.tailwatch.engine;
 
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One query's predictions about one region's paths. They only save time: any sequence of calls gives exact answers,
  * whether ticks are skipped or repeated, the limit changes, or the rider starts a new trip. One thread at a time.
@@ -15,6 +18,11 @@ public interface Watch {
 
     /** The same for a rider whose path another region holds: its points at the loaded tick, oldest first. */
     Matches search(long[] riderPoints, long limitDm);
+
+    /** The same, or null if it took long and was then told to stop. */
+    default @Nullable Matches searchUnless(BooleanSupplier stop, long[] riderPoints, long limitDm) {
+        return search(riderPoints, limitDm);
+    }
 
     /** About how many CPU nanoseconds its next search will take, if that is far more than an ordinary rider's; else 0. */
     default int extraNanos() {

@@ -47,6 +47,7 @@ public final class Agenda {
     private boolean hadCostly;
     private volatile boolean firstTierOnly;
     private volatile boolean shed;
+    private volatile boolean over;
 
     /**
      * Rises with the product of what a query took in all regions and what it took in this one. When one region is short of
@@ -128,6 +129,15 @@ public final class Agenda {
             shed = true;
         }
         return sheds;
+    }
+
+    /** Nobody waits for its steps any more, so the long ones that are under way end with no result. */
+    public void breakOff() {
+        over = true;
+    }
+
+    boolean isBrokenOff() {
+        return over;
     }
 
     public boolean hasShed() {

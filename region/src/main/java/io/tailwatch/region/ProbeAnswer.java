@@ -64,7 +64,7 @@ public final class ProbeAnswer {
                 // A batch is all of one tier.
                 cutShort();
             } else {
-                search(step.places);
+                search(step.places, agenda);
             }
         });
     }
@@ -74,14 +74,16 @@ public final class ProbeAnswer {
         reply.complete(found.toArray());
     }
 
-    private void search(IntArrayList places) {
+    private void search(IntArrayList places, Agenda agenda) {
         ByteWriter out = new ByteWriter(8 * places.size());
         for (int i = 0; i < places.size() && !reply.isDone(); i++) {
             Probe probe = Probe.read(new ByteReader(request, starts.getInt(places.getInt(i))));
             Watches.Entry entry = watches.of(probe.query(), probe.measure(), probe.k(), probe.leftOut(), tick);
             synchronized (entry) {
-                Matches matches = entry.answer(probe, tick);
-                matches.write(out.unsigned(places.getInt(i)).unsigned(entry.lastNanos()));
+                Matches matches = entry.answer(probe, tick, agenda::isBrokenOff);
+                if (matches != null) {
+                    matches.write(out.unsigned(places.getInt(i)).unsigned(entry.lastNanos()));
+                }
             }
         }
         keep(out, places.size());

@@ -388,7 +388,10 @@ public final class TickSearch {
     private void searchTrail(int index, RiderTrail trail, Batch batch) {
         LocalQuery local = queries[index];
         trail.moveOn(here.engine.path(local.slot).points(), here.tick);
-        Matches foundHere = local.searchTrail(here.watches, here.tick, trail.places());
+        Matches foundHere = local.searchTrail(here.watches, here.tick, trail.places(), agenda::isBrokenOff);
+        if (foundHere == null) {
+            return;
+        }
         boolean whole = here.whole && here.trailsWhole;
         PendingMerge pending = probe(index, foundHere.bar(local.k, Measure.trailLimitDm(here.window)));
         if (pending != null) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A region's watches, by query id. A watch serves its query whether the rider is here or in another region, so it
@@ -70,10 +71,12 @@ final class Watches {
             probedNanos = probe.extraNanos();
         }
 
-        Matches answer(Probe probe, long tick) {
+        /** Null if it was broken off. */
+        @Nullable
+        Matches answer(Probe probe, long tick, BooleanSupplier stop) {
             probedBy(probe);
             use(tick);
-            Matches matches = watch.search(probe.riderPoints(), probe.limitDm());
+            Matches matches = watch.searchUnless(stop, probe.riderPoints(), probe.limitDm());
             lastNanos = watch.extraNanos();
             return matches;
         }

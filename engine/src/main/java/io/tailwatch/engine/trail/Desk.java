@@ -8,11 +8,22 @@ import io.tailwatch.roads.distance.Plane;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.Vectors;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /** One thread's means of searching. */
 final class Desk {
     static final int MOST_POINTS = 1024;
     private static final int POINTS_AN_EDGE = 10;
+
+    /** A shorter search is never broken off, as it would have to start again. */
+    private static final int TERMS_OF_A_LONG_SEARCH = 1 << 15;
+
+    /** Leaves the watch's candidates half read. */
+    static final class BrokenOffException extends RuntimeException {
+        private BrokenOffException() {
+            super(null, null, false, false);
+        }
+    }
 
     final Trail trail;
     final Ranking ranking;
@@ -24,6 +35,8 @@ final class Desk {
 
     /** The points that it has given out, which is how many terms were read. */
     long terms;
+
+    private BooleanSupplier stop = () -> false;
 
     Desk(RoadIndex roads, PathStore paths) {
         this.paths = paths;
@@ -38,8 +51,16 @@ final class Desk {
         return Trail.bytesFor(window) + Long.BYTES * (2L * MOST_POINTS + 2L * window);
     }
 
+    void begin(BooleanSupplier stopsThisSearch) {
+        terms = 0;
+        stop = stopsThisSearch;
+    }
+
     /** Some paths' points in a stretch of the window, path after path. Their cache misses overlap. They hold until the next call. */
     long[] pointsOf(int[] slots, int from, int to, int windowSlot, int stretch) {
+        if (terms > TERMS_OF_A_LONG_SEARCH && stop.getAsBoolean()) {
+            throw new BrokenOffException();
+        }
         if (stretch == 1) {
             for (int i = from; i < to; i++) {
                 scratch[i - from] = paths.point(slots[i], windowSlot);

@@ -8,6 +8,7 @@ import io.tailwatch.model.Measure;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,10 @@ final class TrailWatch implements Watch {
 
     @Override
     public synchronized Matches search(long[] riderPlaces, long mostDm) {
+        return search(() -> false, riderPlaces, mostDm);
+    }
+
+    private Matches search(BooleanSupplier stop, long[] riderPlaces, long mostDm) {
         if (riderPlaces.length != 2 * paths.window()) {
             throw new IllegalArgumentException(
                     "a trail has " + 2 * paths.window() + " places, not " + riderPlaces.length);
@@ -79,7 +84,7 @@ final class TrailWatch implements Watch {
         System.arraycopy(riderPlaces, 0, places, 0, places.length);
         tick = paths.tick();
         Desk desk = trails.ownDesk();
-        desk.terms = 0;
+        desk.begin(stop);
         int wantedDm = (int) Math.min(limitDm, mostDm);
         lastBarDm = Math.min(lastBarDm, wantedDm);
         if (index != null && index.serves()) {
@@ -97,9 +102,28 @@ final class TrailWatch implements Watch {
         Matches matches = withLags(desk);
         // One that keeps its candidates still reads whole windows with every key, also of paths that it then drops.
         long terms = keep() ? (long) TERMS_A_CANDIDATE * candidateCount() : desk.terms;
-        nanos = (int) Math.min(Integer.MAX_VALUE, SEARCH_NANOS + TERM_NANOS * terms);
+        nanos = nanosFor(terms);
         desk.countLookups();
         return matches;
+    }
+
+    @Override
+    public synchronized @Nullable Matches searchUnless(BooleanSupplier stop, long[] riderPlaces, long mostDm) {
+        try {
+            return search(stop, riderPlaces, mostDm);
+        } catch (Desk.BrokenOffException _) {
+            breakOff();
+            return null;
+        }
+    }
+
+    private void breakOff() {
+        nanos = nanosFor(trails.ownDesk().terms);
+        release();
+    }
+
+    private static int nanosFor(long terms) {
+        return (int) Math.min(Integer.MAX_VALUE, SEARCH_NANOS + TERM_NANOS * terms);
     }
 
     /** Whether every term and floor that it has was measured against places of this trail. */
@@ -209,13 +233,17 @@ final class TrailWatch implements Watch {
     }
 
     /** Between ticks: collects by a new key, if it was searched in the loaded tick. */
-    synchronized void moveTo(TrailIndex current) {
+    synchronized void moveTo(TrailIndex current, BooleanSupplier hurry) {
         if (index != null && tick == paths.tick()) {
             Desk desk = trails.ownDesk();
-            desk.terms = 0;
-            collectAnew(current, guardAbove(lastBarDm), desk);
+            desk.begin(hurry);
+            try {
+                collectAnew(current, guardAbove(lastBarDm), desk);
+                keep();
+            } catch (Desk.BrokenOffException _) {
+                breakOff();
+            }
             desk.countLookups();
-            keep();
         }
     }
 

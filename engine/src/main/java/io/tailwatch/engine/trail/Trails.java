@@ -106,7 +106,7 @@ public final class Trails {
             List<TrailWatch> moving = movingTo(newest);
             workers.inBatches(moving.size(), WATCHES_PER_TASK, (from, to) -> {
                 for (int i = from; i < to && !hurry.getAsBoolean(); i++) {
-                    moving.get(i).moveTo(newest);
+                    moving.get(i).moveTo(newest, hurry);
                 }
             });
         }

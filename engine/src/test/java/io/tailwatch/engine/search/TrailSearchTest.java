@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -72,6 +73,33 @@ class TrailSearchTest {
             } while (random.nextInt(5) == 0);
         }
         assertThat(listed).isPositive();
+    }
+
+    @Test
+    void aLongSearchStopsWhenToldAndTheNextIsExact() {
+        SplittableRandom random = new SplittableRandom(1);
+        RoadGraph graph = CityGenerator.generate(100, 1);
+        int window = 20;
+        TwoRegions regions = new TwoRegions(RoadIndexes.build(graph), window, Predictor.FARTHEST_DM, Long.MAX_VALUE);
+        for (long tick = 0; tick < window; tick++) {
+            PositionBatch.Builder leaping = new PositionBatch.Builder(tick);
+            for (int vehicle = 0; vehicle < 5000; vehicle++) {
+                leaping.add(vehicle, graph.edgeId(random.nextInt(graph.edgeCount())), 0);
+            }
+            regions.advance(leaping.build(), _ -> false);
+        }
+        long[] trail = IntStream.range(0, 2 * window)
+                .mapToLong(_ -> anyPoint(graph, random))
+                .toArray();
+        Watch stopped = regions.engine(0).watchTrail(10, new long[] {0});
+
+        assertThat(stopped.searchUnless(() -> true, trail, Watch.NO_LIMIT)).isNull();
+        assertThat(stopped.extraNanos()).isPositive();
+        Matches whole = regions.engine(0).watchTrail(10, new long[] {0}).search(trail, Watch.NO_LIMIT);
+        assertThat(whole.size()).isPositive();
+        assertThat(stopped.searchUnless(() -> false, trail, Watch.NO_LIMIT))
+                .usingRecursiveComparison()
+                .isEqualTo(whole);
     }
 
     private static int check(
