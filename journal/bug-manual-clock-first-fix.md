@@ -1,6 +1,6 @@
 # One wrong clock could start a manual-clock cluster in another year
 
-Status: fixed.
+Status: fixed in part.
 
 Found with inputs made up after reports from the field. The first position that a new cluster got was from 2031, so a query without `from_tick` began there, and its stream stayed empty.
 
@@ -16,4 +16,4 @@ and never move it, so a client may still send a later tick first. A tick further
 
 **What is left.** A query that is added after the wrong position and before any right one begins at the wrong date, as its reply shows. A first position from the far past yields only to a batch of two or more.
 
-**Test.** `ManualClockTest.aQueryBeginsAtTheTicksOfMostPositions`.
+**Test.** `ManualClockTest.aQueryBeginsAtTheTicksOfMostPositions`. The two of `FirstDateTest` show what is left, and are expected to fail.

@@ -99,7 +99,9 @@ class PlainChangesTest {
     }
 
     @Test
-    @ExpectedToFail("Open: journal/bug-plain-copy-undoes-a-later-change.md")
+    @ExpectedToFail(
+            value = "the cluster has forgotten that the id was used before",
+            withExceptions = AssertionError.class)
     void aCopyThatOutlastsTheMemoryOfItsQueryLeavesTheNext() {
         log.add(100, FIRST);
         log.end(105, 7);
@@ -109,7 +111,7 @@ class PlainChangesTest {
     }
 
     @Test
-    @ExpectedToFail("Open: journal/bug-plain-copy-undoes-a-later-change.md")
+    @ExpectedToFail(value = "it looks like the next query of that feed", withExceptions = AssertionError.class)
     void aFeedsEndTurnsAwayAFirstAdditionThatItOvertook() {
         log.apply(log.endingFeed(100, FEED));
         assertThat(refuses(plain -> plain.checkAddition(FIRST))).isTrue();

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever may save positions must not be able to use their outcomes to find a vehicle. */
 class GuessingTest {
@@ -171,6 +172,10 @@ class GuessingTest {
 
     @Test
     void theVehiclesOwnTokenGoesOnBeingAnsweredTwentyGuessesASecond() {
+        assertThat(ownGuessesAnsweredInFiftySeconds()).isEqualTo(50 * 20);
+    }
+
+    private long ownGuessesAnsweredInFiftySeconds() {
         long answered = 0;
         for (int second = 0; second < 50; second++) {
             long tick = cluster.tick() + 1;
@@ -178,7 +183,7 @@ class GuessingTest {
             answered += answered(send(OWNER, 1, tick, offsets(0, 20)));
             cluster.advance(Math.max(0, tick * 1000 - cluster.time.wall().millis()));
         }
-        assertThat(answered).isEqualTo(50 * 20);
+        return answered;
     }
 
     @Test
@@ -232,5 +237,13 @@ class GuessingTest {
 
     private static long[] offsets(int from, int to) {
         return IntStream.range(from, to).mapToLong(dm -> Point.of(1, dm)).toArray();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a vehicle's reports renew the ration of their own token",
+            withExceptions = AssertionError.class)
+    void guessesWithTheVehiclesOwnTokenEnd() {
+        assertThat(ownGuessesAnsweredInFiftySeconds()).isLessThan(500);
     }
 }

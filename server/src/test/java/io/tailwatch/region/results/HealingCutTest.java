@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 of five asks for a result that only servers 3 and 4 have, and its links come back one by one. */
 class HealingCutTest {
@@ -91,6 +92,21 @@ class HealingCutTest {
         TickResults resumed = collect();
         time.advance(Duration.ofMillis(allKnow ? 10 : 2100));
         assertThat(statusOf(resumed)).isEqualTo(Status.INCOMPLETE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a resume waits only 250 ms for servers that all the others miss",
+            withExceptions = AssertionError.class)
+    void aResumeOutwaitsAShortStallOfBothHolders() {
+        advanceTo(5000);
+        network.stalled.addAll(List.of(3, 4));
+        TickResults resumed = collect();
+        time.advance(Duration.ofMillis(650));
+        network.stalled.clear();
+        time.advance(Duration.ofMillis(100));
+
+        assertThat(statusOf(resumed)).isEqualTo(Status.EXACT);
     }
 
     @Test

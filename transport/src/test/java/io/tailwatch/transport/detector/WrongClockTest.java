@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1's monotonic clock goes wrong, with or without its wall clock. All times are simulated. */
 @ParameterizedClass
@@ -86,6 +87,16 @@ class WrongClockTest {
                     .as("after %d ms", millis)
                     .isLessThanOrEqualTo(TOLERANCE_MILLIS);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a frozen machine can write a late event as on time", withExceptions = AssertionError.class)
+    void aMachineThatHasJustThawedJudgesNoEventByItsOldTime() {
+        Liveness thawed = thawAfterThreeSeconds();
+        assertThat(!thawed.hasMajority()
+                        || thawed.mayBeBehind()
+                        || cluster.time.wall().millis() - thawed.latestMillis() <= TOLERANCE_MILLIS)
+                .isTrue();
     }
 
     @Test

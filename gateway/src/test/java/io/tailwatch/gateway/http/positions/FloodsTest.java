@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FloodsTest {
     private static final int LARGE = Floods.TRIAL_BYTES;
@@ -141,5 +142,13 @@ class FloodsTest {
         serveTheFleetForAWhile();
         var _ = post("stranger", LARGE);
         assertThat(post("stranger", LARGE).admitted().join()).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a sender is known by its headers", withExceptions = AssertionError.class)
+    void aSenderThatChangesItsHeadersIsStillOneSender() throws InterruptedException {
+        serveTheFleetForAWhile();
+        var _ = post("flood-1", LARGE);
+        assertThat(post("flood-2", LARGE).waited()).isTrue();
     }
 }

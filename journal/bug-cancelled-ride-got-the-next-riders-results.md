@@ -1,0 +1,18 @@
+# A cancelled ride's subscriber got the next rider's results
+
+Status: fixed.
+
+**Found by.** An independent check by a model that wrote none of the product.
+
+**How it showed.** A query was ended before its first tick, and its id went to another rider with the same first tick. The first subscriber reconnected, and got the second rider's matches as `exact`.
+
+**Cause.** `NamedQuery.from` compared the newest query that started at the tick with the one that covered it, and both were the second rider's.
+
+**Fix.** It gathers every query that the tick could mean, and refuses if they have several riders. That also refuses `from` at the tick after an earlier rider's last, and `from` within the newest query, which an earlier rider's app gives when it asks for the present.
+A stream with no tick, and a request for a token, are refused for any id with several queries. `Last-Event-ID` still needs no version, unless no query had that tick.
+
+**Wrong turn.** The fault test's subscribers first gave the version only after a 409. Its checker rightly calls a 409 unexpected, so they now give it until they have an event to name, and the checker is unchanged.
+
+**Cost.** A program that uses ids again must give `added_version` to open a stream.
+
+**Tests.** `ManualStreamsTest.norDoesItWhenTheNextRideHasTheSameFirstTick` and `aReusedIdNeverPassesOneRidersSubscriberToAnotherUntold`, and `QueryTokenTest.neverReachesAnotherQueryWithItsId`.
