@@ -143,7 +143,11 @@ public final class Server implements AutoCloseable {
                 roads,
                 ShardedLog.Storage.in(data, writeBack),
                 ResultSpace.in(data, writeBack),
-                new Follower.Abroad(graph, identity.keys() != null, secrets::reach, new StandbyFile(data, writeBack)),
+                new Follower.Abroad(
+                        graph,
+                        identity.keys() != null,
+                        secrets.otherClusters(config.origin(), liveness::nowMillis, data),
+                        new StandbyFile(data, writeBack)),
                 registry);
         core = parts;
         var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));
