@@ -1,5 +1,7 @@
 # Two owners after a takeover by force
 
+[A lease](bug-second-owner-after-a-cut.md) has since replaced all the fixes below.
+
 Found by an independent check. A site lost its power, its standby took over with `--force`, and the site came back. Its servers started by themselves, and both clusters owned every tick with no problem shown.
 Clients that had both addresses spread their positions, and 236 `exact` results lacked acknowledged ones.
 

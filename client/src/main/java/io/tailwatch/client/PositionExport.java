@@ -51,6 +51,8 @@ public final class PositionExport implements AutoCloseable {
     /** The same, but empty if the tick is still open after a few seconds. */
     public Optional<PositionBatch> poll() throws InterruptedException {
         Backoff backoff = router.newBackoff();
+        List<Endpoint> lacking = new ArrayList<>();
+        Reply notFound = null;
         while (true) {
             if (router.isClosed()) {
                 close();
@@ -79,6 +81,17 @@ public final class PositionExport implements AutoCloseable {
             close();
             if (reply.blamesServer()) {
                 router.suspect(endpoint);
+            }
+            notFound = notFound == null && reply.status() == 404 ? reply : notFound;
+            if (notFound != null) {
+                // The cluster before a switch has ticks that its successor never copied.
+                lacking.add(endpoint);
+                Optional<Endpoint> other = router.healthy(nextTick, lacking);
+                endpoint = other.orElse(lacking.get(0));
+                if (other.isEmpty()) {
+                    throw notFound.asException();
+                }
+                continue;
             }
             endpoint = router.best(nextTick);
             if (!reply.isWorthRepeating() || !backoff.pauseAfter(reply)) {

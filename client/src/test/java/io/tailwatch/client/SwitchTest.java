@@ -136,6 +136,24 @@ class SwitchTest {
         }
     }
 
+    @Test
+    void anExportAsksTheOtherClusterBeforeItSaysThatATickIsGone() throws Exception {
+        try (var successor = new FakeServer((number, exchange) -> FakeServer.reply(exchange, 404, "{}"));
+                var old = new FakeServer((number, exchange) -> {
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().write(PositionBatchCodec.encode(batchOf(5)));
+                    exchange.getResponseBody()
+                            .write(PositionBatchCodec.encode(batchOf(5).select(new int[0])));
+                });
+                var both = new TailwatchClient(FakeServer.options(successor, old))) {
+            for (int turn = 0; turn < 4; turn++) {
+                try (PositionExport export = both.export(5, 5)) {
+                    assertThat(export.next().size()).isOne();
+                }
+            }
+        }
+    }
+
     private static PositionBatch batchOf(long tick) {
         return new PositionBatch(tick, new long[1], new int[1], new int[1]);
     }

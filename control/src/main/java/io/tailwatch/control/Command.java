@@ -3,6 +3,8 @@ package io.tailwatch.control;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tailwatch.consensus.Run;
+import io.tailwatch.log.lease.Enlistment;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.transport.Member;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,13 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Yield.class),
     @JsonSubTypes.Type(Command.Follow.class),
     @JsonSubTypes.Type(Command.Copied.class),
+    @JsonSubTypes.Type(Command.Locate.class),
+    @JsonSubTypes.Type(Command.FeedFrom.class),
+    @JsonSubTypes.Type(Command.DropOffMap.class),
+    @JsonSubTypes.Type(Command.AllowForce.class),
+    @JsonSubTypes.Type(Command.Grant.class),
+    @JsonSubTypes.Type(Command.Release.class),
+    @JsonSubTypes.Type(Command.Force.class),
     @JsonSubTypes.Type(Command.TakeOver.class)
 })
 public sealed interface Command {
@@ -198,7 +207,7 @@ public sealed interface Command {
     /** The standby is whole, and the limit is near. */
     record Confirm(long tick, String successor) implements Command {}
 
-    /** The successor has taken over by force at that tick, which may be long past. */
+    /** Only in the logs of release 0.5.0. The successor has taken over by force at that tick, which may be long past. */
     record Yield(long tick, String successor, List<String> urls) implements Command {}
 
     /** Makes a cluster that has handed over at that tick its successor's standby. The successor must have taken over. */
@@ -209,8 +218,40 @@ public sealed interface Command {
      * and closes them.
      *
      * @param lead of the source's versions over the time, which a forced takeover must pass
+     * @param offMapTick the newest of them that lacks a position because this graph lacks its road
      */
-    record Copied(String source, long tick, long knownFrom, boolean alike, long lead) implements Command {}
+    record Copied(
+            String source,
+            long tick,
+            long knownFrom,
+            boolean alike,
+            long lead,
+            @Nullable Long offMapTick) implements Command {
+        public Copied(String source, long tick, long knownFrom, boolean alike, long lead) {
+            this(source, tick, knownFrom, alike, lead, null);
+        }
+    }
+
+    /** The present addresses of the cluster that this one follows, or has handed over to. */
+    record Locate(String cluster, List<String> urls) implements Command {}
+
+    /** If that is news, a standby must be given all queries afresh. */
+    record FeedFrom(String source, Tenure.Feed feed) implements Command {}
+
+    /** Lets a standby be whole without the positions on roads that its graph lacks. */
+    record DropOffMap(String source) implements Command {}
+
+    /** In that standby's own log: begins an enlistment, whose number is this entry's version. */
+    record AllowForce(String standby) implements Command {}
+
+    /** In either log: moves an enlistment on. With {@code enlists} an owner also begins it. */
+    record Grant(Enlistment enlistment, boolean enlists) implements Command {}
+
+    /** In either log: ends that standby's enlistment, unless it has a later number. */
+    record Release(String standby, long number) implements Command {}
+
+    /** Makes an enlisted standby the owner without a handover, if that tick is past all that it has granted. */
+    record Force(long firstTick, long pastVersion) implements Command {}
 
     /**
      * Makes a cluster that follows the owner of all ticks from the first on.

@@ -2,6 +2,7 @@ package io.tailwatch.control;
 
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryFile.Life;
+import io.tailwatch.log.lease.Tenure;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -53,6 +54,16 @@ public final class QueryCopy {
         return new QueryCopy(file, limit).runOn(control, reading);
     }
 
+    /** A standby that has been handed the ticks takes the last few queries whether they fit or not, or nobody would serve. */
+    public static QueryLimit roomFor(QueryFile.Header header, String standby, QueryLimit own) {
+        Tenure.Limit limit = header.tenure().limit();
+        return header.tenure().role() == Tenure.Role.HANDED_OVER
+                        && limit != null
+                        && limit.successor().equals(standby)
+                ? QueryLimit.NONE
+                : own;
+    }
+
     private CompletableFuture<Void> runOn(Control control, Executor reading) {
         return CompletableFuture.supplyAsync(() -> next(control.view().state()), reading)
                 .thenCompose(control::submit)
@@ -72,7 +83,9 @@ public final class QueryCopy {
             } else {
                 // The first has no rows. After it no older copy can change the table that the file is compared with.
                 begun = true;
-                load = header.since() == null ? QueryLoad.NONE : here.queries().load();
+                load = header.since() == null
+                        ? QueryLoad.NONE
+                        : here.queries().fixing(header.fixedThrough()).load();
                 upcoming = file.nextLives();
             }
         } catch (IOException e) {

@@ -124,6 +124,14 @@ final class Transition {
                 change(tenure().yielding(tick, successor, urls));
             case Command.Follow(long tick, String successor) -> follow(tenure().following(successor, tick));
             case Command.Copied ticks -> note(ticks);
+            case Command.Locate(String cluster, var urls) -> change(tenure().locating(cluster, urls));
+            case Command.FeedFrom(String source, var feed) -> feed(tenure().fedBy(source, feed));
+            case Command.DropOffMap(String source) -> change(tenure().droppingOffMap(source));
+            case Command.AllowForce(String standby) -> change(tenure().offering(standby, version));
+            case Command.Grant(var news, boolean enlists) ->
+                change(enlists ? tenure().enlisting(news, clusterState.fixedThrough()) : tenure().extending(news));
+            case Command.Release(String standby, long number) -> change(tenure().releasing(standby, number));
+            case Command.Force order -> force(order);
             case Command.CopyQueries part -> copy(part);
             case Command.TakeOver order -> takeOver(order);
             case Command.AddMember(Member member) ->
@@ -154,7 +162,7 @@ final class Transition {
     private void fix(long tick) {
         if (clusterState.tenure().role() == Tenure.Role.OWNING) {
             change(tenure().reaching(tick));
-            fixThrough(Math.min(tick, tenure().lastTick()));
+            fixThrough(Math.min(tick, Math.min(tenure().lastTick(), tenure().grantedThrough())));
         }
     }
 
@@ -177,7 +185,8 @@ final class Transition {
     }
 
     private void note(Command.Copied ticks) {
-        Tenure next = tenure().copying(ticks.source(), ticks.tick(), ticks.knownFrom(), ticks.alike());
+        Tenure next =
+                tenure().copying(ticks.source(), ticks.tick(), ticks.knownFrom(), ticks.alike(), ticks.offMapTick());
         if (!next.equals(tenure())) {
             change(next);
             lead = Math.max(lead, ticks.lead());
@@ -193,6 +202,13 @@ final class Transition {
         }
     }
 
+    private void feed(Tenure next) {
+        if (!next.equals(tenure())) {
+            change(next);
+            copied = new CopyProgress(copied.begun(), -1, copied.lineage());
+        }
+    }
+
     private void copy(Command.CopyQueries part) {
         Long since = part.since();
         if (tenure().role() != Tenure.Role.FOLLOWING
@@ -204,6 +220,13 @@ final class Transition {
         queries = queries.replacing(rows.ids(), part.forgottenThrough());
         changes = changes.copying(rows.changes(), since == null ? part.forgotten() : 0);
         copied = new CopyProgress(part.version(), part.last() ? part.version() : copied.whole(), part.lineage());
+    }
+
+    private void force(Command.Force order) {
+        if (tenure().mayForce(order.firstTick())) {
+            change(tenure().keepingCopies());
+            takeOver(new Command.TakeOver(order.firstTick(), order.firstTick(), order.pastVersion(), 0, true));
+        }
     }
 
     /** An order for a tick that is fixed is from an earlier time that this cluster followed. */
@@ -223,7 +246,8 @@ final class Transition {
 
     /** A change that is dated after the handover would take effect in the past. */
     private void requireOwnership(long nowTick) {
-        if (tenure().reaching(nowTick).role() != Tenure.Role.OWNING) {
+        if (tenure().reaching(nowTick).role() != Tenure.Role.OWNING
+                || Math.max(nowTick, clusterState.fixedThrough()) >= tenure().grantedThrough()) {
             throw new ChangeException(Kind.NOT_OWNER, "another cluster owns the queries");
         }
     }

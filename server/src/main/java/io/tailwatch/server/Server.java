@@ -23,7 +23,6 @@ import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.server.memory.HeapGrowth;
 import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.server.standby.Follower;
-import io.tailwatch.server.standby.StandbyFile;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
@@ -146,8 +145,7 @@ public final class Server implements AutoCloseable {
                 new Follower.Abroad(
                         graph,
                         identity.keys() != null,
-                        secrets.otherClusters(config.origin(), liveness::nowMillis, data),
-                        new StandbyFile(data, writeBack)),
+                        secrets.otherClusters(config.origin(), liveness::nowMillis, data)),
                 registry);
         core = parts;
         var _ = parts.ticks().whenBusy().thenRun(() -> busy.set(true));

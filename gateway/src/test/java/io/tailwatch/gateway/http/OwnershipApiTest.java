@@ -91,7 +91,10 @@ class OwnershipApiTest {
         assertElsewhere(post(T, 17));
         assertElsewhere(api.get("/v1/feeds/default/results?from=" + T));
         assertElsewhere(api.get("/v1/queries/7/results", "Last-Event-ID", Long.toString(T - 1)));
-        cluster.now = T * 1000;
+        cluster.now = Schedule.WALL.closeMillis(T - 1) - 1;
+        assertThat(api.get("/readyz").status()).isEqualTo(200);
+        cluster.now = Schedule.WALL.closeMillis(T - 1);
+        assertElsewhere(api.get("/v1/positions?from=" + T));
         assertElsewhere(api.get("/readyz"));
     }
 

@@ -63,6 +63,7 @@ public record Tenure(
      * @param feed null until it has been given queries
      * @param offMapTick the newest that was given up for a position on a road that this graph lacks
      * @param dropsOffMap whether an operator has chosen to do without such positions
+     * @param beforeForce the ticks that it had whole when it was forced
      */
     public record Copy(
             String source,
@@ -71,13 +72,15 @@ public record Tenure(
             boolean alike,
             @JsonInclude(Include.NON_NULL) @Nullable Feed feed,
             @JsonInclude(Include.NON_NULL) @Nullable Long offMapTick,
-            @JsonInclude(Include.NON_DEFAULT) boolean dropsOffMap) {
+            @JsonInclude(Include.NON_DEFAULT) boolean dropsOffMap,
+            @JsonInclude(Include.NON_NULL) @Nullable Span beforeForce) {
         static Copy after(long tick, String source, List<String> urls) {
-            return new Copy(source, urls, tick, false, null, null, false);
+            return new Copy(source, urls, tick, false, null, null, false, null);
         }
 
         Copy reaching(long tick, boolean isAlike, @Nullable Long offMap) {
-            return new Copy(source, urls, tick, isAlike, feed, offMap == null ? offMapTick : offMap, dropsOffMap);
+            return new Copy(
+                    source, urls, tick, isAlike, feed, offMap == null ? offMapTick : offMap, dropsOffMap, beforeForce);
         }
     }
 
@@ -87,6 +90,8 @@ public record Tenure(
      * @param tenure names the source's. Its versions say what has changed only within one.
      */
     public record Feed(String tenure, long closeDelayMs) {}
+
+    public record Span(long from, long through) {}
 
     /** A confirmation says nothing of the successor once the limit is further back than this. Part of the log's format. */
     private static final int CONFIRMED_TICKS = 2;
@@ -113,6 +118,14 @@ public record Tenure(
     /** Whether some of the other cluster's ticks are still to come. */
     public boolean copies() {
         return copy != null && copy.through() < firstTick - 1;
+    }
+
+    /** The first tick, from that one on, of which it has every position. */
+    public long firstKnownFrom(long tick) {
+        Span earlier = copy == null ? null : copy.beforeForce();
+        return earlier != null && Math.max(tick, earlier.from) <= earlier.through
+                ? Math.max(tick, earlier.from)
+                : Math.max(tick, knownFrom);
     }
 
     /** Any later tick may be its standby's, by force. */
@@ -224,18 +237,20 @@ public record Tenure(
         }
         return withCopyOf(
                 cluster,
-                was -> new Copy(cluster, urls, was.through, was.alike, was.feed, was.offMapTick, was.dropsOffMap));
+                was -> new Copy(
+                        cluster, urls, was.through, was.alike, was.feed, was.offMapTick, was.dropsOffMap, null));
     }
 
     public Tenure fedBy(String source, Feed feed) {
         return withCopyOf(
                 source,
-                was -> new Copy(source, was.urls, was.through, was.alike, feed, was.offMapTick, was.dropsOffMap));
+                was -> new Copy(source, was.urls, was.through, was.alike, feed, was.offMapTick, was.dropsOffMap, null));
     }
 
     public Tenure droppingOffMap(String source) {
         return withCopyOf(
-                source, was -> new Copy(source, was.urls, was.through, was.alike, was.feed, was.offMapTick, true));
+                source,
+                was -> new Copy(source, was.urls, was.through, was.alike, was.feed, was.offMapTick, true, null));
     }
 
     /** The standby's side: begins an enlistment. */
@@ -266,6 +281,22 @@ public record Tenure(
 
     public boolean mayForce(long first) {
         return role == Role.FOLLOWING && enlistment != null && enlistment.agreed() && first > enlistment.through();
+    }
+
+    public Tenure keepingCopies() {
+        return copy == null
+                ? this
+                : withCopyOf(
+                        copy.source,
+                        was -> new Copy(
+                                was.source,
+                                was.urls,
+                                was.through,
+                                was.alike,
+                                was.feed,
+                                was.offMapTick,
+                                was.dropsOffMap,
+                                new Span(knownFrom, was.through)));
     }
 
     /** After a handover. The ticks before the first go on being copied. */

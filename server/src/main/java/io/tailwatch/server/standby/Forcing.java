@@ -10,6 +10,7 @@ import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Switch.Report;
 import io.tailwatch.model.wire.Switch.Stage;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -93,8 +94,8 @@ record Forcing(Follower.Parts parts) {
     CompletableFuture<Report> forceUnlessAlive(
             Tenure.Copy copy, Enlistment own, Supplier<CompletableFuture<Report>> inOrder) {
         return parts.callOnce(copy.source(), copy.urls(), owner -> new Grants(parts, copy.source(), owner).send(own))
-                .handle((_, failure) -> failure == null ? inOrder.get() : force(copy, causeOf(failure)))
-                .thenCompose(step -> step);
+                .handle((_, failure) -> Optional.ofNullable(failure))
+                .thenCompose(failure -> failure.isEmpty() ? inOrder.get() : force(copy, causeOf(failure.get())));
     }
 
     private CompletableFuture<Report> force(Tenure.Copy copy, String silence) {

@@ -1,9 +1,11 @@
 package io.tailwatch.server.standby;
 
 import io.tailwatch.control.Command;
+import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryCopy;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;
+import io.tailwatch.control.QueryLimit;
 import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
@@ -14,11 +16,13 @@ import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.server.standby.ShardCopier.Progress;
+import io.tailwatch.transport.Failures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.EnumSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +54,8 @@ final class Succession {
     /** While the predecessor answers, they may only be waiting for an election there. */
     private static final long LAST_TICKS_OF_THE_LIVING_MILLIS = 15_000;
 
+    private static final long RECOUNT_MILLIS = 10_000;
+
     private final Follower.Parts parts;
     private final Loop loop;
     private final BooleanSupplier whole;
@@ -63,6 +69,10 @@ final class Succession {
     /** A bound is put off only after an answer, so that the lease of a silent owner runs out. */
     private boolean ownerAnswered;
 
+    /** A file of changes adds some ids before it ends others, so only a file of all queries shows whether they fit. */
+    private boolean lacksRoom;
+
+    private long recountedMillis;
     private long grantedMillis;
     private long askedMillis;
     private long owningSinceMillis = Long.MAX_VALUE;
@@ -186,8 +196,13 @@ final class Succession {
 
     private CompletableFuture<?> copyQueries(Source source) {
         Executor workers = parts.platform().workers(Priority.LIVE);
+        boolean recounts = lacksRoom && askedMillis - recountedMillis > RECOUNT_MILLIS;
+        recountedMillis = recounts ? askedMillis : recountedMillis;
         CompletableFuture<QueryFile.Header> copy = source.calls()
-                .queries(parts.queries().snapshot().copiedThrough())
+                .queries(
+                        recounts
+                                ? OptionalLong.empty()
+                                : parts.queries().snapshot().copiedThrough())
                 .thenCompose(bytes -> Futures.after(
                         CompletableFuture.supplyAsync(() -> open(bytes), workers)
                                 .thenCompose(file -> copy(file, source, workers)),
@@ -195,6 +210,9 @@ final class Succession {
         loop.when(copy, (header, failure) -> {
             copied = failure == null ? header : copied;
             trouble = failure == null ? null : Switchover.causeOf(failure);
+            lacksRoom = failure != null
+                    && Failures.cause(failure) instanceof ChangeException refused
+                    && refused.kind() == ChangeException.Kind.TOO_MANY;
             onStep.run();
         });
         return copy;
@@ -213,8 +231,9 @@ final class Succession {
         CompletableFuture<?> bound = copy != null && feed.equals(copy.feed())
                 ? CompletableFuture.completedFuture(null)
                 : parts.control().submit(new Command.FeedFrom(source.id(), feed));
-        return bound.thenCompose(_ ->
-                        QueryCopy.run(file, parts.control(), parts.queryLimit().get(), workers))
+        QueryLimit room = QueryCopy.roomFor(
+                header, parts.config().clusterId(), parts.queryLimit().get());
+        return bound.thenCompose(_ -> QueryCopy.run(file, parts.control(), room, workers))
                 .thenApply(_ -> header);
     }
 

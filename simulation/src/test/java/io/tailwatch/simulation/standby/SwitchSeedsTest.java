@@ -102,6 +102,30 @@ class SwitchSeedsTest {
                 .anyMatch(seconds -> seconds >= 60);
     }
 
+    @Test
+    void aClusterFollowsItsSuccessorOnlyAfterItsOwnLastTick() {
+        assertThat(TwoClusters.earliestFollowing(0)).isPositive();
+    }
+
+    @Test
+    void anOwnerThatIsAboutToHandOverDoesNotSayThatItHasSwitched() {
+        assertThat(TwoClusters.orderToAnOwnerThatIsAboutToHandBack(0).exceptionNow())
+                .hasMessageContaining("about to hand over");
+    }
+
+    @Test
+    void aWholeStandbyHasTheTicksForATrailThoughNoSuchQueryStands() {
+        assertThat(LongStream.range(0, 3)).allMatch(seed -> TwoClusters.ticksThatATrailLacksOnceWhole(seed) <= 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A successor gives up last ticks that it cannot fetch",
+            withExceptions = AssertionError.class)
+    void aCutBetweenTheSitesAtTheHandoverLosesNoTick() {
+        assertThat(TwoClusters.losesTheLastTicksInACut(0, 20_000)).isFalse();
+    }
+
     private static void assertOneOwner(long seed, Cut cut, Disks disks) {
         Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(cut, disks), UnaryOperator.identity());
 

@@ -7,6 +7,7 @@ import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -291,6 +293,56 @@ final class TwoClusters {
                 .toList();
     }
 
+    /** The old cluster is told to follow all through a switch. Gives the milliseconds from its last tick's close until it did. */
+    static long earliestFollowing(long seed) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        SimulatedCluster old = run.clusters.getFirst();
+        run.order(run.target());
+        run.world.every(50, () -> {
+            var _ = send(old, new Switch.Order("old", false, true, false, false, false));
+        });
+        Tenure following = run.await(old, tenure -> tenure.role() == Role.FOLLOWING);
+        return run.world.millis() - SCHEDULE.closeMillis(following.copy().through());
+    }
+
+    /** Gives the answer to an order to the owner, once the way back has named its tick. */
+    static CompletableFuture<Switch.Report> orderToAnOwnerThatIsAboutToHandBack(long seed) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        run.switchOver();
+        run.order(run.target());
+        run.await(run.clusters.getLast(), tenure -> tenure.limit() != null);
+        var report = send(run.clusters.getLast(), new Switch.Order("new", false, false, false, false, false));
+        run.world.runUntil(report::isDone, SWITCH_MILLIS);
+        return report;
+    }
+
+    /** Gives how many ticks a first trail query would lack when the standby begins to call itself whole. */
+    static long ticksThatATrailLacksOnceWhole(long seed) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        SimulatedCluster standby = run.clusters.getLast();
+        run.await(standby, tenure -> tenure.copy().through() >= 0);
+        var core = standby.servers().getFirst().running().core();
+        run.world.runUntil(() -> core.follower().status().orElseThrow().whole(), SWITCH_MILLIS);
+        Tenure whole = core.queries().tenure();
+        return Measure.TRAIL.ticksNeeded(standby.config.window())
+                - (whole.copy().through() - whole.knownFrom() + 1);
+    }
+
+    /** The sites are cut apart for so long as the standby takes over. Gives whether it gave up the last ticks. */
+    static boolean losesTheLastTicksInACut(long seed, double millis) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        run.order(run.target());
+        run.await(run.clusters.getLast(), tenure -> tenure.role() == Role.OWNING);
+        run.cutSitesApart(millis);
+        Tenure settled = run.await(run.clusters.getLast(), tenure -> !tenure.copies());
+        return settled.knownFrom() == settled.firstTick();
+    }
+
+    private Tenure await(SimulatedCluster cluster, Predicate<Tenure> test) {
+        world.runUntil(() -> views(cluster).map(ClusterState::tenure).anyMatch(test), SWITCH_MILLIS);
+        return views(cluster).map(ClusterState::tenure).filter(test).findFirst().orElseThrow();
+    }
+
     private Stream<Event.Sent> answeredBy(int cluster) {
         return history.stream()
                 .flatMap(event -> event instanceof Event.Sent sent ? Stream.of(sent) : Stream.empty())
@@ -437,7 +489,7 @@ final class TwoClusters {
         if (copy != null && tenure.role() == Role.FOLLOWING) {
             lastCopied = Math.max(lastCopied, copy.through());
         } else if (copy != null && tenure.role() == Role.OWNING && takeovers.add(tenure)) {
-            forced |= mayForce && tenure.knownFrom() > tenure.firstTick();
+            forced |= mayForce && tenure.copy().beforeForce() != null;
             lacksRecentTicks |= tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * cluster.config.window() + 2);
             record(new Event.TookOver(
                     Crew.names(clusters.indexOf(cluster), cluster.ids()),

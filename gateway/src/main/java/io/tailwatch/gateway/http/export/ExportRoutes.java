@@ -95,14 +95,18 @@ public final class ExportRoutes {
         private void requireKnown() {
             Tenure tenure = parts.book().tenure();
             if (tenure.role() == Tenure.Role.FOLLOWING) {
-                throw new Refusal(503, "this server's cluster is starting, or has not taken over; try another server");
+                throw notOwner("this server's cluster is starting, or has not taken over; try another server");
             }
             if (tenure.role() == Tenure.Role.HANDED_OVER && tick > tenure.lastTick()) {
-                throw new Refusal(503, "tick " + tick + " belongs to the cluster that has taken over from this one");
+                throw notOwner("tick " + tick + " belongs to the cluster that has taken over from this one");
             }
-            if (tick < tenure.knownFrom()) {
-                throw new Refusal(404, "this cluster has positions only from tick " + tenure.knownFrom());
+            if (tick < tenure.firstKnownFrom(tick)) {
+                throw new Refusal(404, "this cluster has positions only from tick " + tenure.firstKnownFrom(tick));
             }
+        }
+
+        private Refusal notOwner(String message) {
+            return Refusal.notOwner(parts.config().clusterId(), message, false);
         }
 
         /** Shards drop a tick at different times, and a whole tick is too large to hold back. So the others are tried first. */

@@ -144,7 +144,7 @@ public final class LogRoutes {
 
         /** A successor's shards seal the ticks that it never got as if they were empty. */
         private boolean skipsUnknown() {
-            long knownFrom = tenure().knownFrom();
+            long knownFrom = tenure().firstKnownFrom(tick);
             if (tick >= knownFrom) {
                 return false;
             }

@@ -57,13 +57,13 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book)
         }
     }
 
-    /** The successor is ready a tick before this ends, so a load balancer always has one of the two. */
+    /** Until its last tick has closed, since no other cluster takes that. The successor is ready from the start of that tick. */
     public void requireReady() {
         Tenure tenure = book.tenure();
         if (tenure.role() == Tenure.Role.FOLLOWING && tenure.copy() == null) {
             throw new Refusal(503, "this cluster is being restored");
         }
-        requireStream(config.schedule().tickAt(liveness.nowMillis()));
+        requireStream(config.schedule().lastClosedAt(liveness.nowMillis()) + 1);
     }
 
     /** A predecessor's tick is closed, so saving in it only finds what has been copied. */

@@ -43,8 +43,8 @@ public final class Refusal extends RuntimeException {
         this.headers = headers;
     }
 
-    /** @param closes whether this cluster is of so little use that a pool had better connect anew */
-    static Refusal notOwner(String cluster, String message, boolean closes) {
+    /** It closes the connection if this cluster is of so little use that a pool had better connect anew. */
+    public static Refusal notOwner(String cluster, String message, boolean closes) {
         Map<String, String> headers = new HashMap<>(Map.of(ApiNames.NOT_OWNER_HEADER, cluster));
         if (closes) {
             headers.put("Connection", "close");

@@ -100,6 +100,21 @@ class LogApiTest {
         api.get("/v1/positions?from=9").assertRefused(404, "only from tick 10");
     }
 
+    private void forceAt20WithCopiesOf11And12() {
+        api.cluster.book.fix(25);
+        api.cluster.book.tenure = Tenure.standbyOf("old", List.of())
+                .copying("old", 12, 11, true, null)
+                .keepingCopies()
+                .replacing(20, 20);
+    }
+
+    @Test
+    void aForcedSuccessorStillGivesWhatItHadCopied() throws InterruptedException {
+        forceAt20WithCopiesOf11And12();
+
+        assertThat(read(0, 5, 20)).containsExactly("10 GONE", "11 WHOLE", "12 WHOLE", "19 GONE", "20 WHOLE");
+    }
+
     @Test
     void aStreamEndsAtAHandoverAndNeverPassesToAnotherTenure() throws InterruptedException {
         api.cluster.book.fix(5);

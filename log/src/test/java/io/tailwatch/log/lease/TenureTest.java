@@ -1,0 +1,25 @@
+package io.tailwatch.log.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TenureTest {
+    private static final long T = 1000;
+    private static final Schedule OWN = Schedule.WALL;
+    private static final Schedule THEIRS = new Schedule(false, 1000, 5000);
+
+    @Test
+    void noTicksTimeRunsWhileItWaitsForAClusterThatClosesLater() {
+        Tenure standby =
+                Tenure.standbyOf("old", List.of()).fedBy("old", new Tenure.Feed("from-0", THEIRS.closeDelayMillis()));
+        Tenure successor = standby.succeeding(T);
+
+        assertThat(standby.searchableMillis(OWN, T - 1)).isEqualTo(THEIRS.closeMillis(T - 1));
+        assertThat(successor.searchableMillis(OWN, T - 1)).isEqualTo(THEIRS.closeMillis(T - 1));
+        assertThat(successor.searchableMillis(OWN, T)).isEqualTo(THEIRS.closeMillis(T - 1) + 500);
+        assertThat(successor.searchableMillis(OWN, T + 8)).isEqualTo(OWN.closeMillis(T + 8));
+    }
+}
