@@ -2,11 +2,13 @@ package io.tailwatch.transport.detector;
 
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +65,35 @@ final class MajorityClock {
     }
 
     /**
+     * The wrong clocks may be most of those that were heard. So enough others are added, which may be anywhere among them,
+     * that the bounds on the median take in a right one. A server whose time is unlike all the others' has no right one to keep,
+     * and goes by the heard clocks if most of their servers do.
+     *
+     * @param kept the times that the heard peers keep
+     * @param minority how many clocks may be wrong
+     */
+    List<Span> withUnheard(List<Span> heard, List<Span> kept, int minority) {
+        Span median = medianOf(heard);
+        boolean outvoted = known
+                && kept.stream().allMatch(time -> time.distanceTo(offset) > DISPUTED_NANOS / 2)
+                && 2
+                                * kept.stream()
+                                        .filter(time -> time.distanceTo(median.nearestTo(time.low())) <= DISPUTED_NANOS)
+                                        .count()
+                        > heard.size();
+        Span anywhere = heard.stream().reduce(Span::hull).orElseThrow();
+        int unheard = outvoted ? 0 : Math.max(0, 2 * minority + 1 - heard.size());
+        return Stream.concat(heard.stream(), Collections.nCopies(unheard, anywhere).stream())
+                .toList();
+    }
+
+    private static Span medianOf(List<Span> clocks) {
+        long[] lows = clocks.stream().mapToLong(Span::low).sorted().toArray();
+        long[] highs = clocks.stream().mapToLong(Span::high).sorted().toArray();
+        return new Span(lows[(lows.length - 1) / 2], highs[highs.length / 2]);
+    }
+
+    /**
      * Moves the time as little as possible to lie within the bounds on the median.
      *
      * <p>Among three or more clocks, one wrong one cannot put the median outside the range of the right ones. Among
@@ -74,10 +105,9 @@ final class MajorityClock {
      * @return whether the clocks, or that peer, bear the time out
      */
     boolean update(long own, List<Span> clocks, Optional<Span> learned) {
-        long[] lows = clocks.stream().mapToLong(Span::low).sorted().toArray();
-        long[] highs = clocks.stream().mapToLong(Span::high).sorted().toArray();
-        var median = new Span(lows[(lows.length - 1) / 2], highs[highs.length / 2]);
-        long provenSpread = lows[lows.length - 1] - highs[0];
+        Span median = medianOf(clocks);
+        Span common = clocks.stream().reduce(Span.ANY, Span::intersect);
+        long provenSpread = common.low() - common.high();
         long before = known ? offset : firstGuess(own, median, provenSpread, learned);
         shownByClocks |= median.isWithin(TOLERANCE_NANOS);
         if (shownByClocks) {

@@ -8,6 +8,10 @@ record Span(long low, long high) {
         return new Span(Math.max(low, other.low), Math.min(high, other.high));
     }
 
+    Span hull(Span other) {
+        return new Span(Math.min(low, other.low), Math.max(high, other.high));
+    }
+
     Span plus(long nanos) {
         return new Span(low + nanos, high + nanos);
     }

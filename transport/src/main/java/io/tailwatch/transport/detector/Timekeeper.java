@@ -198,7 +198,8 @@ final class Timekeeper {
         if (clocks.size() >= majority) {
             long own = clock.agreedOffset().orElse(wallOffset);
             Optional<Span> nearest = agreed.stream().min(Comparator.comparingLong(span -> span.distanceTo(own)));
-            boolean confirmed = clock.update(wallOffset, clocks, nearest);
+            boolean confirmed =
+                    clock.update(wallOffset, clock.withUnheard(clocks, agreed, peers.size() + 1 - majority), nearest);
             clock.agreedOffset().ifPresent(offset -> {
                 if (confirmed) {
                     heard.forEach(peer -> peer.noteRightTime(wallOffset, offset));
