@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cluster is written as one letter for each server's zone, or a dash for none. */
+/** A cluster is written as one letter for each server's zone, or a dash for none. A capital has been added, and not yet started. */
 class TwinsTest {
     private final Set<Integer> down = new HashSet<>();
 
@@ -49,10 +50,21 @@ class TwinsTest {
         assertThat(twinsOf(0, "aab").next(0, List.of())).contains(1);
     }
 
+    @Test
+    void soDoesOneThatWillOnceItsAddedServersStart() {
+        down.addAll(List.of(2, 3, 4));
+        assertThat(twinsOf(0, "aabBC").next(0, List.of())).contains(1);
+    }
+
     private Twins twinsOf(int self, String zones) {
         List<Member> members = IntStream.range(0, zones.length())
-                .mapToObj(id ->
-                        new Member(id, "a", 1, 2, zones.substring(id, id + 1).replace("-", "")))
+                .mapToObj(id -> new Member(
+                        id,
+                        "a",
+                        1,
+                        2,
+                        zones.substring(id, id + 1).replace("-", "").toLowerCase(Locale.ROOT),
+                        Character.isUpperCase(zones.charAt(id))))
                 .toList();
         Liveness liveness = (Liveness) Proxy.newProxyInstance(
                 Liveness.class.getClassLoader(),
