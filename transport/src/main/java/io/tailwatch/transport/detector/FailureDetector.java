@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,10 @@ public final class FailureDetector implements Liveness {
     private final Verdicts verdicts;
     private final LinkChecks linkChecks;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+    /** The lists of senders that this server does not know. */
+    private final Map<Integer, MemberList> offers = new HashMap<>();
+
     private volatile Map<Integer, PeerWatch> byId = Map.of();
     private volatile long majorityUntil;
     private volatile boolean aside;
@@ -245,9 +250,15 @@ public final class FailureDetector implements Liveness {
         if (!isBlank && own.countsOnly(self)) {
             // It may have run alone, and its logs then differ from the others' under the same terms.
             setup.links().trip("this disk is from before the cluster grew, as server " + sender + " shows");
-        } else if (isBlank || own.heeds(sender, offered, self)) {
+        } else if (isBlank || own.heeds(sender, offered, self) || isSeconded(sender, offered)) {
             setMembers(offered.version(), offered.members());
         }
+    }
+
+    /** Only one disk may be an old one, so a list that two servers have is the cluster's. */
+    private boolean isSeconded(int sender, MemberList offered) {
+        offers.put(sender, offered);
+        return Collections.frequency(offers.values(), offered) > 1;
     }
 
     public void receive(int sender, byte[] note) {
