@@ -22,13 +22,24 @@ final class HalfCluster implements AutoCloseable {
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final Set<Long> answered = ConcurrentHashMap.newKeySet();
     private volatile boolean leaderless = true;
+    private volatile boolean asked;
 
     HalfCluster() throws IOException {
         server.createContext(
                 "/v1/status",
                 exchange -> reply(
                         exchange,
-                        Map.of("tick_ms", 1000, "close_delay_ms", 500, "now_ms", System.currentTimeMillis())));
+                        Map.of(
+                                "majority",
+                                true,
+                                "tenure",
+                                Map.of("role", "owning"),
+                                "tick_ms",
+                                1000,
+                                "close_delay_ms",
+                                500,
+                                "now_ms",
+                                System.currentTimeMillis())));
         server.createContext("/v1/positions", exchange -> {
             long[] vehicles = PositionBatchCodec.decode(
                             exchange.getRequestBody().readAllBytes())
@@ -42,6 +53,7 @@ final class HalfCluster implements AutoCloseable {
     }
 
     private Outcome answer(long vehicle) {
+        asked = true;
         if (leaderless && vehicle % 2 == 1) {
             return Outcome.UNAVAILABLE;
         }
@@ -59,6 +71,10 @@ final class HalfCluster implements AutoCloseable {
 
     URI url() {
         return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    boolean wasAsked() {
+        return asked;
     }
 
     void elect() {

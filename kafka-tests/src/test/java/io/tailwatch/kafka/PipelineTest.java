@@ -240,7 +240,7 @@ final class PipelineTest {
     }
 
     @Test
-    void aProducersSlowClockMakesNoBacklog() throws Exception {
+    void aProducersSlowClockCostsNoRecordItsOutcome() throws Exception {
         long now = System.currentTimeMillis();
         kafka.createTopic("skewed", 1);
         // Their own times are far ahead, so each that is read is refused, however slow this machine is.
@@ -252,11 +252,38 @@ final class PipelineTest {
                     "{'device':1,'time':%d,'edge':3,'offset_m':1}".formatted(now + 3_600_000));
         }
         kafka.connect("positions", client.servers(), Map.of("name", "skewed", "topics", "skewed"));
-        kafka.await(
-                "every outcome",
-                () -> refused.refusalsOf("slow clock").size() >= 4000
-                        || kafka.worker.output().contains("Skipping offsets"));
-        assertThat(kafka.worker.output()).doesNotContain("Skipping offsets");
+        awaitCommit("skewed", 3999);
+        kafka.await("every outcome", () -> refused.refusalsOf("slow clock").size() >= 4000);
+        assertThat(refused.refusalsOf("slow clock")).allMatch(refusal -> refusal.startsWith("early"));
+    }
+
+    @Test
+    void aBacklogIsPassedOverAndThenGetsItsDeadLetters() throws Exception {
+        kafka.createTopic("behind", 1);
+        long then = System.currentTimeMillis() - 20_000;
+        int records = Shipments.MOST_SET_ASIDE + 30_000;
+        try (HalfCluster halved = new HalfCluster()) {
+            kafka.connect("positions", List.of(halved.url()), Map.of("name", "behind", "topics", "behind"));
+            // None gets an outcome, so the task has to pause before the last ones, and they grow old unread.
+            for (int i = 0; i < records; i++) {
+                var _ = kafka.send(
+                        "behind",
+                        then,
+                        "behind",
+                        "{'device':" + (2 * i + 1) + ",'time':" + then + ",'edge':3,'offset_m':1}");
+            }
+            long last = kafka.write("behind", "{}");
+            kafka.await("the task", halved::wasAsked);
+            Thread.sleep(4000);
+            halved.elect();
+            awaitCommit("behind", last);
+            assertThat(halved.answered()).isEqualTo(records);
+            kafka.await(
+                    "the late ones",
+                    () -> refused.refusalsOf("behind").size() >= 2 * records / HalfCluster.ONE_LATE_IN);
+        } finally {
+            kafka.order("DELETE", "/connectors/behind", "");
+        }
     }
 
     @Test
@@ -291,6 +318,25 @@ final class PipelineTest {
         } finally {
             kafka.order("DELETE", "/connectors/halved", "");
         }
+    }
+
+    @Test
+    void aRepeatedOrChangedStartSkipsNoTick() throws Exception {
+        endRide("never started", "");
+        awaitCommit("rides", startRide("twice", ",'k':1"));
+        long version = versionOf("twice");
+        awaitPresent("twice", 1);
+        awaitCommit("rides", startRide("twice", ",'k':1"));
+        assertThat(versionOf("twice")).isEqualTo(version);
+        startRide("twice", ",'k':2");
+        awaitPresent("twice", 2);
+        List<Long> ticks = results.valuesOf("twice").stream()
+                .map(result -> result.get("tick").asLong())
+                .toList();
+        assertThat(ticks)
+                .containsExactlyElementsOf(LongStream.rangeClosed(ticks.getFirst(), ticks.getLast())
+                        .boxed()
+                        .toList());
     }
 
     @Test
@@ -355,7 +401,6 @@ final class PipelineTest {
         }
         kafka.worker.start();
         awaitPresent("long", 3);
-        assertThat(kafka.worker.output()).contains("Skipping offsets");
 
         kafka.broker.kill();
         kafka.broker.start();
@@ -380,6 +425,8 @@ final class PipelineTest {
                 .extracting(result -> result.get("tick").asLong())
                 .isSorted()
                 .doesNotHaveDuplicates();
-        assertThat(refused.refusalsOf("backlog")).hasSizeLessThan(50_000);
+        kafka.await(
+                "the backlog's dead letters",
+                () -> refused.refusalsOf("backlog").size() >= 50_000);
     }
 }

@@ -9,12 +9,15 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
- * The records that a task let go of before they had an outcome. Kafka still has them, so it keeps only their offsets, and
+ * The records that a task passed over, or let go of before they had an outcome. Kafka still has them, so it keeps only their offsets, and
  * makes short trips back to read them again. Not thread-safe.
  */
 final class Arrears {
     enum Kind {
         NEW,
+        /** It has not been read before. */
+        PASSED_OVER,
+        /** It has been sent, and let go. */
         OWED,
         /** It lies between owed ones, and has been dealt with. */
         SEEN
@@ -34,6 +37,11 @@ final class Arrears {
     private static final class Place {
         final OffsetSet owed = new OffsetSet();
 
+        /** Stretches with owed records, of which it no longer knows which. */
+        final OffsetRanges blurred = new OffsetRanges();
+
+        final OffsetRanges passedOver = new OffsetRanges();
+
         /** The next offset that the consumer gives. */
         long at;
 
@@ -41,6 +49,10 @@ final class Arrears {
         long present;
 
         boolean onTrip;
+
+        long nextDebt(long from) {
+            return Math.min(owed.ceiling(from), Math.min(blurred.ceiling(from), passedOver.ceiling(from)));
+        }
     }
 
     private final ObjLongConsumer<TopicPartition> seek;
@@ -57,7 +69,7 @@ final class Arrears {
 
     /** Must be given every record that the task gets, in order. */
     Kind pass(SinkRecord record, long nowMillis) {
-        Place place = placeOf(Backlog.partitionOf(record));
+        Place place = placeOf(Offsets.partitionOf(record));
         long offset = record.originalKafkaOffset();
         long expected = place.at;
         place.at = offset + 1;
@@ -68,14 +80,22 @@ final class Arrears {
                 place.owed.remove(gone);
                 tally.count("skipped", 1);
             }
+            place.blurred.remove(expected, offset);
+            // Or these were transactions' markers, or went to no task because of a converter or a transform.
+            long absent = place.passedOver.remove(expected, offset);
+            if (absent > 0) {
+                tally.count("absent", absent);
+            }
         }
         boolean owed = place.owed.remove(offset);
+        owed |= place.blurred.remove(offset, offset + 1) > 0;
+        boolean passedOver = place.passedOver.remove(offset, offset + 1) > 0;
         // An offset that is lower than expected means that the topic was cut short or made anew.
         if (offset >= place.present || offset < expected) {
             place.present = offset + 1;
             return Kind.NEW;
         }
-        return owed ? Kind.OWED : Kind.SEEN;
+        return passedOver ? Kind.PASSED_OVER : owed ? Kind.OWED : Kind.SEEN;
     }
 
     private Place placeOf(TopicPartition partition) {
@@ -83,26 +103,37 @@ final class Arrears {
     }
 
     void owe(SinkRecord record) {
-        Place place = places.get(Backlog.partitionOf(record));
+        Place place = places.get(Offsets.partitionOf(record));
         // Else a rebalance has come between, after which it is delivered again anyway.
         if (place != null && record.originalKafkaOffset() < place.present) {
             place.owed.add(record.originalKafkaOffset());
         }
     }
 
-    boolean hasRoom() {
-        return places.values().stream().mapToLong(place -> place.owed.bytes()).sum() < MOST_BYTES;
+    long bytes() {
+        return places.values().stream().mapToLong(place -> place.owed.bytes()).sum();
+    }
+
+    /** To send a position twice is safe, and better than to stop all shards for lack of memory. */
+    private void blurIfLarge() {
+        if (bytes() >= MOST_BYTES) {
+            for (Place place : places.values()) {
+                place.blurred.add(place.owed.ceiling(0), place.present);
+                place.owed.clear();
+            }
+        }
     }
 
     /** {@link OffsetSet#NONE} if none is. */
     long firstOwed(TopicPartition partition) {
         Place place = places.get(partition);
-        return place == null ? OffsetSet.NONE : place.owed.ceiling(0);
+        return place == null ? OffsetSet.NONE : place.nextDebt(0);
     }
 
-    /** Leaves out the new records before this one, for good. */
-    void skipTo(TopicPartition partition, long offset) {
+    /** Passes over the new records before this one, and owes them. */
+    void leapTo(TopicPartition partition, long offset) {
         Place place = placeOf(partition);
+        place.passedOver.add(place.present, offset);
         place.present = offset;
         seekThePresent(partition, place);
     }
@@ -113,18 +144,21 @@ final class Arrears {
      * @param held the records that are set aside or wait to be dead letters. While they are many, more would only be let go again.
      */
     void steer(Schedule schedule, long nowMillis, int held) {
-        long sinceClose = nowMillis - schedule.closeMillis(schedule.lastClosedAt(nowMillis));
+        blurIfLarge();
+        long closed = schedule.lastClosedAt(nowMillis);
+        // A trip that has had no record may never get one, so it holds up no other.
         boolean begins = held <= MOST_HELD_TO_BEGIN
-                && sinceClose <= BEGINS_WITHIN_TICKS * schedule.tickMillis()
-                && places.values().stream().noneMatch(place -> place.onTrip);
+                && nowMillis - schedule.closeMillis(closed) <= BEGINS_WITHIN_TICKS * schedule.tickMillis()
+                && (tripBeganMillis == Long.MAX_VALUE
+                        || places.values().stream().noneMatch(place -> place.onTrip));
         if (begins) {
             tripBeganMillis = Long.MAX_VALUE;
         }
         boolean ends = held > MOST_HELD_TO_GO_ON || nowMillis - tripBeganMillis > LASTS_TICKS * schedule.tickMillis();
         places.forEach((partition, place) -> {
-            if (begins && place.owed.ceiling(0) < place.present) {
-                seek(partition, place, place.owed.ceiling(0), true);
-            } else if (place.onTrip && (ends || place.owed.ceiling(place.at) >= place.present)) {
+            if (begins && !place.onTrip && place.nextDebt(0) < place.present) {
+                seek(partition, place, place.nextDebt(0), true);
+            } else if (place.onTrip && (ends || place.nextDebt(place.at) >= place.present)) {
                 seekThePresent(partition, place);
             }
         });

@@ -2,12 +2,11 @@ package io.tailwatch.kafka;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
+import io.tailwatch.model.IsoTimes;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
@@ -50,7 +49,7 @@ final class Field {
         path = name.split("\\.", -1);
     }
 
-    /** An empty value counts as absent. */
+    /** An empty value counts as absent, and so does a null, whatever its schema's default. */
     private @Nullable Object in(Source source) {
         Object value = source.value;
         for (String step : path) {
@@ -59,7 +58,7 @@ final class Field {
             } else if (step.equals("$timestamp")) {
                 value = source.record.timestamp();
             } else if (value instanceof Struct struct) {
-                value = struct.schema().field(step) == null ? null : struct.get(step);
+                value = struct.schema().field(step) == null ? null : struct.getWithoutDefault(step);
             } else {
                 value = value instanceof Map<?, ?> map ? map.get(step) : null;
             }
@@ -161,14 +160,10 @@ final class Field {
             return date.toInstant().toEpochMilli();
         }
         String wanted = "Unix time, or ISO 8601 with a zone";
-        if (value instanceof String text && text.indexOf(':') >= 0) {
-            try {
-                return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant().toEpochMilli();
-            } catch (DateTimeParseException | ArithmeticException e) {
-                throw isNot(wanted, value);
-            }
-        }
         double time = numberIfAny(source);
+        if (Double.isNaN(time) && value instanceof String text) {
+            return IsoTimes.parse(text).orElseThrow(() -> isNot(wanted, value)).toEpochMilli();
+        }
         if (!(time >= 0 && time < LEAST_MILLIS * 1e9)) {
             throw isNot(wanted, value);
         }

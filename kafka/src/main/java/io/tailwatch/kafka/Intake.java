@@ -8,14 +8,17 @@ import org.apache.kafka.connect.sink.SinkRecord;
 
 /** What a sink task does between its start and its stop. */
 interface Intake extends AutoCloseable {
-    /** Connect also calls it with no records. */
+    /** Connect also calls it with no records. It returns soon, since a task cannot be stopped before. */
     void take(Collection<SinkRecord> records) throws InterruptedException;
 
     /** How far Connect may commit, of what it has read. */
     Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read);
 
-    /** These are no longer the task's. */
-    default void forget(Collection<TopicPartition> partitions) {}
+    /** These are now the task's. */
+    default void open(Collection<TopicPartition> partitions) {}
+
+    /** These are no longer the task's. Their next owner gets all that was not committed. */
+    void forget(Collection<TopicPartition> partitions);
 
     @Override
     void close();

@@ -37,6 +37,11 @@ abstract class IntakeTask extends SinkTask {
     }
 
     @Override
+    public void open(Collection<TopicPartition> partitions) {
+        Objects.requireNonNull(intake).open(partitions);
+    }
+
+    @Override
     public void close(Collection<TopicPartition> partitions) {
         if (intake != null) {
             intake.forget(partitions);

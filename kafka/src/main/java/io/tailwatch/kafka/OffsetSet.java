@@ -42,6 +42,10 @@ final class OffsetSet {
         return NONE;
     }
 
+    void clear() {
+        pages.clear();
+    }
+
     long bytes() {
         return (long) pages.size() * PAGE / Byte.SIZE;
     }

@@ -31,7 +31,7 @@ public final class PositionsSink extends SinkConnector {
                         ConfigDef.Type.BOOLEAN,
                         true,
                         Importance.LOW,
-                        "Whether to skip a backlog that is too old to be saved. If not, each of its records gets its outcome, and the present waits.");
+                        "Whether the present comes before a backlog. Each record gets its outcome either way.");
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Map;
 public final class PositionsTask extends IntakeTask {
     @Override
     Intake newIntake(Map<String, String> given) {
-        return new PositionsIntake(new Settings(PositionsSink.definition(), given), context);
+        Settings settings = new Settings(PositionsSink.definition(), given);
+        return new PositionsIntake(settings, context, new StateTopic(settings), Ends.ofBrokers(settings));
     }
 }

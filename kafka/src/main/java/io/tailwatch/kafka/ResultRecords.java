@@ -2,6 +2,7 @@ package io.tailwatch.kafka;
 
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,77 +41,81 @@ final class ResultRecords {
             .field("matches", SchemaBuilder.array(MATCH).build())
             .build();
 
-    /** A record's place in its feed, whose events have their results in order of query. */
-    record Offset(long tick, long query) {
-        static @Nullable Offset of(@Nullable Map<String, Object> stored) {
-            return stored == null
-                    ? null
-                    : new Offset(
-                            Long.parseLong(String.valueOf(stored.get("tick"))),
-                            Long.parseLong(String.valueOf(stored.get("query"))));
-        }
-
-        /** The query is text, as tools that show offsets would round it. */
-        Map<String, Object> stored() {
-            return Map.of("tick", tick, "query", Long.toString(query));
-        }
-
-        boolean covers(Result result) {
-            return result.tick() < tick || (result.tick() == tick && result.query() <= query);
-        }
-    }
-
     private final Map<String, String> partition;
     private final String topic;
     private final boolean onlyChanges;
     private final Names names;
     private Map<Long, Result> previous = Map.of();
-    private @Nullable Offset last;
+    private Bookmark passed;
 
-    ResultRecords(Settings settings, Names names, @Nullable Offset last) {
+    /** @param passed all that it covers has been written, or was no change */
+    ResultRecords(Settings settings, Names names, Bookmark passed) {
         partition = partition(settings);
         topic = settings.getString(ResultsSource.TOPIC);
         onlyChanges = settings.getBoolean(ResultsSource.ONLY_CHANGES);
         this.names = names;
-        this.last = last;
+        this.passed = passed;
     }
 
     static Map<String, String> partition(Settings settings) {
         return Map.of("feed", settings.getString(Settings.FEED));
     }
 
-    /** That of the last record, of this task or one before it. */
-    @Nullable
-    Offset last() {
-        return last;
+    Bookmark passed() {
+        return passed;
     }
 
-    List<SourceRecord> of(FeedEvent event) {
+    List<SourceRecord> of(FeedEvent event, Schedule schedule) {
         Set<Long> started = new HashSet<>(event.started());
-        Map<Long, Result> current = new HashMap<>();
-        List<SourceRecord> records = new ArrayList<>();
+        Map<Long, Result> current = recall(event);
+        List<Result> due = new ArrayList<>();
         for (Result result : event.results()) {
-            // It may have been written with another status than it has now, so nothing is compared with it.
-            if (last != null && last.covers(result)) {
-                continue;
-            }
-            current.put(result.query(), result);
-            boolean starts = started.contains(result.query());
-            if (!onlyChanges || starts || differs(result, previous.get(result.query()))) {
-                last = new Offset(result.tick(), result.query());
-                String ride = names.of(result.query());
-                records.add(new SourceRecord(
-                        partition,
-                        last.stored(),
-                        topic,
-                        Schema.STRING_SCHEMA,
-                        ride,
-                        RESULT,
-                        value(ride, result, starts, event)));
+            if (!passed.covers(result)) {
+                current.put(result.query(), result);
+                if (!onlyChanges || started.contains(result.query()) || differs(result, previous.get(result.query()))) {
+                    due.add(result);
+                }
             }
         }
         previous = current;
+        if (event.tick() < passed.tick()) {
+            return List.of();
+        }
+        String stale =
+                onlyChanges && current.size() == event.results().size() ? Staleness.textOf(current.values()) : null;
+        String staleBefore = event.tick() == passed.tick() ? passed.staleBefore() : passed.stale();
+        passed = Bookmark.after(event.tick(), schedule, stale);
+        List<SourceRecord> records = new ArrayList<>();
+        for (Result result : due) {
+            // The last record also stands for the results after it, which were no change.
+            Bookmark place = records.size() == due.size() - 1
+                    ? passed
+                    : new Bookmark(event.tick(), result.query(), passed.timeMillis(), stale, staleBefore);
+            String ride = names.of(result.query());
+            records.add(new SourceRecord(
+                    partition,
+                    place.offset(),
+                    topic,
+                    Schema.STRING_SCHEMA,
+                    ride,
+                    RESULT,
+                    value(ride, result, started.contains(result.query()), event)));
+        }
         return records;
+    }
+
+    /** Those of an event's results that an earlier task has passed, as it saw them. */
+    private Map<Long, Result> recall(FeedEvent event) {
+        Map<Long, Result> seen = new HashMap<>();
+        Staleness staleness = event.tick() > passed.tick()
+                ? null
+                : Staleness.read(event.tick() == passed.tick() ? passed.stale() : passed.staleBefore());
+        if (staleness != null) {
+            event.results().stream()
+                    .filter(passed::covers)
+                    .forEach(result -> seen.computeIfAbsent(result.query(), query -> staleness.asItWas(result)));
+        }
+        return seen;
     }
 
     private static boolean differs(Result result, @Nullable Result before) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
 
@@ -12,6 +13,7 @@ import org.apache.kafka.connect.source.SourceConnector;
 public final class ResultsSource extends SourceConnector {
     static final String TOPIC = "tailwatch.results.topic";
     static final String ONLY_CHANGES = "tailwatch.only.changes";
+    private static final int RESET_ATTEMPTS = 5;
 
     private Map<String, String> given = Map.of();
 
@@ -42,6 +44,27 @@ public final class ResultsSource extends SourceConnector {
     @Override
     public ExactlyOnceSupport exactlyOnceSupport(Map<String, String> settings) {
         return ExactlyOnceSupport.SUPPORTED;
+    }
+
+    /** The state topic's lulls carry the offsets on, so they must go with them. */
+    @Override
+    public boolean alterOffsets(Map<String, String> config, Map<Map<String, ?>, Map<String, ?>> offsets) {
+        for (Map<String, ?> offset : offsets.values()) {
+            var unused = Bookmark.of(offset);
+        }
+        Settings settings = new Settings(definition(), config);
+        try (State state = new StateTopic(settings)) {
+            state.add(Entry.of(new Entry.Reset(settings.connector())));
+            for (int attempt = 0; attempt < RESET_ATTEMPTS; attempt++) {
+                if (state.write()) {
+                    return true;
+                }
+            }
+            throw new ConnectException("the state topic cannot be written now; try again");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ConnectException(e);
+        }
     }
 
     @Override

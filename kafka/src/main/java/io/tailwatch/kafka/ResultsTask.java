@@ -16,7 +16,8 @@ public final class ResultsTask extends SourceTask {
         Settings settings = new Settings(ResultsSource.definition(), given);
         outlet = new ResultsOutlet(
                 settings,
-                ResultRecords.Offset.of(context.offsetStorageReader().offset(ResultRecords.partition(settings))));
+                Bookmark.of(context.offsetStorageReader().offset(ResultRecords.partition(settings))),
+                new StateTopic(settings));
     }
 
     @Override

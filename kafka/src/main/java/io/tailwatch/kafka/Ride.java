@@ -3,9 +3,9 @@ package io.tailwatch.kafka;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +15,16 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
         return new Query(Ids.of(mark.id()), rider, k, feed, exclude, Query.AT_ONCE, untilTick, measure);
     }
 
-    static final class Reader {
-        /** A time that is further ahead would hide the ride's later records. */
-        private static final Duration MOST_AHEAD = Duration.ofHours(1);
+    /** Whenever it ends. */
+    boolean isServedBy(Query query, String feed) {
+        return query.rider() == rider
+                && query.k() == k
+                && query.measure() == measure
+                && query.feed().equals(feed)
+                && Set.copyOf(query.exclude()).equals(Set.copyOf(exclude));
+    }
 
+    static final class Reader {
         private final Settings settings;
 
         Reader(Settings settings) {
@@ -37,7 +43,8 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
             Field time = settings.field("time");
             boolean stated = time.isIn(source);
             long millis = (stated ? time : new Field("$timestamp")).unixMillis(source);
-            if (millis > nowMillis + MOST_AHEAD.toMillis()) {
+            // A time that is further ahead would hide the ride's later records.
+            if (millis > nowMillis + RideHistory.MOST_CLOCK_ERROR.toMillis()) {
                 throw new BadInputException("its time, " + Instant.ofEpochMilli(millis) + ", is over an hour ahead");
             }
             RideMark mark = new RideMark(
@@ -47,7 +54,9 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
                     stated,
                     record.originalTopic(),
                     record.originalKafkaPartition(),
-                    record.originalKafkaOffset());
+                    record.originalKafkaOffset(),
+                    record.timestamp(),
+                    null);
             if (ends) {
                 return new Ride(mark, 0, 0, Measure.SAME_TICK, List.of());
             }

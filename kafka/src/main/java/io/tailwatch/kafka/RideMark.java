@@ -1,21 +1,56 @@
 package io.tailwatch.kafka;
 
+import java.util.Comparator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where a ride's start or end stands among that ride's records.
  *
  * @param stated whether the time is from the record's value, and not Kafka's timestamp
+ * @param timestamp Kafka's. 0.5.0 stored none.
+ * @param rank its time, or a little more to keep the order of {@link RideHistory}. Null until it is ranked, and from 0.5.0.
  */
-record RideMark(String id, boolean ends, long millis, boolean stated, String topic, int partition, long offset) {
-    /** A ride's own times decide if they can. Then a partition's order does, which no producer's clock upsets. */
-    boolean isBefore(RideMark other) {
-        boolean timesDecide = stated && other.stated && millis != other.millis;
-        if (!timesDecide && topic.equals(other.topic) && partition == other.partition) {
-            return offset < other.offset;
-        }
-        return millis == other.millis ? !ends && other.ends : millis < other.millis;
+record RideMark(
+        String id,
+        boolean ends,
+        long millis,
+        boolean stated,
+        String topic,
+        int partition,
+        long offset,
+        @Nullable Long timestamp,
+        @Nullable Long rank) {
+    /** A total order, in which an end wins a tie. */
+    static final Comparator<RideMark> ORDER = Comparator.comparingLong(RideMark::rankMillis)
+            .thenComparing(RideMark::ends)
+            .thenComparing(RideMark::topic)
+            .thenComparingInt(RideMark::partition)
+            .thenComparingLong(RideMark::offset)
+            .thenComparingLong(RideMark::millis);
+
+    long rankMillis() {
+        return Objects.requireNonNullElse(rank, millis);
     }
 
-    static RideMark later(RideMark one, RideMark other) {
-        return other.isBefore(one) ? one : other;
+    long writtenMillis() {
+        return Objects.requireNonNullElse(timestamp, millis);
+    }
+
+    RideMark ranked(long rankMillis) {
+        return new RideMark(id, ends, millis, stated, topic, partition, offset, timestamp, rankMillis);
+    }
+
+    boolean sharesPartitionWith(RideMark other) {
+        return topic.equals(other.topic) && partition == other.partition;
+    }
+
+    boolean saysTheSameAs(RideMark other) {
+        return ends == other.ends && stated == other.stated && millis == other.millis;
+    }
+
+    /** An offset alone does not tell, since a topic may be made anew. */
+    boolean isOfTheSameRecordAs(RideMark other) {
+        return saysTheSameAs(other) && sharesPartitionWith(other) && offset == other.offset;
     }
 }

@@ -1,206 +1,299 @@
 package io.tailwatch.kafka;
 
-import io.tailwatch.client.ClientException;
-import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.model.Query;
-import io.tailwatch.model.wire.WireQuery;
+import io.tailwatch.model.Schedule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes each ride's query agree with that ride's latest record. Not thread-safe.
+ * Makes each ride's query agree with that ride's latest record. A change that is not made yet holds back its offset, and
+ * nothing else. Not thread-safe.
  *
- * <p>A round reads the queries' version, then the state topic, then writes its records' marks there, and then makes
+ * <p>A round reads the queries' version, then the state topic, then writes its records' marks there, and then asks for
  * changes that name the version. So if any task has acted on a later record of a ride, either its mark is read, or the
  * cluster turns the change away. That also holds for a task that was paused, and has been replaced.
  */
 final class RidesIntake implements Intake {
-    private static final int CHANGES_AT_ONCE = 32;
+    /** More starts than these do not wait for room, and are refused. */
+    static final int MOST_WITHOUT_ROOM = 10_000;
+
+    /** With more other records that have no outcome, the task reads no further. */
+    private static final int MOST_OPEN = 2000;
+
+    private static final Duration BUSY_PERIOD = Duration.ofMillis(5);
+    private static final Duration IDLE_PERIOD = Duration.ofMillis(100);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
+    private static final Duration PAUSE_WITHOUT_ROOM = Duration.ofMillis(500);
     private static final Duration PRUNE_PERIOD = Duration.ofHours(1);
 
-    private record Change(Ride ride, SinkRecord record) {}
-
-    /** @param outcome null if the change is to be made again */
-    private record Verdict(
-            @Nullable String outcome, @Nullable String refusal) {
-        static final Verdict AGAIN = new Verdict(null, null);
+    private record Change(Ride ride, SinkRecord record) {
+        String id() {
+            return ride.mark().id();
+        }
     }
+
+    private record Attempt(Change change, Future<RideQueries.Answer> answer) {}
 
     private final Ride.Reader reader;
-    private final String feed;
-    private final long maxMillis;
     private final Tally tally;
-    private final StateTopic state;
-    private final TailwatchClient client;
+    private final Flow flow;
+    private final State state;
+    private final RideQueries queries;
     private final ClusterTime clusterTime;
-    private final ExecutorService threads = Executors.newFixedThreadPool(CHANGES_AT_ONCE);
-    private final Map<String, RideMark> latest = new HashMap<>();
+    private final RideHistory history = new RideHistory();
+    private final Outage outage = new Outage("Tailwatch to change rides");
+    private final Outage lackOfRoom = new Outage("room for more queries");
+    private final List<SinkRecord> unranked = new ArrayList<>();
+
+    /** Their marks are on the way to the state topic. */
+    private final List<Change> unstored = new ArrayList<>();
+
+    // By ride, which is in at most one of the three.
+    private final Map<String, Change> due = new LinkedHashMap<>();
+    private final Map<String, Change> withoutRoom = new LinkedHashMap<>();
+    private final Map<String, Attempt> underWay = new LinkedHashMap<>();
+
+    private @Nullable Future<Long> version;
+    private long nextRoundNanos = System.nanoTime();
+    private long roomLikelyNanos = System.nanoTime();
     private long prunedAtMillis;
+    private boolean spansStored = true;
     private boolean broken;
 
-    RidesIntake(Settings settings, SinkTaskContext context) {
+    RidesIntake(Settings settings, SinkTaskContext context, State state) {
+        this.state = state;
         reader = new Ride.Reader(settings);
-        feed = settings.getString(Settings.FEED);
-        maxMillis = Duration.ofHours(settings.getInt(RidesSink.MAX_HOURS)).toMillis();
         tally = new Tally(settings, context.errantRecordReporter());
-        state = new StateTopic(settings);
-        client = settings.newClient();
+        flow = new Flow(context);
+        queries = new RideQueries(settings);
         clusterTime = new ClusterTime(settings);
-    }
-
-    /** Records have taken effect when {@link #take} returns. */
-    @Override
-    public Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read) {
-        return broken ? Map.of() : read;
     }
 
     @Override
     public void take(Collection<SinkRecord> records) throws InterruptedException {
-        if (!records.isEmpty()) {
-            broken = true;
-            ClusterTime.Reading time = clusterTime.await();
-            List<Change> open = read(records, time.nowMillis());
-            while (!open.isEmpty()) {
-                open = round(open, time);
+        broken = true;
+        unranked.addAll(records);
+        // It throws if the cluster refuses the token, which should not wait for the first ride.
+        ClusterTime.Reading time = clusterTime.latest();
+        // The cluster that comes back from an outage may have been restored with other ticks.
+        if (time != null && time.isFresh()) {
+            hearAnswers(time.schedule());
+            spansStored = spansStored || state.write();
+            if (spansStored) {
+                goOnWithRound(time);
             }
             prune(time.nowMillis());
-            tally.reportAll();
-            broken = false;
         }
-        // It throws if the cluster refuses the token, which should not wait for the first ride.
-        var unused = clusterTime.latest();
+        tally.report(IDLE_PERIOD);
         tally.logIfDue();
+        int open = unranked.size() + due.size() + underWay.size() + tally.unreportedCount();
+        flow.callAgainWithin(open > 0 || version != null ? BUSY_PERIOD : IDLE_PERIOD, open < MOST_OPEN);
+        broken = false;
     }
 
-    private List<Change> read(Collection<SinkRecord> records, long nowMillis) {
-        List<Change> changes = new ArrayList<>();
-        for (SinkRecord record : records) {
+    private void goOnWithRound(ClusterTime.Reading time) throws InterruptedException {
+        if (version == null) {
+            boolean hasWork = !unranked.isEmpty() || !due.isEmpty() || mayHaveRoom();
+            if (hasWork && System.nanoTime() - nextRoundNanos >= 0) {
+                version = queries.version();
+            }
+        } else if (version.isDone()) {
             try {
-                Ride ride = record.value() == null ? null : reader.read(record, nowMillis);
-                if (ride == null) {
-                    tally.count("ignored", 1);
-                } else {
-                    changes.add(new Change(ride, record));
+                long number = version.get();
+                if (storeMarks(time.nowMillis())) {
+                    version = null;
+                    askForChanges(number, time);
                 }
-            } catch (BadInputException e) {
-                tally.refuse(record, "invalid", String.valueOf(e.getMessage()));
+            } catch (ExecutionException e) {
+                version = null;
+                outwait(e);
             }
         }
-        return changes;
     }
 
-    /** Returns the changes that need another round. */
-    private List<Change> round(List<Change> changes, ClusterTime.Reading time) throws InterruptedException {
-        long version = client.request("GET", "/v1/queries/version", null)
-                .path("version")
-                .asLong();
-        state.catchUp(entry -> {
+    private boolean mayHaveRoom() {
+        return !withoutRoom.isEmpty() && System.nanoTime() - roomLikelyNanos >= 0;
+    }
+
+    private void outwait(ExecutionException e) {
+        outage.outwait(Objects.requireNonNullElse(e.getCause(), e));
+        nextRoundNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
+    }
+
+    /** Whether all marks have been read, and the new records' written. */
+    private boolean storeMarks(long nowMillis) throws InterruptedException {
+        boolean caughtUp = state.catchUp(entry -> {
             if (entry.ride() != null) {
-                note(entry.ride());
+                history.note(entry.ride());
             }
         });
-        changes.forEach(change -> note(change.ride.mark()));
-        List<Change> due = changes.stream()
-                .filter(change ->
-                        change.ride.mark().equals(latest.get(change.ride.mark().id())))
-                .toList();
-        tally.count("superseded", changes.size() - due.size());
-        due.forEach(change -> state.add(Entry.of(change.ride.mark())));
-        state.write();
-        List<Future<Verdict>> verdicts = due.stream()
-                .map(change -> threads.submit(() -> make(change.ride, version, time)))
-                .toList();
+        if (!caughtUp) {
+            return false;
+        }
+        unranked.forEach(record -> rank(record, nowMillis));
+        unranked.clear();
+        if (!state.write()) {
+            return false;
+        }
+        unstored.forEach(this::admit);
+        unstored.clear();
+        return true;
+    }
 
-        List<Change> again = new ArrayList<>();
-        for (int i = 0; i < due.size(); i++) {
-            Change change = due.get(i);
-            Verdict verdict = await(verdicts.get(i));
-            if (verdict.outcome == null) {
-                again.add(change);
-            } else if (verdict.refusal == null) {
-                tally.count(verdict.outcome, 1);
+    /** Also one that is superseded at once gets a mark, by which its repeat is known. */
+    private void rank(SinkRecord record, long nowMillis) {
+        try {
+            Ride ride = record.value() == null ? null : reader.read(record, nowMillis);
+            if (ride == null) {
+                tally.count("ignored", 1);
+                return;
+            }
+            RideMark mark = history.rank(ride.mark());
+            history.note(mark);
+            state.add(Entry.of(mark));
+            unstored.add(new Change(ride, record));
+        } catch (BadInputException e) {
+            tally.refuse(record, "invalid", String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void admit(Change change) {
+        if (!history.isLatest(change.ride.mark())) {
+            tally.count("superseded", 1);
+            return;
+        }
+        Attempt overtaken = underWay.remove(change.id());
+        if (overtaken != null) {
+            overtaken.answer.cancel(true);
+        }
+        if (due.put(change.id(), change) != null || withoutRoom.remove(change.id()) != null || overtaken != null) {
+            tally.count("superseded", 1);
+        }
+    }
+
+    private void askForChanges(long number, ClusterTime.Reading time) {
+        if (mayHaveRoom() && underWay.size() < RideQueries.AT_ONCE) {
+            withoutRoom.values().stream().limit(RideQueries.AT_ONCE).forEach(change -> due.put(change.id(), change));
+            due.keySet().forEach(withoutRoom::remove);
+        }
+        due.forEach((id, change) -> {
+            if (history.isLatest(change.ride.mark())) {
+                underWay.put(
+                        id, new Attempt(change, queries.make(change.ride, history.restartedMillis(id), number, time)));
             } else {
-                tally.refuse(change.record, verdict.outcome, verdict.refusal);
+                tally.count("superseded", 1);
+            }
+        });
+        due.clear();
+    }
+
+    private void hearAnswers(Schedule schedule) throws InterruptedException {
+        for (Iterator<Attempt> all = underWay.values().iterator(); all.hasNext(); ) {
+            Attempt attempt = all.next();
+            if (attempt.answer.isDone()) {
+                all.remove();
+                hear(attempt, schedule);
             }
         }
-        return again;
     }
 
-    private void note(RideMark mark) {
-        latest.merge(mark.id(), mark, RideMark::later);
-    }
-
-    private static Verdict await(Future<Verdict> verdict) throws InterruptedException {
+    private void hear(Attempt attempt, Schedule schedule) throws InterruptedException {
+        Change change = attempt.change;
         try {
-            return verdict.get();
+            RideQueries.Answer answer = attempt.answer.get();
+            if (answer.query() != null) {
+                state.add(Entry.of(Entry.Span.of(answer.query(), schedule)));
+                spansStored = false;
+            }
+            switch (answer.kind()) {
+                case STARTED -> tally.count("started", 1);
+                case ENDED -> tally.count("ended", 1);
+                case EXPIRED ->
+                    tally.refuse(change.record, "expired", "it started over " + RidesSink.MAX_HOURS + " ago");
+                case NO_ROOM -> awaitRoom(change);
+                case OVERTAKEN -> due.put(change.id(), change);
+            }
         } catch (ExecutionException e) {
-            throw new ConnectException(e.getMessage(), e);
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            if (Outage.isBadRequest(cause)) {
+                tally.refuse(change.record, "invalid", String.valueOf(cause.getMessage()));
+            } else {
+                due.put(change.id(), change);
+                outwait(e);
+            }
         }
     }
 
-    private Verdict make(Ride ride, long version, ClusterTime.Reading time) throws InterruptedException {
-        String path = "/v1/queries/" + Ids.of(ride.mark().id()) + "?unchanged_since=" + version;
-        long untilMillis = ride.mark().millis() + maxMillis;
-        try {
-            if (ride.mark().ends()) {
-                client.request("DELETE", path, null);
-                return new Verdict("ended", null);
-            }
-            if (untilMillis <= time.nowMillis()) {
-                return new Verdict("expired", "it started over " + RidesSink.MAX_HOURS + " ago");
-            }
-            start(path, ride.query(feed, time.schedule().tickAt(untilMillis)));
-            return new Verdict("started", null);
-        } catch (ClientException e) {
-            return switch (e.status()) {
-                case 400 -> new Verdict("invalid", e.getMessage());
-                case 404 -> ride.mark().ends() ? new Verdict("ended", null) : Verdict.AGAIN;
-                case 409, 412 -> Verdict.AGAIN;
-                default -> throw e;
-            };
+    private void awaitRoom(Change change) {
+        roomLikelyNanos = System.nanoTime() + PAUSE_WITHOUT_ROOM.toNanos();
+        if (withoutRoom.size() < MOST_WITHOUT_ROOM) {
+            withoutRoom.put(change.id(), change);
+        } else {
+            tally.refuse(
+                    change.record, "full", "the cluster has no room for its query, and too many starts wait for it");
         }
-    }
-
-    private void start(String path, Query query) throws InterruptedException {
-        try {
-            client.request("PUT", path, WireQuery.stated(query));
-        } catch (ClientException e) {
-            if (e.status() == 409) {
-                // An earlier start of the ride gives way, in time for the next round.
-                client.request("DELETE", path, null);
-            }
-            throw e;
-        }
+        lackOfRoom.note("the cluster has answered 429 to the starts of " + withoutRoom.size() + " rides or more");
     }
 
     /** A start that is this old has expired, so no mark need stop it. */
     private void prune(long nowMillis) {
         if (nowMillis - prunedAtMillis > PRUNE_PERIOD.toMillis()) {
-            latest.values().removeIf(mark -> mark.millis() + maxMillis + PRUNE_PERIOD.toMillis() < nowMillis);
+            history.forgetBefore(nowMillis - queries.maxMillis() - PRUNE_PERIOD.toMillis());
             prunedAtMillis = nowMillis;
         }
     }
 
     @Override
+    public Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read) {
+        if (broken || !spansStored) {
+            return Map.of();
+        }
+        return Offsets.before(
+                read,
+                List.of(
+                        unranked.stream(),
+                        waiting().flatMap(Collection::stream).map(Change::record),
+                        underWay.values().stream().map(attempt -> attempt.change.record),
+                        tally.unreported()));
+    }
+
+    private Stream<Collection<Change>> waiting() {
+        return Stream.of(unstored, due.values(), withoutRoom.values());
+    }
+
+    @Override
+    public void forget(Collection<TopicPartition> partitions) {
+        Predicate<SinkRecord> isGone = Offsets.isIn(partitions);
+        unranked.removeIf(isGone);
+        waiting().forEach(changes -> changes.removeIf(change -> isGone.test(change.record)));
+        for (Attempt attempt : List.copyOf(underWay.values())) {
+            if (isGone.test(attempt.change.record)) {
+                attempt.answer.cancel(true);
+                underWay.remove(attempt.change.id());
+            }
+        }
+        tally.forget(isGone);
+    }
+
+    @Override
     public void close() {
-        threads.shutdownNow();
+        queries.close();
         clusterTime.close();
-        client.close();
         state.close();
         tally.close();
     }

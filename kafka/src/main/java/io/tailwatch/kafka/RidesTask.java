@@ -6,6 +6,7 @@ import java.util.Map;
 public final class RidesTask extends IntakeTask {
     @Override
     Intake newIntake(Map<String, String> given) {
-        return new RidesIntake(new Settings(RidesSink.definition(), given), context);
+        Settings settings = new Settings(RidesSink.definition(), given);
+        return new RidesIntake(settings, context, new StateTopic(settings));
     }
 }

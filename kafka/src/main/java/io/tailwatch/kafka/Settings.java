@@ -127,15 +127,19 @@ final class Settings extends AbstractConfig {
     }
 
     TailwatchClient newClient() {
-        return newClient(NEVER);
+        return new TailwatchClient(clientOptions());
     }
 
     TailwatchClient newClient(Duration giveUpAfter) {
+        return new TailwatchClient(clientOptions().withGiveUpAfter(giveUpAfter));
+    }
+
+    ClientOptions clientOptions() {
         String ca = getString(CA_FILE);
         String token = getPassword(TOKEN).value();
-        return new TailwatchClient(options(getList(SERVERS))
+        return options(getList(SERVERS))
                 .withCredentials(ca.isEmpty() ? null : Path.of(ca), token.isEmpty() ? null : token)
-                .withGiveUpAfter(giveUpAfter));
+                .withGiveUpAfter(NEVER);
     }
 
     /** A copy, for one Kafka client. */

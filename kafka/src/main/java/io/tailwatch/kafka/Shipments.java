@@ -1,15 +1,17 @@
 package io.tailwatch.kafka;
 
+import io.tailwatch.client.ClientException;
 import io.tailwatch.client.CoordinateBatch;
 import io.tailwatch.client.Receipt;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Schedule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,9 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -38,22 +40,36 @@ final class Shipments {
     /** What is read in an outage is likely to be late, and only burdens the servers as they come back. */
     static final int MOST_IN_AN_OUTAGE = 10_000;
 
+    /** Each tick costs a request, and devices with wrong clocks may name any number of them. */
+    static final int MOST_ODD_BATCHES_AT_ONCE = 64;
+
+    /** After an attempt in doubt, the client repeats a position until it is no longer early. Nobody waits longer than this for that. */
+    private static final int FURTHEST_AWAITED_TICKS = 60;
+
+    /** Between the repeats of a batch that a proxy has turned away. */
+    private static final long LONGEST_PAUSE_MILLIS = 400;
+
     enum Origin {
         NEW,
         CARRIED,
         /** Of the {@link Arrears}. It is set aside from the start, so that it takes no room from the present. */
+        PASSED_OVER,
+        /** The same, and it has been sent before. */
         OWED
     }
 
-    private record Kind(long tick, boolean coordinates, Origin origin) {}
+    /** @param inDoubt whether an earlier batch may have saved them */
+    private record Kind(long tick, boolean coordinates, Origin origin, boolean inDoubt) {}
 
     private final TailwatchClient client;
     private final Tally tally;
-    private final Map<Kind, List<Position>> waiting = new HashMap<>();
+    private final Map<Kind, List<Position>> waiting = new LinkedHashMap<>();
+    private final Outage outage = new Outage("Tailwatch to take positions");
     private final List<Sent> sent = new ArrayList<>();
     private final List<Sent> setAside = new ArrayList<>();
     private long setAsideBefore;
     private int waitingCount;
+    private int putOffCount;
     private long silentSinceMillis = Long.MAX_VALUE;
     private boolean inOutage;
 
@@ -63,20 +79,33 @@ final class Shipments {
     }
 
     void add(long tick, Position position, Origin origin) {
-        waiting.computeIfAbsent(new Kind(tick, position.coordinates() != null, origin), kind -> new ArrayList<>())
-                .add(position);
+        add(new Kind(tick, position.coordinates() != null, origin, origin == Origin.OWED), position);
+    }
+
+    private void add(Kind kind, Position position) {
+        waiting.computeIfAbsent(kind, key -> new ArrayList<>()).add(position);
         waitingCount++;
     }
 
-    void send() {
-        waiting.forEach((kind, all) -> {
-            for (int from = 0; from < all.size(); from += MAX_BATCH) {
-                List<Position> some = all.subList(from, Math.min(all.size(), from + MAX_BATCH));
-                (kind.origin == Origin.OWED ? setAside : sent).add(new Sent(kind, some));
+    /** Sends all for the open ticks, and some for others. Only the cluster says which are late or early. */
+    void send(Schedule schedule, long nowMillis) {
+        int odd = 0;
+        for (Iterator<Map.Entry<Kind, List<Position>>> each = waiting.entrySet().iterator(); each.hasNext(); ) {
+            Map.Entry<Kind, List<Position>> entry = each.next();
+            Kind kind = entry.getKey();
+            boolean isOpen = kind.tick > schedule.lastClosedAt(nowMillis)
+                    && kind.tick <= schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
+            if (isOpen || odd++ < MOST_ODD_BATCHES_AT_ONCE) {
+                List<Position> all = entry.getValue();
+                List<Sent> batches = kind.origin == Origin.OWED || kind.origin == Origin.PASSED_OVER ? setAside : sent;
+                for (int from = 0; from < all.size(); from += MAX_BATCH) {
+                    batches.add(new Sent(kind, all.subList(from, Math.min(all.size(), from + MAX_BATCH)), nowMillis));
+                }
+                waitingCount -= all.size();
+                each.remove();
             }
-        });
-        waiting.clear();
-        waitingCount = 0;
+        }
+        putOffCount = waitingCount;
     }
 
     private CompletableFuture<Receipt> send(Kind kind, List<Position> positions, Consumer<Receipt> soFar) {
@@ -94,17 +123,56 @@ final class Shipments {
         return client.send(batch.build(), soFar);
     }
 
-    /** Takes in the outcomes that have come. Throws if the cluster has refused a request outright, which settles nothing. */
-    void settle(long nowMillis, long lastClosedTick) {
+    /**
+     * Takes in the outcomes that have come. Throws if the cluster has refused the token, which settles nothing.
+     *
+     * @param carries is offered each position that is late for its own tick, and says whether it takes it
+     */
+    void settle(long nowMillis, long lastClosedTick, Predicate<Position> carries) {
         // A batch has positions of every shard, so one that has no leader would otherwise stop the task for all.
-        boolean heard = sent.removeIf(batch -> batch.settle() && setAside.add(batch));
+        boolean heard = sent.removeIf(batch -> batch.settle(nowMillis, carries) && setAside.add(batch));
         if (heard && inOutage) {
             setAsideBefore(lastClosedTick + 1);
         }
         silentSinceMillis = heard || sent.isEmpty() ? Long.MAX_VALUE : Math.min(silentSinceMillis, nowMillis);
         inOutage = nowMillis - silentSinceMillis >= OUTAGE_MILLIS;
-        setAside.forEach(Sent::settle);
+        if (inOutage) {
+            outage.note("none of %d has had an outcome for %d s"
+                    .formatted(sizeOf(sent), (nowMillis - silentSinceMillis) / 1000));
+        }
+        setAside.forEach(batch -> batch.settle(nowMillis, carries));
+        dropSettled();
+    }
+
+    private void dropSettled() {
+        batches().filter(batch -> batch.open.isEmpty()).forEach(batch -> batch.last.cancel(false));
+        sent.removeIf(batch -> batch.open.isEmpty());
         setAside.removeIf(batch -> batch.open.isEmpty());
+    }
+
+    private Stream<Sent> batches() {
+        return Stream.concat(sent.stream(), setAside.stream());
+    }
+
+    /** Else a time in the next century would hold its offset back until then. */
+    void giveUpOnTheFarFuture(Schedule schedule, long nowMillis) {
+        long longest = FURTHEST_AWAITED_TICKS * schedule.tickMillis();
+        batches()
+                .filter(batch -> nowMillis - batch.firstSentMillis > longest
+                        && batch.kind.tick > schedule.tickAt(nowMillis + longest))
+                .forEach(batch -> {
+                    batch.open.forEach(position -> refuse(position, Outcome.UNKNOWN));
+                    batch.drop(record -> true);
+                });
+        dropSettled();
+    }
+
+    void forget(Predicate<SinkRecord> isGone) {
+        waiting.values().forEach(all -> all.removeIf(position -> isGone.test(position.record())));
+        waiting.values().removeIf(List::isEmpty);
+        waitingCount = waiting.values().stream().mapToInt(List::size).sum();
+        batches().forEach(batch -> batch.drop(isGone));
+        dropSettled();
     }
 
     /** While too many are set aside, stops sending the oldest that can no longer be saved, and hands over their records. */
@@ -152,8 +220,13 @@ final class Shipments {
         return waitingCount + sizeOf(sent) + Math.max(0, setAsideCount() - MOST_SET_ASIDE);
     }
 
-    int setAsideCount() {
+    private int setAsideCount() {
         return sizeOf(setAside);
+    }
+
+    /** Those that the present has overtaken. */
+    int behindCount() {
+        return setAsideCount() + putOffCount;
     }
 
     private static int sizeOf(Collection<Sent> batches) {
@@ -161,50 +234,90 @@ final class Shipments {
     }
 
     Stream<Position> unsettled() {
-        return Stream.concat(
-                        waiting.values().stream(),
-                        Stream.concat(sent.stream(), setAside.stream()).map(batch -> batch.open))
+        return Stream.concat(waiting.values().stream(), batches().map(batch -> batch.open))
                 .flatMap(List::stream);
     }
 
     private final class Sent {
         private final Kind kind;
-        private final CompletableFuture<Receipt> last;
-        private final AtomicReference<@Nullable Receipt> soFar = new AtomicReference<>();
+        private final long firstSentMillis;
+        private AtomicReference<@Nullable Receipt> soFar;
 
         /** The positions without a final outcome, and their indexes in a receipt. */
         private List<Position> open;
 
         private int[] indexes;
 
-        Sent(Kind kind, List<Position> positions) {
+        private CompletableFuture<Receipt> last;
+        private long sentMillis;
+        private boolean inDoubt;
+
+        Sent(Kind kind, List<Position> positions, long nowMillis) {
             this.kind = kind;
             open = positions;
-            indexes = IntStream.range(0, positions.size()).toArray();
-            last = send(kind, positions, soFar::set);
+            firstSentMillis = nowMillis;
+            inDoubt = kind.inDoubt;
+            sendOpen(nowMillis);
+        }
+
+        private void sendOpen(long nowMillis) {
+            sentMillis = nowMillis;
+            indexes = IntStream.range(0, open.size()).toArray();
+            soFar = new AtomicReference<>();
+            last = send(kind, open, soFar::set);
+        }
+
+        void drop(Predicate<SinkRecord> isGone) {
+            int[] kept = IntStream.range(0, open.size())
+                    .filter(i -> !isGone.test(open.get(i).record()))
+                    .toArray();
+            open = Arrays.stream(kept).mapToObj(open::get).toList();
+            indexes = Arrays.stream(kept).map(i -> indexes[i]).toArray();
         }
 
         /** Returns whether any position has got its outcome. */
-        boolean settle() {
+        boolean settle(long nowMillis, Predicate<Position> carries) {
             boolean done = last.isDone();
-            Receipt receipt = done ? lastReceipt() : soFar.getAndSet(null);
-            if (receipt == null) {
-                return false;
+            try {
+                Receipt receipt = done ? last.join() : soFar.getAndSet(null);
+                return receipt != null && hear(receipt, done, carries);
+            } catch (CompletionException e) {
+                return hearFailure(Objects.requireNonNullElse(e.getCause(), e), nowMillis);
             }
+        }
+
+        private boolean hearFailure(Throwable failure, long nowMillis) {
+            if (Outage.isBadRequest(failure)) {
+                open.forEach(position -> tally.refuse(
+                        position.record(), Outcome.INVALID.reason(), String.valueOf(failure.getMessage())));
+                drop(record -> true);
+                return true;
+            }
+            outage.outwait(failure);
+            inDoubt |= !(failure instanceof ClientException refusal) || refusal.mayHaveTakenEffect();
+            if (nowMillis - sentMillis >= Math.min(sentMillis - firstSentMillis, LONGEST_PAUSE_MILLIS)) {
+                sendOpen(nowMillis);
+            }
+            return false;
+        }
+
+        private boolean hear(Receipt receipt, boolean done, Predicate<Position> carries) {
             List<Position> left = new ArrayList<>();
             int accepted = 0;
             for (int i = 0; i < open.size(); i++) {
                 Outcome outcome = receipt.outcome(indexes[i]);
                 if (outcome == Outcome.ACCEPTED) {
                     accepted++;
-                } else if (!done && (outcome == Outcome.UNAVAILABLE || outcome == Outcome.UNKNOWN)) {
+                } else if (outcome != Outcome.UNAVAILABLE && outcome != Outcome.UNKNOWN) {
+                    hearRefusal(open.get(i), outcome, carries);
+                } else if (done) {
+                    // The client had no room or thread for it.
+                    add(
+                            new Kind(kind.tick, kind.coordinates, kind.origin, inDoubt || outcome == Outcome.UNKNOWN),
+                            open.get(i));
+                } else {
                     indexes[left.size()] = indexes[i];
                     left.add(open.get(i));
-                } else if (outcome == Outcome.UNAVAILABLE) {
-                    // The client had no room or thread for it.
-                    add(kind.tick, open.get(i), kind.origin);
-                } else {
-                    refuse(open.get(i), outcome);
                 }
             }
             tally.count(kind.origin == Origin.CARRIED ? "carried" : "saved", accepted);
@@ -214,11 +327,13 @@ final class Shipments {
             return any;
         }
 
-        private Receipt lastReceipt() {
-            try {
-                return last.join();
-            } catch (CompletionException e) {
-                throw new ConnectException(e.getMessage(), e);
+        private void hearRefusal(Position position, Outcome outcome, Predicate<Position> carries) {
+            if (inDoubt && (outcome == Outcome.EXPIRED || outcome == Outcome.EARLY)) {
+                refuse(position, Outcome.UNKNOWN);
+            } else if (kind.origin == Origin.CARRIED) {
+                refuse(position, outcome == Outcome.CONFLICT ? Outcome.LATE : outcome);
+            } else if (outcome != Outcome.LATE || !carries.test(position)) {
+                refuse(position, outcome);
             }
         }
     }

@@ -3,13 +3,16 @@ package io.tailwatch.kafka;
 import io.tailwatch.model.wire.Json;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -26,118 +29,143 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The topic in which a fleet's connectors keep what Tailwatch does not. Each call outwaits an outage of the brokers. Not thread-safe. */
-final class StateTopic implements AutoCloseable {
+/** The {@link State} in a topic, which is created at its first use. Not thread-safe. */
+final class StateTopic implements State {
     /** Longer than any ride, and than a sink goes without naming a device again. */
     static final Duration RETENTION = Duration.ofDays(7);
 
-    private static final Logger LOG = LoggerFactory.getLogger(StateTopic.class);
     private static final Duration PAUSE = Duration.ofMillis(100);
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** Connect gives a task five seconds to stop. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private record Sent(Entry entry, Future<RecordMetadata> answer) {}
 
     private final Settings settings;
     private final TopicPartition partition;
-    private final List<Entry> unwritten = new ArrayList<>();
+    private final String name;
+    private final Outage outage;
+    private final Deque<Entry> unsent = new ArrayDeque<>();
+    private final Deque<Sent> sent = new ArrayDeque<>();
+    private boolean exists;
+    private @Nullable Admin admin;
     private @Nullable KafkaProducer<byte[], byte[]> producer;
     private @Nullable KafkaConsumer<byte[], byte[]> consumer;
 
-    /** Creates the topic if there is none. Brokers that are silent for a minute fail this, as their address is likely wrong. */
     StateTopic(Settings settings) {
         this.settings = settings;
         partition = new TopicPartition(settings.getString(Settings.STATE_TOPIC), 0);
-        NewTopic topic = new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
-                .configs(Map.of(
-                        "cleanup.policy", "compact,delete", "retention.ms", Long.toString(RETENTION.toMillis())));
-        try (Admin admin = Admin.create(settings.kafka())) {
-            if (!admin.listTopics().names().get().contains(topic.name())) {
-                admin.createTopics(List.of(topic)).all().get();
-            }
-        } catch (ExecutionException e) {
-            if (!(e.getCause() instanceof TopicExistsException)) {
-                throw unusable(Objects.requireNonNullElse(e.getCause(), e));
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new ConnectException(e);
-        }
-    }
-
-    private ConnectException unusable(Throwable cause) {
-        return new ConnectException(
-                "cannot use the topic %s at %s: %s"
-                        .formatted(partition.topic(), settings.getList(Settings.BROKERS), cause.getMessage()),
-                cause);
+        name = "the topic %s at %s".formatted(partition.topic(), settings.getList(Settings.BROKERS));
+        outage = new Outage(name);
     }
 
     private interface Step {
-        void run() throws ExecutionException, InterruptedException;
+        /** Returns whether it is done. */
+        boolean run(long untilNanos) throws ExecutionException, InterruptedException, TimeoutException;
     }
 
-    private void persist(Step step) {
+    private boolean attempt(Step step) throws InterruptedException {
+        long untilNanos = System.nanoTime() + PATIENCE.toNanos();
         try {
-            while (!succeeds(step)) {
-                Thread.sleep(PAUSE.toMillis());
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new ConnectException(e);
-        }
-    }
-
-    private boolean succeeds(Step step) throws InterruptedException {
-        try {
-            step.run();
-            return true;
+            createIfAbsent(untilNanos);
+            return step.run(untilNanos);
+        } catch (TimeoutException e) {
+            outage.note("the brokers have not answered");
         } catch (ExecutionException | KafkaException e) {
             Throwable cause = e instanceof ExecutionException ? Objects.requireNonNullElse(e.getCause(), e) : e;
-            if (!(cause instanceof RetriableException)) {
-                throw unusable(cause);
+            if (isUnknownHost(cause)) {
+                close();
+            } else if (!(cause instanceof RetriableException)) {
+                throw new ConnectException("cannot use " + name + ": " + cause.getMessage(), cause);
             }
-            LOG.warn(
-                    "Waiting for the topic {} at {}: {}",
-                    partition.topic(),
-                    settings.getList(Settings.BROKERS),
-                    cause.toString());
-            return false;
+            outage.note(cause.toString());
+            Thread.sleep(PAUSE.toMillis());
         }
+        return false;
     }
 
-    void add(Entry entry) {
-        unwritten.add(entry);
+    /** A broker's name may go with the broker. Kafka's clients then give up for good, with a type that older ones lack. */
+    private static boolean isUnknownHost(@Nullable Throwable failure) {
+        return failure != null
+                && (failure.getClass().getSimpleName().equals("BootstrapResolutionException")
+                        || String.valueOf(failure.getMessage()).startsWith("No resolvable bootstrap urls")
+                        || isUnknownHost(failure.getCause()));
     }
 
-    /** Returns once the brokers have all that was added. */
-    void write() {
-        if (unwritten.isEmpty()) {
+    private static <T> T await(Future<T> answer, long untilNanos)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        return answer.get(Math.max(0, untilNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+    }
+
+    private void createIfAbsent(long untilNanos) throws ExecutionException, InterruptedException, TimeoutException {
+        if (exists) {
             return;
         }
-        KafkaProducer<byte[], byte[]> open = producer();
-        persist(() -> {
-            // Else each entry would wait for absent brokers in its turn.
-            var unused = open.partitionsFor(partition.topic());
-            List<Future<RecordMetadata>> sent = unwritten.stream()
-                    .map(entry -> open.send(new ProducerRecord<>(partition.topic(), 0, Json.write(entry), new byte[0])))
-                    .toList();
-            open.flush();
-            for (Future<RecordMetadata> one : sent) {
-                one.get();
+        if (admin == null) {
+            admin = Admin.create(settings.kafka());
+        }
+        NewTopic topic = new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
+                .configs(Map.of(
+                        "cleanup.policy", "compact,delete", "retention.ms", Long.toString(RETENTION.toMillis())));
+        try {
+            if (!await(admin.listTopics().names(), untilNanos).contains(topic.name())) {
+                await(admin.createTopics(List.of(topic)).all(), untilNanos);
             }
-        });
-        unwritten.clear();
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof TopicExistsException)) {
+                throw e;
+            }
+        }
+        exists = true;
+        admin.close(Duration.ZERO);
+        admin = null;
     }
 
-    /** Gives every entry that was written before this call, and that no earlier call gave. */
-    void catchUp(Consumer<Entry> reader) {
-        KafkaConsumer<byte[], byte[]> open = consumer();
-        persist(() -> {
+    @Override
+    public void add(Entry entry) {
+        unsent.add(entry);
+    }
+
+    @Override
+    public boolean write() throws InterruptedException {
+        return (unsent.isEmpty() && sent.isEmpty()) || attempt(this::write);
+    }
+
+    private boolean write(long untilNanos) throws ExecutionException, InterruptedException, TimeoutException {
+        KafkaProducer<byte[], byte[]> open = producer();
+        while (!unsent.isEmpty() && System.nanoTime() - untilNanos < 0) {
+            byte[] key = Json.write(unsent.element());
+            Future<RecordMetadata> answer = open.send(new ProducerRecord<>(partition.topic(), 0, key, new byte[0]));
+            sent.add(new Sent(unsent.remove(), answer));
+        }
+        try {
+            for (; !sent.isEmpty(); sent.remove()) {
+                await(sent.element().answer, untilNanos);
+            }
+        } catch (ExecutionException e) {
+            while (!sent.isEmpty()) {
+                unsent.addFirst(sent.removeLast().entry);
+            }
+            throw e;
+        }
+        return unsent.isEmpty();
+    }
+
+    @Override
+    public boolean catchUp(Consumer<Entry> reader) throws InterruptedException {
+        return attempt(untilNanos -> {
+            KafkaConsumer<byte[], byte[]> open = consumer();
             long end = Objects.requireNonNull(
                     open.endOffsets(List.of(partition), PATIENCE).get(partition));
             while (open.position(partition, PATIENCE) < end) {
+                if (System.nanoTime() - untilNanos >= 0) {
+                    outage.note("it has not been read to its end, offset " + end);
+                    return false;
+                }
                 open.poll(PAUSE).forEach(record -> reader.accept(read(record)));
             }
+            return true;
         });
     }
 
@@ -159,6 +187,8 @@ final class StateTopic implements AutoCloseable {
         if (producer == null) {
             Map<String, Object> config = settings.kafka();
             config.put("acks", "all");
+            config.put("linger.ms", 0);
+            config.put("max.block.ms", PATIENCE.toMillis());
             config.putIfAbsent("batch.size", 1 << 18);
             producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
         }
@@ -179,12 +209,19 @@ final class StateTopic implements AutoCloseable {
     }
 
     @Override
+    @SuppressWarnings("deprecation") // Workers before Kafka 4.1 have no other way to close a consumer at once.
     public void close() {
+        if (admin != null) {
+            admin.close(Duration.ZERO);
+        }
         if (producer != null) {
             producer.close(Duration.ZERO);
         }
         if (consumer != null) {
-            consumer.close();
+            consumer.close(Duration.ZERO);
         }
+        admin = null;
+        producer = null;
+        consumer = null;
     }
 }

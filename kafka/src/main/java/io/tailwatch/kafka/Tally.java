@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
@@ -92,8 +93,8 @@ public final class Tally implements AutoCloseable {
         }
     }
 
-    void reportAll() {
-        report(Duration.ofNanos(Long.MAX_VALUE));
+    void forget(Predicate<SinkRecord> isGone) {
+        letters.removeIf(letter -> isGone.test(letter.record));
     }
 
     /** The refused records whose offsets must not be committed yet. */

@@ -95,14 +95,15 @@ class ArrearsTest {
     }
 
     @Test
-    void aSkipLeavesWhatIsOwed() {
+    void aLeapAddsToWhatIsOwed() {
         readTenAndOwe(2);
-        arrears.skipTo(PARTITION, 5000);
+        arrears.leapTo(PARTITION, 5000);
         arrears.steer(SCHEDULE, 1000, 0);
         assertThat(read(1000)).isEqualTo(Kind.OWED);
-        arrears.steer(SCHEDULE, 1000, 0);
-        assertThat(List.of(read(1000), read(1000))).containsExactly(Kind.SEEN, Kind.NEW);
+        arrears.steer(SCHEDULE, 1300, 0);
+        assertThat(List.of(read(1300), read(1300))).containsExactly(Kind.PASSED_OVER, Kind.NEW);
         assertThat(next).isEqualTo(5001);
+        assertThat(arrears.firstOwed(PARTITION)).isEqualTo(10);
     }
 
     @Test
@@ -117,13 +118,17 @@ class ArrearsTest {
     }
 
     @Test
-    void itsRoomEnds() {
+    void itsMemoryIsBoundedAndItForgetsNoDebt() {
         next = 200_000_000;
         read(0);
-        assertThat(arrears.hasRoom()).isTrue();
         for (long offset = 0; offset < next; offset += 5000) {
             arrears.owe(at(offset));
         }
-        assertThat(arrears.hasRoom()).isFalse();
+        arrears.steer(SCHEDULE, 1000, 0);
+        assertThat(arrears.bytes()).isLessThan(16 << 20);
+        for (long offset = 0; offset <= 200_000_000; offset += 5000) {
+            assertThat(arrears.firstOwed(PARTITION)).isLessThanOrEqualTo(offset);
+            assertThat(arrears.pass(at(offset), 1000)).isEqualTo(Kind.OWED);
+        }
     }
 }

@@ -6,6 +6,7 @@ import io.tailwatch.model.Schedule;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CarrierTest {
     private final List<Long> refused = new ArrayList<>();
@@ -18,7 +19,20 @@ class CarrierTest {
 
     private boolean takes(long millis, long now) {
         advance(now);
-        return carrier.takes(new Position(Records.of("{}"), "1", 1, millis, null, 0, 0), Schedule.WALL, now);
+        Position position = new Position(Records.of("{}"), "1", 1, millis, null, 0, 0);
+        carrier.see(position, Schedule.WALL, now);
+        boolean comesBackLate = Schedule.WALL.tickAt(millis) <= Schedule.WALL.lastClosedAt(now);
+        return comesBackLate && carrier.takes(position, now);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The log cannot mark a position as carried, so results take it for the place at that tick",
+            withExceptions = AssertionError.class)
+    void noPlaceIsSavedAsThatOfAnotherTick() {
+        takes(98_000, 100_300);
+        advance(101_200);
+        assertThat(sent).isSubsetOf("98000 in 98");
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.tailwatch.model.BadInputException;
 import java.time.Instant;
 import java.util.Date;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
@@ -30,6 +31,9 @@ class PositionTest {
                 "1800000000250000",
                 "1800000000250400000",
                 "'2027-01-15T08:00:00.250Z'",
+                "'2027-01-15T08:00:00.250+0000'",
+                "'20270115T080000.25Z'",
+                "'2027-01-15T08:00:00,250000000+00:00'",
                 "'2027-01-15 10:00:00.25+02:00'"
             })
     void aTimeMayBeInAnyUsualUnit(String time) {
@@ -70,6 +74,21 @@ class PositionTest {
                 .isEqualTo(new CoordinateBatch.Fix(1, 1, 2));
         assertThat(read(start + "'edge':3,'offset_m':9,'lat':1}", Map.of()).coordinates())
                 .isNull();
+    }
+
+    @Test
+    void aNullIsAbsentWhateverItsSchemasDefault() {
+        Schema zero = SchemaBuilder.int32().optional().defaultValue(0).build();
+        SchemaBuilder schema = SchemaBuilder.struct();
+        Stream.of("device", "time", "lat", "lon", "bearing", "edge", "offset_m")
+                .forEach(name -> schema.field(name, zero));
+        Struct value = new Struct(schema.build())
+                .put("device", 1)
+                .put("time", 1_800_000_000)
+                .put("edge", 3);
+        assertThatThrownBy(() -> read(value, Map.of())).isInstanceOf(BadInputException.class);
+        assertThat(read(value.put("lat", 1).put("lon", 2), Map.of()).coordinates())
+                .isEqualTo(new CoordinateBatch.Fix(1, 1, 2));
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.kafka.Shipments.Origin;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
@@ -60,7 +61,7 @@ class ShipmentsTest {
                     shipments.add(tick, new Position(record, "", vehicle, 1000 * tick, null, 3, 0), Origin.NEW);
                 }
             }
-            shipments.send();
+            shipments.send(Schedule.WALL, 0);
             settleUntil(shipments, () -> tally.of("saved") == ticks * half);
             List<SinkRecord> owed = new ArrayList<>();
             shipments.letGo(-1, owed::add);
@@ -96,18 +97,36 @@ class ShipmentsTest {
                     LongStream.generate(() -> 9)
                             .limit(Shipments.MOST_IN_AN_OUTAGE)
                             .toArray());
-            shipments.settle(0, 8);
+            shipments.settle(0, 8, position -> false);
             assertThat(shipments.isFull()).isFalse();
-            shipments.settle(Shipments.OUTAGE_MILLIS, 9);
+            shipments.settle(Shipments.OUTAGE_MILLIS, 9, position -> false);
             assertThat(shipments.isFull()).isTrue();
 
             shipments.add(8, new Position(Records.of("{}"), "2", 2, 8000, null, 3, 0), Origin.NEW);
-            shipments.send();
+            shipments.send(Schedule.WALL, 0);
             settleUntil(shipments, () -> tally.of("saved") == 1);
             assertThat(shipments.size()).isZero();
             assertThat(shipments.unsettled()).hasSize(Shipments.MOST_IN_AN_OUTAGE);
         } finally {
             server.stop(0);
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aPositionThatWasSentBeforeIsUnknownOnceItsTickHasLeftTheLog() throws Exception {
+        try (StubCluster cluster = new StubCluster(1000, 500)) {
+            Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
+            try (TailwatchClient client = settings.newClient();
+                    Tally tally = new Tally(settings, null)) {
+                Shipments shipments = new Shipments(client, tally);
+                Position position = new Position(Records.of("{}"), "1", 1, 8000, null, 3, 0);
+                shipments.add(8, position, Origin.OWED);
+                shipments.add(8, position, Origin.PASSED_OVER);
+                shipments.send(Schedule.WALL, 0);
+                settleUntil(shipments, () -> shipments.unsettled().findAny().isEmpty());
+                assertThat(List.of(tally.of("unknown"), tally.of("expired"))).containsOnly(1L);
+            }
         }
     }
 
@@ -137,7 +156,7 @@ class ShipmentsTest {
     private static void settleUntil(Shipments shipments, BooleanSupplier done) throws InterruptedException {
         while (!done.getAsBoolean()) {
             Thread.sleep(10);
-            shipments.settle(Shipments.OUTAGE_MILLIS, 9);
+            shipments.settle(Shipments.OUTAGE_MILLIS, 9, position -> false);
         }
     }
 
@@ -145,6 +164,6 @@ class ShipmentsTest {
         for (long tick : ticks) {
             shipments.add(tick, new Position(Records.of("{}"), "1", 1, 1000 * tick, null, 3, 0), Origin.NEW);
         }
-        shipments.send();
+        shipments.send(Schedule.WALL, 0);
     }
 }

@@ -53,7 +53,7 @@ class TallyTest {
             assertThat(reported).containsExactly("late: by 0", "late: by 1");
             assertThat(tally.unreported().count()).isEqualTo(Tally.MOST_LETTERS);
 
-            tally.reportAll();
+            tally.report(Duration.ofDays(1));
             assertThat(reported).hasSize(Tally.MOST_LETTERS + 2);
             assertThat(tally.unreported()).isEmpty();
         }

@@ -1,0 +1,103 @@
+package io.tailwatch.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/**
+ * Gives each record of a ride its rank, once. That is its time, raised just above the records that it is known to follow:
+ * by their stated times if both have one, and else by their order in a partition. Not thread-safe.
+ */
+final class RideHistory {
+    /** A stated time that is further behind belongs to an old record, and not to a slow clock. */
+    static final Duration MOST_CLOCK_ERROR = Duration.ofHours(1);
+
+    private final Map<String, List<RideMark>> byRide = new HashMap<>();
+
+    /** Takes in a mark that was stored. */
+    void note(RideMark mark) {
+        List<RideMark> marks = byRide.computeIfAbsent(mark.id(), id -> new ArrayList<>(2));
+        RideMark ranked = mark.rank() == null ? rank(mark) : mark;
+        marks.removeIf(other -> other.isOfTheSameRecordAs(ranked) && other.rankMillis() <= ranked.rankMillis());
+        if (marks.stream().noneMatch(ranked::isOfTheSameRecordAs)) {
+            marks.add(ranked);
+        }
+    }
+
+    /** The mark to store for a record. */
+    RideMark rank(RideMark mark) {
+        List<RideMark> marks = marksOf(mark.id());
+        return mark.ranked(mark.stated() ? rankOfStated(mark, marks) : rankOfUnstated(mark, marks));
+    }
+
+    private static long rankOfStated(RideMark mark, List<RideMark> marks) {
+        OptionalLong repeated = highest(marks, mark::saysTheSameAs);
+        if (repeated.isPresent()) {
+            return repeated.getAsLong();
+        }
+        if (marks.stream()
+                .anyMatch(other -> other.stated()
+                        && (other.millis() > mark.millis() || (other.millis() == mark.millis() && other.ends())))) {
+            return mark.millis();
+        }
+        return above(
+                mark.millis(),
+                marks,
+                other -> other.stated()
+                        || (wasWrittenAfter(mark, other)
+                                && other.millis() - mark.millis() <= MOST_CLOCK_ERROR.toMillis()));
+    }
+
+    private static long rankOfUnstated(RideMark mark, List<RideMark> marks) {
+        OptionalLong redelivered = highest(marks, mark::isOfTheSameRecordAs);
+        // A redelivery rises only above a record before it that had no mark then, as 0.5.0 marked only the last of a
+        // batch.
+        return redelivered.isPresent()
+                ? above(
+                        redelivered.getAsLong(),
+                        marks,
+                        other -> mark.sharesPartitionWith(other) && other.offset() < mark.offset())
+                : above(mark.millis(), marks, other -> wasWrittenAfter(mark, other));
+    }
+
+    /** An unknown record with a lower offset, but a later timestamp, is from a topic that was cut short or made anew. */
+    private static boolean wasWrittenAfter(RideMark mark, RideMark other) {
+        return mark.sharesPartitionWith(other)
+                && (mark.offset() > other.offset() || mark.writtenMillis() > other.writtenMillis());
+    }
+
+    private static long above(long least, List<RideMark> marks, Predicate<RideMark> earlier) {
+        return Math.max(least, highest(marks, earlier).orElse(Long.MIN_VALUE) + 1);
+    }
+
+    private static OptionalLong highest(List<RideMark> marks, Predicate<RideMark> test) {
+        return marks.stream().filter(test).mapToLong(RideMark::rankMillis).max();
+    }
+
+    private List<RideMark> marksOf(String ride) {
+        return byRide.getOrDefault(ride, List.of());
+    }
+
+    boolean isLatest(RideMark mark) {
+        return marksOf(mark.id()).stream().max(RideMark.ORDER).orElse(mark).isOfTheSameRecordAs(mark);
+    }
+
+    /** If the id has had an end, the time of the first start since. A query that is older is an earlier ride's. */
+    OptionalLong restartedMillis(String ride) {
+        List<RideMark> marks = marksOf(ride);
+        long ended = highest(marks, RideMark::ends).orElse(Long.MAX_VALUE);
+        return marks.stream()
+                .filter(mark -> mark.rankMillis() > ended)
+                .mapToLong(RideMark::millis)
+                .min();
+    }
+
+    void forgetBefore(long millis) {
+        byRide.values().forEach(marks -> marks.removeIf(mark -> mark.rankMillis() < millis));
+        byRide.values().removeIf(List::isEmpty);
+    }
+}

@@ -1,0 +1,150 @@
+package io.tailwatch.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.WireQuery;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the cluster for rides' changes, on threads of its own. Each is one attempt. Thread-safe. */
+final class RideQueries implements AutoCloseable {
+    static final int AT_ONCE = 32;
+
+    enum Kind {
+        STARTED,
+        ENDED,
+        EXPIRED,
+        NO_ROOM,
+        /** The query has been changed meanwhile. */
+        OVERTAKEN
+    }
+
+    /** @param query as the change has left it */
+    record Answer(Kind kind, @Nullable StandingQuery query) {
+        Answer(Kind kind) {
+            this(kind, null);
+        }
+    }
+
+    private final String feed;
+    private final long maxMillis;
+    private final TailwatchClient client;
+    private final ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE);
+
+    RideQueries(Settings settings) {
+        feed = settings.getString(Settings.FEED);
+        maxMillis = Duration.ofHours(settings.getInt(RidesSink.MAX_HOURS)).toMillis();
+        client = settings.newClient(Duration.ZERO);
+    }
+
+    /** How long a ride may last. */
+    long maxMillis() {
+        return maxMillis;
+    }
+
+    Future<Long> version() {
+        return threads.submit(() -> client.request("GET", "/v1/queries/version", null)
+                .required("version")
+                .asLong());
+    }
+
+    /** @param restartedMillis as {@link RideHistory#restartedMillis} gives it */
+    Future<Answer> make(Ride ride, OptionalLong restartedMillis, long version, ClusterTime.Reading time) {
+        String path = pathOf(ride) + "?unchanged_since=" + version;
+        return threads.submit(() -> {
+            try {
+                return ride.mark().ends() ? end(path) : start(ride, restartedMillis, path, time);
+            } catch (ClientException e) {
+                if (isNoSuchQuery(e)) {
+                    return new Answer(ride.mark().ends() ? Kind.ENDED : Kind.OVERTAKEN);
+                } else if (e.status() == 409 || e.status() == 412) {
+                    return new Answer(Kind.OVERTAKEN);
+                } else if (e.status() == 429 && !ride.mark().ends()) {
+                    return new Answer(Kind.NO_ROOM);
+                }
+                throw e;
+            }
+        });
+    }
+
+    private static String pathOf(Ride ride) {
+        return "/v1/queries/" + Ids.of(ride.mark().id());
+    }
+
+    /** A proxy's 404 says nothing of the query. */
+    private static boolean isNoSuchQuery(ClientException e) {
+        return e.status() == 404 && String.valueOf(e.getMessage()).contains("there is no query");
+    }
+
+    private Answer end(String path) throws InterruptedException {
+        return new Answer(Kind.ENDED, shown(client.request("DELETE", path, null)));
+    }
+
+    private static StandingQuery shown(JsonNode reply) {
+        return Json.MAPPER.convertValue(reply, WireQuery.class).standing();
+    }
+
+    private Answer start(Ride ride, OptionalLong restartedMillis, String path, ClusterTime.Reading time)
+            throws InterruptedException {
+        Schedule schedule = time.schedule();
+        long untilMillis = ride.mark().millis() + maxMillis;
+        if (untilMillis <= time.nowMillis()) {
+            return new Answer(Kind.EXPIRED);
+        }
+        Query wanted = ride.query(feed, schedule.tickAt(untilMillis));
+        StandingQuery running = running(ride, schedule.tickAt(time.nowMillis()));
+        if (running == null) {
+            return put(path, wanted);
+        }
+        boolean hasEnded = restartedMillis.isPresent()
+                && running.lastTick() < schedule.tickAt(restartedMillis.getAsLong() + maxMillis);
+        if (!hasEnded && ride.isServedBy(running.query(), feed)) {
+            // It changes nothing, but turns away any earlier change that is still on its way.
+            return put(path, running.query());
+        }
+        String ofRunning = path + "&added_version=" + running.addedVersion();
+        try {
+            return put(ofRunning, wanted);
+        } catch (ClientException e) {
+            if (hasEnded && e.status() == 429) {
+                // The end that this start superseded must not wait for room.
+                var unused = end(ofRunning);
+            }
+            throw e;
+        }
+    }
+
+    private Answer put(String path, Query query) throws InterruptedException {
+        JsonNode added = client.request("PUT", path, WireQuery.stated(query));
+        return new Answer(
+                Kind.STARTED,
+                new StandingQuery(query, added.required("first_tick").asLong(), query.untilTick()));
+    }
+
+    private @Nullable StandingQuery running(Ride ride, long nowTick) throws InterruptedException {
+        try {
+            StandingQuery newest = shown(client.request("GET", pathOf(ride), null));
+            return newest.lastTick() == newest.query().untilTick() && newest.lastTick() > nowTick ? newest : null;
+        } catch (ClientException e) {
+            if (isNoSuchQuery(e)) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        client.close();
+    }
+}

@@ -1,0 +1,47 @@
+package io.tailwatch.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailwatch.model.wire.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A state topic as a list of its keys. */
+final class MemoryState {
+    final List<String> keys = new ArrayList<>();
+    boolean down;
+
+    /** One task's view of it. */
+    State open() {
+        return new State() {
+            private final List<Entry> unwritten = new ArrayList<>();
+            private int next;
+
+            @Override
+            public void add(Entry entry) {
+                unwritten.add(entry);
+            }
+
+            @Override
+            public boolean write() {
+                if (!down) {
+                    unwritten.forEach(entry -> keys.add(new String(Json.write(entry), UTF_8)));
+                    unwritten.clear();
+                }
+                return unwritten.isEmpty();
+            }
+
+            @Override
+            public boolean catchUp(Consumer<Entry> reader) {
+                while (!down && next < keys.size()) {
+                    reader.accept(Json.read(keys.get(next++).getBytes(UTF_8), Entry.class));
+                }
+                return !down;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+}

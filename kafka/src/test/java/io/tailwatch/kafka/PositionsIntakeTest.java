@@ -1,0 +1,111 @@
+package io.tailwatch.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+@Timeout(120)
+class PositionsIntakeTest {
+    /** The stub's own clock stands at this, 250 ms before the close of the tick before. */
+    private static final long NOW = 1_800_000_000_250L;
+
+    private static final long OLDEST_OPEN = NOW / 1000 - 1;
+
+    private final StubCluster cluster = new StubCluster(1000, 500);
+    private final MemoryState state = new MemoryState();
+
+    PositionsIntakeTest() throws IOException {
+        cluster.clock = () -> NOW;
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private StubWorker worker(Map<String, String> more) {
+        Settings settings = cluster.settings(PositionsSink.definition(), more);
+        return new StubWorker(2, worker -> new PositionsIntake(settings, worker, state.open(), worker::endsOf));
+    }
+
+    private static void write(StubWorker worker, Object device, long tick) {
+        worker.write(
+                0, NOW, device.toString(), "{'device':'%s','time':%d,'edge':3,'offset_m':1}".formatted(device, tick));
+    }
+
+    @Test
+    void aPositionJustBeforeItsCloseIsNotCarried() throws InterruptedException {
+        try (StubWorker worker = worker(Map.of(PositionsSink.CARRY_MS, "60000"))) {
+            write(worker, 1, OLDEST_OPEN);
+            worker.drain();
+            assertThat(cluster.saved).containsExactly(List.of(1L, OLDEST_OPEN));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 404})
+    void aProxysAnswerIsAnOutage(int status) throws InterruptedException {
+        cluster.proxy = method -> method.equals("POST") ? status : 200;
+        try (StubWorker worker = worker(Map.of())) {
+            write(worker, 1, OLDEST_OPEN);
+            worker.runUntil(() -> cluster.turnedAway.get() >= 2 || worker.hasCommittedAll());
+            assertThat(worker.committed(0)).isZero();
+            cluster.proxy = method -> 200;
+            worker.drain();
+            assertThat(cluster.saved).hasSize(1);
+        }
+    }
+
+    @Test
+    void aPartitionThatWasPausedThroughARebalanceIsResumed() throws InterruptedException {
+        cluster.majority = false;
+        try (StubWorker worker = worker(Map.of())) {
+            worker.step(1);
+            worker.revoke(0);
+            cluster.majority = true;
+            worker.write(1, NOW, "bad", "{}");
+            worker.runUntil(() -> worker.committed(1) == 1);
+            worker.assignAll();
+            write(worker, 1, OLDEST_OPEN);
+            worker.drain();
+            assertThat(cluster.saved).hasSize(1);
+        }
+    }
+
+    @Test
+    void aPartitionThatIsGivenUpGetsNoMoreDeadLetters() throws InterruptedException {
+        cluster.proxy = method -> method.equals("POST") ? 503 : 200;
+        try (StubWorker worker = worker(Map.of())) {
+            write(worker, 1, OLDEST_OPEN - 5);
+            worker.write(1, NOW, "2", "{'device':2,'time':%d,'edge':3,'offset_m':1}".formatted(OLDEST_OPEN - 5));
+            worker.runUntil(() -> cluster.turnedAway.get() > 0);
+            worker.revoke(0);
+            cluster.proxy = method -> 200;
+            worker.runUntil(() -> worker.committed(1) == 1);
+            assertThat(worker.refusals).isEqualTo(Map.of("2", "late"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No task knows the names of the other tasks' devices",
+            withExceptions = AssertionError.class)
+    void twoDevicesWithOneHashAreNeverSavedAsOneVehicle() throws InterruptedException {
+        try (StubWorker worker = worker(Map.of())) {
+            write(worker, "car-0bf78e0e51069037", OLDEST_OPEN);
+            worker.drain();
+            worker.restart();
+            write(worker, "car-20d67af0a5be8ee3", OLDEST_OPEN + 1);
+            worker.drain();
+            assertThat(cluster.saved).extracting(position -> position.get(0)).doesNotHaveDuplicates();
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.tailwatch.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.StandingQuery;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class RidesIntakeTest {
+    private final StubCluster cluster = new StubCluster(1000, 500);
+    private final MemoryState state = new MemoryState();
+    private final Settings settings = cluster.settings(RidesSink.definition(), Map.of());
+    private final StubWorker worker = new StubWorker(2, context -> new RidesIntake(settings, context, state.open()));
+    private final long now = System.currentTimeMillis();
+
+    RidesIntakeTest() throws IOException {}
+
+    @AfterEach
+    void close() {
+        worker.close();
+        cluster.close();
+    }
+
+    private void write(long ride, String event, long timestamp, String more) {
+        worker.write(0, timestamp, event + ride, "{'ride':%d,'event':'%s','rider':5%s}".formatted(ride, event, more));
+    }
+
+    private StandingQuery query(long ride) {
+        return Objects.requireNonNull(cluster.queries.running().get(ride));
+    }
+
+    @Test
+    void aStartWithoutRoomHoldsBackItsOffsetAndNothingElse() throws InterruptedException {
+        cluster.queries.setRoom(1);
+        write(1, "start", now, "");
+        worker.drain();
+        cluster.queries.setRoom(0);
+        write(2, "start", now, "");
+        worker.step(1);
+        write(1, "end", now, "");
+        worker.runUntil(() -> cluster.queries.running().isEmpty());
+        assertThat(worker.committed(0)).isEqualTo(1);
+
+        cluster.queries.setRoom(1);
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(2L);
+    }
+
+    @Test
+    void tooManyStartsWithoutRoomAreDeadLetters() throws InterruptedException {
+        cluster.queries.setRoom(0);
+        for (int ride = 0; ride <= RidesIntake.MOST_WITHOUT_ROOM; ride++) {
+            write(ride, "start", now, "");
+        }
+        worker.runUntil(() -> !worker.refusals.isEmpty());
+        assertThat(worker.refusals.values()).containsExactly("full");
+    }
+
+    @Test
+    void aRepeatedStartChangesNothingAndAnotherReplacesTheQueryWithNoEnd() throws InterruptedException {
+        write(1, "start", now - 9000, "");
+        worker.drain();
+        StandingQuery first = query(1);
+        write(1, "start", now - 5000, "");
+        worker.drain();
+        assertThat(query(1)).isEqualTo(first);
+
+        write(1, "start", now, ",'k':3");
+        worker.drain();
+        assertThat(query(1).query().k()).isEqualTo(3);
+        assertThat(cluster.queries.ends()).isZero();
+    }
+
+    @Test
+    void anEndThatTheNextStartSupersedesStillCounts() throws InterruptedException {
+        write(1, "start", now - 80_000_000, "");
+        worker.drain();
+        write(1, "end", now - 9000, "");
+        write(1, "start", now - 9000, "");
+        worker.drain();
+        assertThat(query(1).lastTick()).isEqualTo(now / 1000 - 9 + 86_400);
+
+        cluster.queries.setRoom(0);
+        write(1, "end", now, "");
+        write(1, "start", now, "");
+        worker.runUntil(() -> cluster.queries.running().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 404, 408, 503})
+    void aProxysAnswerEndsNoRideAndNoTask(int status) throws InterruptedException {
+        write(1, "start", now, "");
+        worker.drain();
+        cluster.proxy = method -> method.equals("DELETE") ? status : 200;
+        write(1, "end", now, "");
+        worker.runUntil(() -> cluster.turnedAway.get() >= 2 || worker.hasCommittedAll());
+        assertThat(worker.committed(0)).isEqualTo(1);
+
+        cluster.proxy = method -> 200;
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
+    void aRefusedTokenFailsTheTask() {
+        cluster.proxy = method -> 401;
+        write(1, "start", now, "");
+        assertThatThrownBy(worker::drain).isInstanceOf(ConnectException.class).hasMessageContaining("401");
+    }
+
+    @Test
+    void aTaskWithoutServersReturnsAndGivesUpItsPartitions() throws InterruptedException {
+        cluster.proxy = method -> 503;
+        worker.restart();
+        write(1, "start", now, "");
+        worker.step(1);
+        worker.revoke(0);
+        cluster.proxy = method -> 200;
+        worker.write(1, now, "", "{'ride':2,'event':'start','rider':5}");
+        worker.runUntil(() -> worker.committed(1) == 1);
+        assertThat(cluster.queries.running()).containsOnlyKeys(2L);
+    }
+
+    @Test
+    void theMarksOfRelease050StillStopARedeliveredStart() throws InterruptedException {
+        String mark = """
+                {"format":1,"ride":{"id":"1","ends":%s,"millis":%d,"stated":false,"topic":"topic","partition":0,"offset":%d}}""";
+        state.keys.addAll(List.of(mark.formatted(false, now, 0), mark.formatted(true, now - 5000, 1)));
+        write(1, "start", now, "");
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+
+        write(1, "end", now - 5000, "");
+        write(1, "start", now - 4000, "");
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
+    }
+}

@@ -1,0 +1,23 @@
+package io.tailwatch.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class StateTopicTest {
+    @Test
+    @Timeout(120)
+    void everyCallReturnsWhileTheBrokersAreSilentAlsoTheFirst() throws Exception {
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                StateTopic state = new StateTopic(Records.settings(
+                        Settings.definition(), Map.of(Settings.BROKERS, "127.0.0.1:" + silent.getLocalPort())))) {
+            state.add(Entry.ofDevice("ana"));
+            assertThat(state.write()).isFalse();
+            assertThat(state.catchUp(entry -> {})).isFalse();
+        }
+    }
+}
