@@ -1,5 +1,7 @@
 # What the Kafka sink does with positions that have no outcome yet
 
+> The pause at 16 MB, and `expired` for a position in doubt, are overturned by [bug-kafka-arrears](bug-kafka-arrears.md).
+
 ## A shard without a leader
 
 **Problem.** An offset may be committed only once every outcome before it is final. But the other shards' positions must go on, so the waiting ones pile up, each with up to 1 kB of Connect's record.
