@@ -1,6 +1,5 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.client.ClientOptions;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.archive.Archive;
@@ -8,8 +7,8 @@ import io.tailwatch.tools.archive.Archiver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,33 +34,26 @@ final class ArchiveCommand implements Callable<Integer> {
     @Option(
             names = "--keep-hours",
             paramLabel = "H",
-            defaultValue = "72",
-            description = "Deletes what is older than this (default: ${DEFAULT-VALUE}).")
-    private double keepHours;
+            description = "Deletes what is older than this (default: as in the folder's last run, or "
+                    + Archiver.DEFAULT_HOURS + ").")
+    private @Nullable Double keepHours;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (!(keepHours > 0 && keepHours <= 1_000_000)) {
+        if (keepHours != null && !(keepHours > 0 && keepHours <= 1_000_000)) {
             throw new BadInputException("--keep-hours must be over 0 and at most 1,000,000, not " + keepHours);
         }
-        List<ClientOptions> first = connect.eachCluster(Right.EXPORT);
         new Archiver(
-                        () -> latestOptionsOr(first).stream()
+                        () -> connect.eachCluster(Right.EXPORT).stream()
                                 .map(options -> options.withGiveUpAfter(GIVE_UP_AFTER))
                                 .toList(),
                         new Archive(out),
-                        Duration.ofMillis(
-                                Math.round(keepHours * Duration.ofHours(1).toMillis())),
+                        keepHours == null
+                                ? null
+                                : Duration.ofMillis(Math.round(
+                                        keepHours * Duration.ofHours(1).toMillis())),
                         System.out::println)
                 .run();
         return 0;
-    }
-
-    private List<ClientOptions> latestOptionsOr(List<ClientOptions> earlier) {
-        try {
-            return connect.eachCluster(Right.EXPORT);
-        } catch (IOException | BadInputException beingEdited) {
-            return earlier;
-        }
     }
 }

@@ -15,12 +15,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and tokens in a cluster's folder. */
 final class Credentials {
+    /** Temporary files by their certificates, since an archive asks every second. */
+    private static final Map<String, Path> TRUST_FILES = new ConcurrentHashMap<>();
+
     private Credentials() {}
 
     static void create(ClusterFolder folder, ClusterConfig config) {
@@ -86,8 +91,16 @@ final class Credentials {
     }
 
     static ClientOptions withToken(ClusterFolder folder, @Nullable String token) throws IOException {
-        return ClientOptions.of(folder.urls())
-                .withCredentials(folder.usesTls() ? KeyFiles.trustFile(folder.caCert()) : null, token);
+        return ClientOptions.of(folder.urls()).withCredentials(folder.usesTls() ? trustFile(folder) : null, token);
+    }
+
+    private static Path trustFile(ClusterFolder folder) throws IOException {
+        Path https = folder.path().resolve(KeyFiles.HTTPS_CERT);
+        return Files.exists(https)
+                ? TRUST_FILES.computeIfAbsent(
+                        Files.readString(folder.caCert()) + Files.readString(https),
+                        _ -> KeyFiles.trustFile(folder.caCert()))
+                : folder.caCert();
     }
 
     /**

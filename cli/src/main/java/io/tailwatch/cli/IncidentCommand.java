@@ -113,6 +113,7 @@ final class IncidentCommand implements Callable<Integer> {
                 incident.untilTick(),
                 results.size() == until - from + 1 ? "" : ", which are all that it had of those asked for");
         System.out.print(summary(results, findings.sightings()));
+        System.out.printf("The thinnest tick that these results depend on had %d positions.%n", findings.fewest());
         System.out.print(warning(findings.holes()));
         return 0;
     }
@@ -161,7 +162,7 @@ final class IncidentCommand implements Callable<Integer> {
                 .sorted(Comparator.comparingLong(Hole::firstTick))
                 .map(hole -> "  " + hole + "\n")
                 .collect(Collectors.joining());
-        return "These ticks had under half of the usual positions, so results of them and of a window after may miss a follower:\n"
+        return "These ticks had under half of the usual positions, so results of them and of the windows after may miss a follower:\n"
                 + longest
                 + (holes.size() > MOST_HOLES
                         ? "  and %d more stretches, none longer%n".formatted(holes.size() - MOST_HOLES)

@@ -1,19 +1,17 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -55,9 +53,8 @@ record ArchiveFolder(Path path) {
         if (!exists()) {
             throw new BadInputException(path + " holds no archive: it has no archive.json");
         }
-        Origin origin = Json.MAPPER.readValue(originFile().toFile(), Origin.class);
-        requireFormat(originFile(), origin.format(), Origin.FORMAT);
-        return origin;
+        return CheckedJson.read(originFile(), Origin.FORMAT, Origin.class)
+                .orElseThrow(() -> new BadInputException(originFile() + " is damaged"));
     }
 
     static void requireFormat(Path file, int format, int newest) {
@@ -69,7 +66,7 @@ record ArchiveFolder(Path path) {
 
     void write(Origin origin) throws IOException {
         DurableFiles.createFolder(path);
-        DurableFiles.replace(originFile(), Json.write(origin));
+        CheckedJson.write(originFile(), Origin.FORMAT, origin);
     }
 
     Listing list() throws IOException {
@@ -98,31 +95,32 @@ record ArchiveFolder(Path path) {
         }
     }
 
-    static boolean wasWrittenBefore(Path file, Instant limit) throws IOException {
-        return Files.getLastModifiedTime(file).toInstant().isBefore(limit);
+    /** No series need have this tick or an earlier one: they are in files of an earlier format, or have expired. */
+    long heldThrough(Listing files) throws IOException {
+        return Math.max(files.get(Series.WHOLE_TICKS).lastTick(true).orElse(-1), expiredThrough());
     }
 
-    void deleteWrittenBefore(Instant limit) throws IOException {
-        List<Path> expired = new ArrayList<>();
+    /** Deletes expired files. Where that leaves a series none, it first notes how far that had got. */
+    void delete(List<Path> expired) throws IOException {
+        Set<Path> going = Set.copyOf(expired);
         long through = -1;
-        try {
-            for (Series series : list().byName().values()) {
-                int before = expired.size();
-                for (Path file : series.files().values()) {
-                    if (wasWrittenBefore(file, limit)) {
-                        expired.add(file);
-                    }
-                }
-                if (expired.size() - before == series.files().size()) {
-                    through = Math.max(through, series.lastTick(true).orElse(-1));
-                }
-            }
-        } finally {
-            for (Path file : expired) {
-                Files.delete(file);
+        for (Series series : list().byName().values()) {
+            if (going.containsAll(series.files().values())) {
+                through = Math.max(through, series.lastTick(true).orElse(-1));
             }
         }
-        // Only now, since the disk may have been full.
+        try {
+            noteExpired(through);
+        } catch (IOException _) {
+            // The disk may be full until the files have gone.
+        }
+        for (Path file : expired) {
+            Files.delete(file);
+        }
+        noteExpired(through);
+    }
+
+    private void noteExpired(long through) throws IOException {
         if (through > expiredThrough()) {
             ByteBuffer end = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
             DurableFiles.replace(

@@ -2,68 +2,77 @@ package io.tailwatch.tools.archive;
 
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.LogReader;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Follows a lineage of clusters into an archive, through any outage, restore or switch. */
 public final class Archiver {
-    private static final Duration ROUND = Duration.ofSeconds(1);
-    private static final Duration CHORES_EVERY = Duration.ofSeconds(10);
+    public static final int DEFAULT_HOURS = 72;
 
-    /** How to reach each cluster that the user has named. Asked again during trouble, for a new token or server. */
+    private static final Duration ROUND = Duration.ofSeconds(1);
+
+    /** A token or certificate is not accepted. */
+    private static final Set<Integer> SHUT_OUT = Set.of(401, 403, 495);
+
+    /** How to reach each cluster that the user has named. Asked in every round, for a new token or server. */
     public interface Addresses {
         List<ClientOptions> read() throws IOException;
     }
 
     private final Addresses addresses;
     private final Archive archive;
-    private final Duration kept;
+    private final @Nullable Duration kept;
     private final Report report;
     private final InstantSource clock;
+    private final OpenHistories open;
     private final List<Following> followed = new ArrayList<>();
     private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    private List<ClientOptions> given = List.of();
+    private List<Way> given = List.of();
+    private long admittedNanos = System.nanoTime();
 
-    /** Where the newest cluster that has handed over said that its successor is. */
-    private List<URI> successor = List.of();
-
-    private long choresNanos = System.nanoTime() - CHORES_EVERY.toNanos();
-
-    public Archiver(Addresses addresses, Archive archive, Duration kept, Consumer<String> out) {
+    /** @param kept null for as long as the folder's last run kept its files */
+    public Archiver(Addresses addresses, Archive archive, @Nullable Duration kept, Consumer<String> out) {
         this(addresses, archive, kept, out, InstantSource.system());
     }
 
-    Archiver(Addresses addresses, Archive archive, Duration kept, Consumer<String> out, InstantSource clock) {
+    Archiver(Addresses addresses, Archive archive, @Nullable Duration kept, Consumer<String> out, InstantSource clock) {
         this.addresses = addresses;
         this.archive = archive;
         this.kept = kept;
         this.clock = clock;
         report = new Report(out);
+        open = new OpenHistories(archive, report);
     }
 
-    /** Ends only when it is interrupted, cannot write, meets a stranger, or is refused before it has found a cluster. */
+    /** Ends only when it is interrupted, cannot write, meets a stranger, or cannot read a cluster that answers. */
     public void run() throws IOException, InterruptedException {
         DurableFiles.createFolder(archive.path());
         try (FileChannel lock = FileChannel.open(
@@ -73,18 +82,12 @@ public final class Archiver {
             if (lock.tryLock() == null) {
                 throw new BadInputException("another archive is being written in " + archive.path());
             }
-            // Before anything is written, since the disk may be full.
-            doChores();
-            for (ArchiveFolder folder : archive.folders().values()) {
-                if (folder.exists()) {
-                    learnSuccessor(folder.origin());
-                }
-            }
-            given = addresses.read();
+            Expiry expiry = new Expiry(archive, kept, clock, report);
             while (true) {
-                take(lookout.look(ways()));
+                readAddresses();
+                take(lookout.look(ways()), expiry);
                 switch (failures.poll(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
-                    case null -> doChores();
+                    case null -> {}
                     case IOException failure -> throw failure;
                     case RuntimeException failure -> throw failure;
                     case Throwable failure -> throw new IllegalStateException(failure);
@@ -93,27 +96,50 @@ public final class Archiver {
         }
     }
 
+    private void readAddresses() throws IOException {
+        try {
+            List<Way> read = new ArrayList<>();
+            for (ClientOptions options : addresses.read()) {
+                Way way = Way.of(options);
+                if (!given.contains(way)) {
+                    // It refuses a CA file that is half written.
+                    new LogReader(options).close();
+                }
+                read.add(way);
+            }
+            given = read;
+        } catch (IOException | UncheckedIOException | BadInputException | ClientException beingEdited) {
+            if (given.isEmpty()) {
+                throw beingEdited;
+            }
+        }
+    }
+
     /** A successor has its predecessor's authority and tokens. */
-    private List<ClientOptions> ways() {
-        List<ClientOptions> ways = new ArrayList<>(given);
-        if (!successor.isEmpty()) {
-            ways.add(given.getLast().withServers(successor));
+    private List<Way> ways() throws IOException {
+        List<Way> ways = new ArrayList<>(given);
+        for (List<URI> stored : open.addresses()) {
+            for (Way way : given) {
+                List<URI> more = LogReader.verifiable(way.options(), stored).stream()
+                        .filter(url -> !isGiven(url))
+                        .toList();
+                if (!more.isEmpty() && !ways.contains(way.to(more))) {
+                    ways.add(way.to(more));
+                }
+            }
         }
         return ways;
     }
 
-    private void learnSuccessor(Origin origin) {
-        LogDescription.Limit handover = origin.handover();
-        if (handover != null) {
-            successor = handover.urls();
-        }
+    private boolean isGiven(URI server) {
+        return given.stream().anyMatch(way -> way.servers().contains(server));
     }
 
-    private void take(Lookout.Round round) throws IOException {
+    private void take(Lookout.Round round, Expiry expiry) throws IOException, InterruptedException {
         List<Lookout.Sighting> withTicks = new ArrayList<>();
         for (Lookout.Sighting seen : round.sightings()) {
             LogDescription log = seen.found().log();
-            if (!archive.isOfLineage(log) && given.contains(seen.way())) {
+            if (!archive.isOfLineage(log) && isGiven(seen.server())) {
                 throw ofAnotherCluster(seen);
             }
             // Until its first tick, nobody knows where a cluster's ticks begin.
@@ -123,14 +149,20 @@ public final class Archiver {
         }
         withTicks.sort(Comparator.comparingLong(
                 seen -> Objects.requireNonNull(seen.found().log().tenure().firstTick())));
+        if (!withTicks.isEmpty()) {
+            expiry.runIfDue(withTicks.getLast().found(), writers());
+        }
         for (Lookout.Sighting seen : withTicks) {
             if (!archive.isOfLineage(seen.found().log())) {
                 throw ofAnotherCluster(seen);
             }
-            learnSuccessor(follow(seen.found()).origin());
+            follow(seen);
         }
+        open.closeSettled(withTicks.stream().map(Lookout.Sighting::log).toList(), followed);
         if (withTicks.stream().allMatch(seen -> seen.found().log().tenure().hasHandedOver())) {
             waitOut(round);
+        } else {
+            admittedNanos = System.nanoTime();
         }
     }
 
@@ -140,54 +172,50 @@ public final class Archiver {
                         .formatted(archive.path(), seen.server()));
     }
 
-    private Following follow(Contact.Found found) throws IOException {
+    private void follow(Lookout.Sighting seen) throws IOException {
         for (Following known : followed) {
-            if (known.origin().hasTenureOf(found.log())
-                    && found.log().history().equals(known.origin().history())) {
-                known.renew(found);
-                return known;
+            if (known.folder.origin().isOf(seen.log())) {
+                known.renew(seen);
+                return;
             }
         }
-        Following begun = new Following(archive, found, report, clock);
+        Following begun = new Following(archive, seen, report, clock);
         followed.add(begun);
         for (Following.Task task : begun.tasks) {
             threads.execute(() -> {
                 try {
-                    task.run();
+                    begun.run(task);
                 } catch (IOException | InterruptedException | RuntimeException | Error failure) {
                     failures.add(failure);
                 }
             });
         }
-        return begun;
     }
 
+    /** Silence may be an outage, which the archive must outlast. A lasting refusal is none. */
     private void waitOut(Lookout.Round round) throws IOException {
-        Optional<ClientException> refusal = round.failures().stream()
-                .filter(failure -> failure.status() >= 400 && failure.status() < 500 && failure.status() != 429)
-                .findFirst();
-        if (refusal.isPresent() && followed.isEmpty() && round.sightings().isEmpty()) {
-            throw refusal.get().status() == 404
+        Map<URI, ClientException> refusals = new LinkedHashMap<>(round.failures());
+        refusals.values()
+                .removeIf(failure -> failure.status() / 100 != 4 || failure.status() == 408 || failure.status() == 429);
+        Optional<ClientException> refusal = refusals.values().stream().findFirst();
+        if (followed.isEmpty()
+                && given.stream().allMatch(way -> refusals.keySet().containsAll(way.servers()))) {
+            throw refusal.orElseThrow().status() == 404
                     ? new BadInputException("the cluster is of an earlier release; use that release's archive")
-                    : refusal.get();
+                    : refusal.orElseThrow();
         }
-        report.waiting(refusal.or(() -> round.failures().stream().findFirst())
+        long tickMs = followed.isEmpty()
+                ? Schedule.WALL.tickMillis()
+                : followed.getLast().contact.latest().log().tickMs();
+        if (refusal.isEmpty() || !SHUT_OUT.contains(refusal.get().status())) {
+            admittedNanos = System.nanoTime();
+        } else if (System.nanoTime() - admittedNanos
+                > Duration.ofMillis(Contact.MOST_UNREAD_TICKS * tickMs).toNanos()) {
+            throw new IOException(refusal.get().getMessage() + ". Unread ticks will soon leave the cluster's log");
+        }
+        report.waiting(refusal.or(() -> round.failures().values().stream().findFirst())
                 .map(failure -> String.valueOf(failure.getMessage()))
                 .orElse("no cluster at these addresses is taking positions"));
-        given = addresses.read();
-    }
-
-    private void doChores() throws IOException {
-        if (System.nanoTime() - choresNanos >= Math.min(CHORES_EVERY.toNanos(), TimeUnit.NANOSECONDS.convert(kept))) {
-            choresNanos = System.nanoTime();
-            Instant limit = Instant.now().minus(kept);
-            for (SeriesWriter writer : writers()) {
-                writer.closeIfWrittenBefore(limit);
-            }
-            for (ArchiveFolder folder : archive.folders().values()) {
-                folder.deleteWrittenBefore(limit);
-            }
-        }
     }
 
     private List<SeriesWriter> writers() {
@@ -197,6 +225,7 @@ public final class Archiver {
     private void stop() throws IOException {
         threads.shutdownNow();
         threads.close();
+        followed.forEach(each -> each.contact.close());
         for (SeriesWriter writer : writers()) {
             writer.close();
         }

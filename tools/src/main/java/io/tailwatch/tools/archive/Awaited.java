@@ -1,7 +1,5 @@
 package io.tailwatch.tools.archive;
 
-import io.tailwatch.model.wire.Json;
-import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,21 +8,22 @@ import java.util.List;
 
 /** The ticks that a shard's series went on without, and that the cluster may yet give. Durable and thread-safe. */
 final class Awaited {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
-    private record Stored(int format, List<Run> ticks) {}
+    private record Stored(List<Run> ticks) {}
 
     private final Path file;
     private TickRanges ticks = new TickRanges();
 
-    /** A crash may have come between writing some of them and noting that. */
-    Awaited(ArchiveFolder folder, int shard, Series held) throws IOException {
+    /** A crash may have come between writing some of them and noting that. A damaged note stands for every recent gap. */
+    Awaited(ArchiveFolder folder, int shard, Series held, long oldestInLog) throws IOException {
         file = folder.path().resolve(Series.ofShard(shard) + "awaited.json");
         if (Files.exists(file)) {
-            Stored stored = Json.MAPPER.readValue(file.toFile(), Stored.class);
-            ArchiveFolder.requireFormat(file, stored.format(), FORMAT);
+            Run recent = new Run(Math.max(0, oldestInLog), held.lastTick(true).orElse(-1));
             TickRanges written = new TickRanges();
-            for (Run run : stored.ticks()) {
+            for (Run run : CheckedJson.read(file, FORMAT, Stored.class)
+                    .map(Stored::ticks)
+                    .orElse(List.of(recent))) {
                 ticks.add(run.first(), run.last());
                 held.readPositions(run.first(), run.last(), frame -> written.add(frame.tick(), frame.tick()));
             }
@@ -50,7 +49,7 @@ final class Awaited {
         if (ticks.isEmpty()) {
             Files.deleteIfExists(file);
         } else {
-            DurableFiles.replace(file, Json.write(new Stored(FORMAT, ticks.runs())));
+            CheckedJson.write(file, FORMAT, new Stored(ticks.runs()));
         }
     }
 }

@@ -4,12 +4,14 @@ import io.tailwatch.client.ClientException;
 import io.tailwatch.client.LogReader;
 import io.tailwatch.model.wire.LogDescription;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.function.LongSupplier;
 
-/** The way to one cluster's tenure, as it was last found. Thread-safe. */
-final class Contact {
+/** The way to one cluster's tenure, as it was last found, with a reader that nobody else closes. Thread-safe. */
+final class Contact implements AutoCloseable {
+    /** Half of what any cluster keeps, so that there is time to mend what keeps the archive from reading. */
+    static final int MOST_UNREAD_TICKS = 100;
+
     private static final int FAILURES_TO_REPORT = 5;
-    private static final Duration LONGEST_VAIN_ATTEMPT = Duration.ofMinutes(1);
 
     record Found(LogReader reader, LogDescription log) {}
 
@@ -18,20 +20,28 @@ final class Contact {
     }
 
     private final Report report;
+    private Way way;
     private Found latest;
     private long times;
 
-    Contact(Found first, Report report) {
+    Contact(Lookout.Sighting first, Report report) {
         this.report = report;
-        latest = first;
+        way = first.wayThere();
+        latest = new Found(new LogReader(way.options()), first.log());
     }
 
     synchronized Found latest() {
         return latest;
     }
 
-    synchronized void renew(Found found) {
-        latest = found;
+    synchronized void renew(Lookout.Sighting seen) {
+        LogReader reader = latest.reader();
+        if (!seen.wayThere().equals(way)) {
+            way = seen.wayThere();
+            reader.close();
+            reader = new LogReader(way.options());
+        }
+        latest = new Found(reader, seen.log());
         times++;
         notifyAll();
     }
@@ -42,21 +52,40 @@ final class Contact {
         }
     }
 
-    /** Begins again each time that the cluster is found after a failure, so one that is gone costs nothing. */
-    void persistIn(String subject, Work work) throws IOException, InterruptedException {
+    /**
+     * Begins again each time that the cluster is found after a failure, so one that is gone costs nothing. It fails if
+     * the cluster's ticks go on and the work does not.
+     */
+    void persistIn(String subject, LongSupplier progress, Work work) throws IOException, InterruptedException {
+        long unread = 0;
         for (int failures = 1; ; failures++) {
-            long began = System.nanoTime();
+            long reached = progress.getAsLong();
+            Found found = latest();
             try {
-                work.run(latest());
+                work.run(found);
                 return;
             } catch (ClientException failure) {
-                failures = System.nanoTime() - began > LONGEST_VAIN_ATTEMPT.toNanos() ? 1 : failures;
-                if (failures == FAILURES_TO_REPORT) {
-                    report.say(
-                            "The cluster answers, but does not give %s: %s".formatted(subject, failure.getMessage()));
-                }
+                String trouble = "cluster answers, but does not give %s: %s".formatted(subject, failure.getMessage());
                 awaitRenewal();
+                // The leap after an outage must not count in full, or a cluster would have no time to come back.
+                unread += Math.clamp(
+                        latest().log().fixedThrough() - found.log().fixedThrough(),
+                        0,
+                        MOST_UNREAD_TICKS / FAILURES_TO_REPORT);
+                if (progress.getAsLong() != reached) {
+                    failures = 0;
+                    unread = 0;
+                } else if (unread >= MOST_UNREAD_TICKS) {
+                    throw new IOException("the " + trouble + ". Unread ticks will soon leave its log", failure);
+                } else if (failures == FAILURES_TO_REPORT) {
+                    report.say("The " + trouble);
+                }
             }
         }
+    }
+
+    @Override
+    public synchronized void close() {
+        latest.reader().close();
     }
 }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** Keeps one cluster's tenure in its folder. Its queries and each of its shards go at their own pace. */
 final class Following {
@@ -22,20 +24,20 @@ final class Following {
     final Contact contact;
     final List<Task> tasks = new ArrayList<>();
     final List<SeriesWriter> writers = new ArrayList<>();
-    private final ArchiveFolder folder;
-    private Origin origin;
+    final ArchiveFolder folder;
+    private final AtomicInteger endedTasks = new AtomicInteger();
 
-    Following(Archive archive, Contact.Found found, Report report, InstantSource clock) throws IOException {
-        contact = new Contact(found, report);
-        folder = archive.folderOf(found.log());
-        origin = folder.origin();
-        renew(found);
+    Following(Archive archive, Lookout.Sighting seen, Report report, InstantSource clock) throws IOException {
+        folder = archive.folderOf(seen.log());
+        note(seen);
+        contact = new Contact(seen, report);
+        Origin origin = folder.origin();
         boolean isLater = !folder.equals(archive.first());
         if (isLater) {
             report.say("Cluster %s is kept in %s".formatted(origin.clusterId(), folder.path()));
         }
         ArchiveFolder.Listing files = folder.list();
-        long heldThrough = Math.max(files.get(Series.WHOLE_TICKS).lastTick(true).orElse(-1), folder.expiredThrough());
+        long heldThrough = folder.heldThrough(files);
         QueryFollower queries = new QueryFollower(folder, files, heldThrough, contact, report);
         tasks.add(queries::follow);
         writers.add(queries.writer());
@@ -48,16 +50,32 @@ final class Following {
         }
     }
 
-    Origin origin() {
-        return origin;
+    void run(Task task) throws IOException, InterruptedException {
+        task.run();
+        endedTasks.incrementAndGet();
     }
 
-    void renew(Contact.Found found) throws IOException {
-        Origin newer = origin.updatedBy(found.log());
+    /** Whether its cluster has handed over, and has given all that it will. */
+    boolean isDone() {
+        return endedTasks.get() == tasks.size();
+    }
+
+    void renew(Lookout.Sighting seen) throws IOException {
+        note(seen);
+        contact.renew(seen);
+    }
+
+    private void note(Lookout.Sighting seen) throws IOException {
+        Origin origin = folder.origin();
+        Origin newer = origin.updatedBy(seen.log());
+        if (!origin.isClosed() || origin.handover() == null) {
+            newer = newer.at(Stream.concat(Stream.of(seen.server()), seen.log().servers().stream())
+                    .distinct()
+                    .sorted()
+                    .toList());
+        }
         if (!newer.equals(origin)) {
             folder.write(newer);
-            origin = newer;
         }
-        contact.renew(found);
     }
 }

@@ -18,11 +18,18 @@ public record Hole(long firstTick, long lastTick, int fewest, int usual) {
 
     /** @param positions of each tick from that one on */
     static List<Hole> among(long firstTick, int[] positions) {
+        return among(firstTick, positions, List.of(), List.of());
+    }
+
+    /** Those before and after, oldest first, only say what is usual. A hole may cover all of the ticks. */
+    static List<Hole> among(long firstTick, int[] positions, List<Integer> before, List<Integer> after) {
         List<Integer> ticks = IntStream.range(0, positions.length).boxed().toList();
         int[] missed = new int[positions.length];
-        mark(ticks, positions, missed);
+        mark(List.of(), ticks, positions, missed);
+        mark(before, ticks, positions, missed);
         // A hole that began before the first tick shows only by its end.
-        mark(ticks.reversed(), positions, missed);
+        mark(List.of(), ticks.reversed(), positions, missed);
+        mark(after.reversed(), ticks.reversed(), positions, missed);
         List<Hole> holes = new ArrayList<>();
         for (int from = 0, to = 0; from < positions.length; from = ++to) {
             while (to < positions.length && missed[to] > 0) {
@@ -38,18 +45,32 @@ public record Hole(long firstTick, long lastTick, int fewest, int usual) {
     }
 
     /** Notes the usual number for each tick that falls short of it, judged by those before it in this order. */
-    private static void mark(List<Integer> ticks, int[] positions, int[] missed) {
+    private static void mark(List<Integer> leading, List<Integer> ticks, int[] positions, int[] missed) {
         Deque<Integer> recent = new ArrayDeque<>();
-        ticks.stream().limit(USUAL_TICKS).forEach(tick -> recent.add(positions[tick]));
-        for (int tick : ticks) {
-            int usual = recent.stream().sorted().toList().get(recent.size() / 2);
-            if (2L * positions[tick] < usual) {
-                missed[tick] = usual;
-            } else {
-                recent.remove();
-                recent.add(positions[tick]);
-            }
+        if (leading.isEmpty()) {
+            ticks.stream().limit(USUAL_TICKS).forEach(tick -> recent.add(positions[tick]));
         }
+        // Few, since they may be minutes apart, but enough to outvote one burst.
+        leading.stream().limit(3).forEach(recent::add);
+        for (int count : leading) {
+            var _ = shortfall(recent, count);
+        }
+        for (int tick : ticks) {
+            missed[tick] = Math.max(missed[tick], shortfall(recent, positions[tick]));
+        }
+    }
+
+    /** The usual number if this one is under half of it. Otherwise 0, and it becomes one of the recent. */
+    private static int shortfall(Deque<Integer> recent, int count) {
+        int usual = recent.stream().sorted().toList().get(recent.size() / 2);
+        if (2L * count < usual) {
+            return usual;
+        }
+        recent.add(count);
+        if (recent.size() > USUAL_TICKS) {
+            recent.remove();
+        }
+        return 0;
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,12 +34,13 @@ public final class Incident {
     /** The ticks that one cluster served, with its roads and window. */
     private record Part(Run ticks, Evidence evidence, Origin origin, RoadGraph graph) {}
 
-    /** The paths that some results were made from, and every vehicle that they list, the longest listed first, and the holes in their windows. */
-    public record Findings(byte[] geoJson, List<Sighting> sightings, List<Hole> holes) {}
+    /** The paths that some results were made from, and every vehicle that they list, the longest listed first, the holes in the ticks that they depend on, and the fewest positions in one of those. */
+    public record Findings(byte[] geoJson, List<Sighting> sightings, List<Hole> holes, int fewest) {}
 
     /** @param positions how many the whole tick had */
     private record Excerpt(PositionBatch wanted, int positions) {}
 
+    private final Archive archive;
     private final Query query;
     private final boolean stood;
     private final List<Part> parts = new ArrayList<>();
@@ -51,17 +53,18 @@ public final class Incident {
     public Incident(
             Archive archive, OptionalInt history, List<Path> graphFolders, long id, long fromTick, long untilTick)
             throws IOException {
-        this(Ride.find(archive, history, id, new Run(fromTick, untilTick)), true, graphFolders);
+        this(archive, Ride.find(archive, history, id, new Run(fromTick, untilTick)), true, graphFolders);
     }
 
     /** What this query would have given in those ticks, had it stood. */
     public Incident(
             Archive archive, OptionalInt history, List<Path> graphFolders, Query query, long fromTick, long untilTick)
             throws IOException {
-        this(Ride.supposing(archive, history, query, new Run(fromTick, untilTick)), false, graphFolders);
+        this(archive, Ride.supposing(archive, history, query, new Run(fromTick, untilTick)), false, graphFolders);
     }
 
-    private Incident(Ride ride, boolean stood, List<Path> graphFolders) throws IOException {
+    private Incident(Archive archive, Ride ride, boolean stood, List<Path> graphFolders) throws IOException {
+        this.archive = archive;
         this.stood = stood;
         Map<String, Path> graphs = new HashMap<>();
         graphFolders.forEach(folder -> graphs.put(GraphFolder.fingerprint(folder), folder));
@@ -151,7 +154,8 @@ public final class Incident {
         IncidentPaths paths = new IncidentPaths(longestWindow, query, results);
         long oldest = Math.max(0, fromTick() - parts.getFirst().origin().window() + 1);
         IntStream.Builder positions = IntStream.builder();
-        long first = oldest;
+        Run needed = new Run(parts.getFirst().origin().oldestNeededBy(fromTick(), query.measure()), untilTick());
+        long first = needed.first();
         for (Part part : parts) {
             List<Run> stretches = stretches(part, new Run(first, part.ticks().last()));
             Parallel.map(stretches.size(), i -> {
@@ -165,14 +169,19 @@ public final class Incident {
                         return wanted;
                     })
                     .forEach(ticks -> ticks.forEach(tick -> {
-                        paths.add(part.graph(), tick.wanted());
+                        if (tick.wanted().tick() >= oldest) {
+                            paths.add(part.graph(), tick.wanted());
+                        }
                         positions.add(tick.positions());
                     }));
             first = part.ticks().last() + 1;
         }
+        int[] counts = positions.build().toArray();
+        Census around = new Census(archive, needed);
         return new Findings(
                 paths.toGeoJson(parts.getLast().origin(), stood),
                 paths.sightings(),
-                Hole.among(oldest, positions.build().toArray()));
+                Hole.among(needed.first(), counts, around.before(), around.after()),
+                Arrays.stream(counts).min().orElseThrow());
     }
 }

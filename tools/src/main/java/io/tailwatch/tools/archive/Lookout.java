@@ -1,13 +1,13 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.client.ClientException;
-import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.LogReader;
 import io.tailwatch.model.wire.LogDescription;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,13 +18,31 @@ import java.util.stream.Stream;
 
 /** Finds out which clusters answer at some addresses. Any may come to lead to a successor. */
 final class Lookout implements AutoCloseable {
-    /** @param way the options whose address answered */
-    record Sighting(ClientOptions way, URI server, Contact.Found found) {}
+    /** @param found good until the next look */
+    record Sighting(Way way, URI server, Contact.Found found) {
+        LogDescription log() {
+            return found.log();
+        }
 
-    record Round(List<Sighting> sightings, List<ClientException> failures) {}
+        /** The server that has answered, and then the rest of its way. */
+        Way wayThere() {
+            return way.to(Stream.concat(Stream.of(server), way.servers().stream())
+                    .distinct()
+                    .toList());
+        }
+    }
+
+    record Round(List<Sighting> sightings, Map<URI, ClientException> failures) {}
+
+    private record Question(Way way, URI server, LogReader reader) implements Callable<Sighting> {
+        @Override
+        public Sighting call() throws InterruptedException {
+            return new Sighting(way, server, new Contact.Found(reader, reader.describe(server)));
+        }
+    }
 
     private final ExecutorService threads;
-    private final Map<ClientOptions, LogReader> readers = new HashMap<>();
+    private final Map<Way, LogReader> readers = new HashMap<>();
     private List<Sighting> last = List.of();
 
     Lookout(ExecutorService threads) {
@@ -32,14 +50,14 @@ final class Lookout implements AutoCloseable {
     }
 
     /** A server that answered last time speaks for the others of its cluster, for as long as it goes on answering. */
-    Round look(List<ClientOptions> ways) throws InterruptedException {
+    Round look(List<Way> ways) throws InterruptedException {
         readers.entrySet().removeIf(reader -> {
             if (!ways.contains(reader.getKey())) {
                 reader.getValue().close();
             }
             return !ways.contains(reader.getKey());
         });
-        Round round = new Round(new ArrayList<>(), new ArrayList<>());
+        Round round = new Round(new ArrayList<>(), new LinkedHashMap<>());
         List<Sighting> speakers =
                 last.stream().filter(seen -> ways.contains(seen.way())).toList();
         ask(speakers.stream().map(seen -> question(seen.way(), seen.server())), round);
@@ -64,27 +82,26 @@ final class Lookout implements AutoCloseable {
     }
 
     /** With those that a cluster has gained since its addresses were given. */
-    private Stream<URI> serversOf(ClientOptions way) {
+    private Stream<URI> serversOf(Way way) {
         Stream<URI> told = last.stream()
                 .filter(seen -> seen.way().equals(way))
-                .flatMap(seen -> seen.found().reader().serversOf(seen.found().log()).stream());
+                .flatMap(seen -> LogReader.verifiable(way.options(), seen.log().servers()).stream());
         return Stream.concat(way.servers().stream(), told).distinct();
     }
 
-    private Callable<Sighting> question(ClientOptions way, URI server) {
-        LogReader reader = readers.computeIfAbsent(way, LogReader::new);
-        return () -> {
-            LogDescription log = reader.describe(server);
-            return new Sighting(way, server, new Contact.Found(reader, log));
-        };
+    private Question question(Way way, URI server) {
+        return new Question(way, server, readers.computeIfAbsent(way, _ -> new LogReader(way.options())));
     }
 
-    private void ask(Stream<Callable<Sighting>> questions, Round round) throws InterruptedException {
-        for (Future<Sighting> answer : threads.invokeAll(questions.toList())) {
+    private void ask(Stream<Question> questions, Round round) throws InterruptedException {
+        List<Question> asked = questions.toList();
+        List<Future<Sighting>> answers = threads.invokeAll(asked);
+        for (int i = 0; i < asked.size(); i++) {
+            Future<Sighting> answer = answers.get(i);
             if (answer.state() == Future.State.SUCCESS) {
                 round.sightings().add(answer.resultNow());
             } else if (answer.exceptionNow() instanceof ClientException failure) {
-                round.failures().add(failure);
+                round.failures().put(asked.get(i).server(), failure);
             } else {
                 throw new IllegalStateException(answer.exceptionNow());
             }

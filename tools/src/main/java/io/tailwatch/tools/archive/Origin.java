@@ -3,12 +3,14 @@ package io.tailwatch.tools.archive;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.LogDescription.Limit;
+import java.net.URI;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A folder's {@code archive.json}: whose ticks it has, and what results depend on besides positions and queries. Formats
- * before 4 lack all from the lineage on.
+ * before 4 lack all from the lineage on, and format 4 the last two.
  *
  * @param graph its fingerprint
  * @param history tells two foundings with one id apart; null in format 1
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstTick where its tenure began
  * @param knownFrom its earlier ticks may lack positions
  * @param handover where its tenure ended, if the archive has seen that
+ * @param lastServed once it has handed over. After a forced switch that may lie among its successor's ticks.
+ * @param addresses where its cluster was last found. Empty once the history is closed: each tick is written or was reported as missed.
  */
 record Origin(
         int format,
@@ -34,8 +38,10 @@ record Origin(
         boolean wallClock,
         long firstTick,
         long knownFrom,
-        @Nullable Limit handover) {
-    static final int FORMAT = 4;
+        @Nullable Limit handover,
+        long lastServed,
+        @Nullable List<URI> addresses) {
+    static final int FORMAT = 5;
 
     /** Of a cluster that has taken over, or was the first. */
     static Origin of(LogDescription log, long servedFrom, boolean clockWentBack) {
@@ -55,22 +61,58 @@ record Origin(
                 !log.onManualClock(),
                 Objects.requireNonNull(tenure.firstTick()),
                 Objects.requireNonNull(tenure.knownFrom()),
-                tenure.hasHandedOver() ? tenure.limit() : null);
+                tenure.hasHandedOver() ? tenure.limit() : null,
+                tenure.hasHandedOver() ? log.fixedThrough() : 0,
+                null);
     }
 
     /** Servers' views lag by different amounts, so only a later one is taken. */
     Origin updatedBy(LogDescription log) {
-        Origin told = of(log, servedFrom, clockWentBack);
+        Origin told = of(log, servedFrom, clockWentBack).at(addresses);
         return told.knownFrom >= knownFrom && (told.handover != null || handover == null) ? told : this;
+    }
+
+    Origin at(@Nullable List<URI> found) {
+        return new Origin(
+                format,
+                clusterId,
+                graph,
+                window,
+                history,
+                servedFrom,
+                clockWentBack,
+                lineage,
+                predecessor,
+                shards,
+                tickMs,
+                wallClock,
+                firstTick,
+                knownFrom,
+                handover,
+                lastServed,
+                found);
+    }
+
+    boolean isClosed() {
+        return addresses != null && addresses.isEmpty();
+    }
+
+    /** The ticks that both it and its successor may have served. */
+    TickRanges contested() {
+        return handover == null ? new TickRanges() : TickRanges.of(handover.tick(), lastServed);
+    }
+
+    boolean isOf(LogDescription log) {
+        return hasTenureOf(log) && log.history().equals(history);
     }
 
     String firstCluster() {
         return Objects.requireNonNullElse(lineage, clusterId);
     }
 
-    /** The last that is its own. */
+    /** The last that it served. */
     long lastTick() {
-        return handover == null ? Long.MAX_VALUE - 1 : handover.tick() - 1;
+        return handover == null ? Long.MAX_VALUE - 1 : Math.max(handover.tick() - 1, lastServed);
     }
 
     boolean hasTenureOf(LogDescription log) {

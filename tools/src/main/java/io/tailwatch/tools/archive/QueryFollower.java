@@ -63,7 +63,7 @@ final class QueryFollower {
 
     /** Until it has the last tick of a cluster that has handed over. */
     void follow() throws IOException, InterruptedException {
-        contact.persistIn("the queries", _ -> {
+        contact.persistIn("the queries", () -> through, _ -> {
             listedThrough = -1;
             while (through < lastTick(contact.latest().log())) {
                 overtaken.drainPermits();
@@ -126,6 +126,9 @@ final class QueryFollower {
 
     /** A cluster may have handed over since it was described, and then go on to copy its successor's queries. */
     private static long lastSurelyOwn(LogDescription log) {
+        if (log.tenure().hasHandedOver()) {
+            return lastTick(log);
+        }
         LogDescription.Limit limit = log.tenure().limit();
         long leased = log.onManualClock() ? Long.MAX_VALUE : log.fixedThrough() + Lease.TICKS;
         return limit == null ? leased : Math.min(leased, limit.tick() - 1);

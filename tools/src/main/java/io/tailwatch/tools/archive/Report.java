@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.Schedule;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 final class Report {
     private static final int TICKS_BETWEEN_REPORTS = 60;
     private static final int MOST_CAUSES = 10;
+    private static final Duration REMIND_EVERY = Duration.ofSeconds(30);
 
     /** The log keeps over this many ticks beyond its two windows. */
     private static final int SPARE_TICKS = 80;
@@ -17,6 +19,7 @@ final class Report {
     private final Consumer<String> out;
     private boolean hasBegun;
     private final Set<String> causesOfWaiting = new HashSet<>();
+    private long remindedNanos;
     private long reportedTick;
     private long newestTick = -1;
     private long positions;
@@ -33,6 +36,10 @@ final class Report {
     synchronized void waiting(String cause) {
         if (causesOfWaiting.size() < MOST_CAUSES && causesOfWaiting.add(cause)) {
             say("Waiting for %s: %s".formatted(hasBegun ? "tick " + (newestTick + 1) : "the cluster", cause));
+            remindedNanos = System.nanoTime();
+        } else if (System.nanoTime() - remindedNanos > REMIND_EVERY.toNanos()) {
+            say("NOT ARCHIVING. If the cluster is running, its ticks are being lost: " + cause);
+            remindedNanos = System.nanoTime();
         }
     }
 

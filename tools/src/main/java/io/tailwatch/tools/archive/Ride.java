@@ -31,7 +31,14 @@ record Ride(Query query, List<Leg> legs) {
             Origin origin = folder.origin();
             QueryRecord queries = QueryRecord.read(folder, id, asked.first(), asked.last());
             long from = isNamed ? origin.firstTick() : origin.servedFrom();
-            return new Served(number, folder, origin, queries, queries.covered().within(from, origin.lastTick()));
+            return new Served(number, folder, origin, queries, queries.covered().within(from, asked.last()));
+        }
+
+        /** Format 4 did not note how far a cluster served beyond a forced switch, but its files show it. */
+        long lastTick() {
+            return ticks.isEmpty()
+                    ? origin.lastTick()
+                    : Math.max(origin.lastTick(), ticks.span().last());
         }
     }
 
@@ -53,7 +60,7 @@ record Ride(Query query, List<Leg> legs) {
             for (QueryRecord.Listing listing : served.queries().listings()) {
                 StandingQuery life = listing.standing();
                 Key key = new Key(life.firstTick(), life.query().rider());
-                if (life.firstTick() <= served.origin().lastTick()) {
+                if (life.firstTick() <= served.lastTick()) {
                     lives.put(key, life);
                     seenStanding
                             .computeIfAbsent(key, _ -> new TickRanges())
@@ -120,6 +127,11 @@ record Ride(Query query, List<Leg> legs) {
             Served served = Served.read(history.getKey(), history.getValue(), id, asked, false);
             Origin origin = served.origin();
             boolean leadsUp = asked.first() < origin.servedFrom() && origin.firstTick() < origin.servedFrom();
+            for (Run both :
+                    origin.contested().within(asked.first(), asked.last()).runs()) {
+                isInDoubt = true;
+                held.add("history %d went on in %s after a forced switch".formatted(served.number(), both));
+            }
             if (!served.ticks().isEmpty()) {
                 Run span = served.ticks().span();
                 isInDoubt |= leadsUp || !taken.within(span.first(), span.last()).isEmpty();
@@ -159,8 +171,7 @@ record Ride(Query query, List<Leg> legs) {
             }
             Run leg = new Run(first, last);
             List<Run> others = TickRanges.of(first, last)
-                    .without(TickRanges.of(
-                            served.origin().firstTick(), served.origin().lastTick()))
+                    .without(TickRanges.of(served.origin().firstTick(), served.lastTick()))
                     .runs();
             if (!others.isEmpty()) {
                 throw new BadInputException("%s is missing %s, which history %d did not serve"

@@ -74,4 +74,15 @@ record Series(NavigableMap<Long, Path> files) {
         }
         return OptionalLong.empty();
     }
+
+    /** Whether the file that begins with the first tick has only ticks before the second. */
+    boolean endsBefore(long firstTick, long tick) throws IOException {
+        Long next = files.higherKey(firstTick);
+        if (firstTick >= tick || (next != null && (next <= tick || next <= firstTick + TICKS_A_FILE))) {
+            return next != null && next <= tick;
+        }
+        long[] last = {firstTick};
+        read(Objects.requireNonNull(files.get(firstTick)), Long.MAX_VALUE, frame -> last[0] = frame.tick());
+        return last[0] < tick;
+    }
 }

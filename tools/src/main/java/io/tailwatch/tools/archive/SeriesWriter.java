@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +65,8 @@ final class SeriesWriter implements Closeable {
     }
 
     /** A manual clock may stand still for days, and the newest file must expire too. */
-    synchronized void closeIfWrittenBefore(Instant limit) throws IOException {
-        if (file != null && ArchiveFolder.wasWrittenBefore(folder.file(series, firstTick), limit)) {
+    synchronized void closeIfAmong(List<Path> expired) throws IOException {
+        if (file != null && expired.contains(folder.file(series, firstTick))) {
             close();
         }
     }

@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ShardStream;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
@@ -41,7 +42,7 @@ final class ShardFollower {
         stops = new SeenStops(shard, shared.clock());
         onTick = shared.onTick();
         Series series = files.get(Series.ofShard(shard));
-        awaited = new Awaited(folder, shard, series);
+        awaited = new Awaited(folder, shard, series, contact.latest().log().oldestTick());
         present = new PositionWriter(folder, shard);
         holes = new PositionWriter(folder, shard);
         long last = Math.max(series.lastTick(true).orElse(-1), heldThrough);
@@ -58,7 +59,7 @@ final class ShardFollower {
 
     /** Until the cluster has handed over. */
     void followThePresent() throws IOException, InterruptedException {
-        contact.persistIn("shard " + shard, found -> {
+        contact.persistIn("shard " + shard, () -> next, found -> {
             // An election is soon over, and a hole costs two more files.
             for (long askedAgainFor = -1; !read(found, askedAgainFor == next); ) {
                 askedAgainFor = next;
@@ -132,11 +133,13 @@ final class ShardFollower {
     void fillHoles() throws IOException, InterruptedException {
         while (!hasEnded || !awaited.runs().isEmpty()) {
             contact.awaitRenewal();
-            contact.persistIn("shard " + shard, found -> {
+            try {
                 for (Run hole : awaited.runs()) {
-                    fill(found, hole);
+                    fill(contact.latest(), hole);
                 }
-            });
+            } catch (ClientException _) {
+                // They stay awaited. The thread of the present reports lasting trouble.
+            }
         }
     }
 
@@ -147,6 +150,7 @@ final class ShardFollower {
             for (long first = hole.first(); first <= hole.last(); first = stream.nextTick()) {
                 Optional<ShardTick> tick = stream.next();
                 if (tick.isEmpty()) {
+                    gone.add(first, hole.last());
                     break;
                 } else if (tick.get().mark().isWhole()) {
                     write(found, holes, tick.get());

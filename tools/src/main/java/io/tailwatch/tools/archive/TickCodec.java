@@ -85,6 +85,11 @@ final class TickCodec {
         return out.toArray();
     }
 
+    /** How many positions an encoded tick has. */
+    static int size(byte[] bytes) {
+        return new ByteReader(bytes).unsignedInt();
+    }
+
     /** The positions come in the order in which their vehicles first appeared. */
     PositionBatch decode(long tick, byte[] bytes) throws IOException {
         ByteReader in = new ByteReader(bytes);

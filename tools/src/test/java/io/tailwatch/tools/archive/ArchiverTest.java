@@ -5,165 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.HttpServer;
-import io.tailwatch.client.ClientOptions;
-import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ShardTick.Mark;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive follows mock clusters, and its incidents are compared with the oracle. */
-@Timeout(60)
-class ArchiverTest {
-    private static final int WINDOW = 8;
-
-    @TempDir
-    Path folder;
-
-    private final List<HttpServer> servers = new ArrayList<>();
-    private final List<String> said = new CopyOnWriteArrayList<>();
-    private Town town;
-    private Town otherTown;
-    private Archive archive;
-    private MockCluster first;
-    private URI address;
-    private volatile MockCluster atAddress;
-    private volatile long nowMillis = Long.MAX_VALUE;
-    private Duration kept = Duration.ofHours(1);
-    private FutureTask<Void> run;
-    private Thread runner;
-
-    @BeforeEach
-    void setUp() throws IOException {
-        town = Town.in(folder.resolve("town"), 1200);
-        otherTown = Town.in(folder.resolve("other-town"), 1500);
-        archive = new Archive(folder.resolve("archive"));
-        first = new MockCluster("a", town.fingerprint(), WINDOW, 3, Town::traffic);
-        first.queries = List.of(query(5, 10, null));
-        atAddress = first;
-        address = serve(() -> atAddress);
-    }
-
-    @AfterEach
-    void tearDown() throws InterruptedException {
-        stop();
-        atAddress = null;
-        servers.forEach(server -> server.stop(0));
-    }
-
-    private URI serve(Supplier<MockCluster> answering) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.setExecutor(Thread::startVirtualThread);
-        server.createContext("/", exchange -> {
-            MockCluster cluster = answering.get();
-            if (cluster == null) {
-                throw new IOException("down");
-            }
-            cluster.answer(exchange, () -> cluster.equals(answering.get()) && !run.isDone());
-        });
-        server.start();
-        servers.add(server);
-        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    }
-
-    private void start(URI... more) {
-        var options = ClientOptions.of(
-                        Stream.concat(Stream.of(address), Stream.of(more)).toList())
-                .withGiveUpAfter(Duration.ofMillis(100));
-        Archiver archiver =
-                new Archiver(() -> List.of(options), archive, kept, said::add, () -> Instant.ofEpochMilli(nowMillis));
-        run = new FutureTask<>(() -> {
-            archiver.run();
-            return null;
-        });
-        runner = Thread.startVirtualThread(run);
-    }
-
-    private void stop() throws InterruptedException {
-        if (runner != null) {
-            runner.interrupt();
-            runner.join();
-        }
-    }
-
-    private void await(Callable<Boolean> condition) throws Exception {
-        while (!condition.call()) {
-            if (run.isDone()) {
-                run.get();
-            }
-            Thread.sleep(10);
-        }
-    }
-
-    private void awaitSaying(String text) throws Exception {
-        await(() -> said.stream().anyMatch(line -> line.contains(text)));
-    }
-
-    /** Until that history has the tick's queries, and that tick or a later one of every shard. */
-    private void awaitArchived(int history, long tick) throws Exception {
-        await(() -> {
-            ArchiveFolder held = archive.first().exists() ? archive.folders().get(history) : null;
-            boolean has = held != null
-                    && held.list().get(Series.QUERIES).lastTick(false).orElse(-1) >= tick;
-            for (int shard = 0; has && shard < held.origin().shards(); shard++) {
-                has = held.list().get(Series.ofShard(shard)).lastTick(true).orElse(-1) >= tick;
-            }
-            return has;
-        });
-    }
-
-    private void closeAndAwait(MockCluster cluster, int history, long tick) throws Exception {
-        cluster.closed = tick;
-        awaitArchived(history, tick);
-    }
-
-    private Incident incident(OptionalInt history, long from, long until) throws IOException {
-        return new Incident(archive, history, List.of(town.folder(), otherTown.folder()), 7, from, until);
-    }
-
-    private List<String> results(long from, long until) throws IOException {
-        return incident(OptionalInt.empty(), from, until).results().stream()
-                .map(Result::toString)
-                .toList();
-    }
-
-    private void assertRight(long from, long until) throws IOException {
-        assertThat(results(from, until)).isEqualTo(town.results(WINDOW, Town::traffic, 5, from, until));
-    }
-
-    private void assertRefused(long from, long until, String cause) {
-        assertThatThrownBy(() -> results(from, until))
-                .isInstanceOf(BadInputException.class)
-                .hasMessageContaining(cause);
-    }
-
+class ArchiverTest extends ArchiverFixture {
     private void makeAway(Mark mark) {
         first.marks = (shard, tick) -> shard == 1 && tick >= 50 && tick <= 80 ? mark : Mark.WHOLE;
     }
@@ -374,14 +233,6 @@ class ArchiverTest {
         assertRefused(45, 50, "only from tick 51");
     }
 
-    private MockCluster successor(Town roads, int window, long firstTick, long knownFrom) {
-        MockCluster next = new MockCluster("b", roads.fingerprint(), window, 2, Town::traffic);
-        next.takeOver(first, firstTick, knownFrom);
-        next.queries = first.queries;
-        next.closed = firstTick - 1;
-        return next;
-    }
-
     @Test
     void findsTheSuccessorOfASwitchAndAnswersAcrossItWithAnotherMapWindowAndShards() throws Exception {
         start();
@@ -546,14 +397,16 @@ class ArchiverTest {
         start();
         closeAndAwait(first, 1, 250);
         stop();
-        Path oldest = archive.first().file(Series.ofShard(0), 0);
-        Files.setLastModifiedTime(oldest, FileTime.from(Instant.EPOCH));
-        Archiver.Addresses full = () -> {
-            throw new IOException("No space left on device");
-        };
+        // Every write fails, as on a full disk.
+        for (String name : List.of("keep.json", "archive.json", "expired")) {
+            Files.createDirectories(archive.path().resolve(name + ".draft/in-the-way"));
+        }
+        first.servers = List.of(address, serve(() -> first));
+        kept = Duration.ofSeconds(125);
 
-        assertThatThrownBy(new Archiver(full, archive, kept, _ -> {})::run).hasMessageContaining("No space");
+        start();
 
+        assertThatThrownBy(run::get).hasMessageContaining(".draft");
         assertThat(archive.first().list().get(Series.ofShard(0)).files()).containsOnlyKeys(120L, 240L);
         assertRight(134, 250);
     }

@@ -265,9 +265,10 @@ class IncidentTest {
     @Test
     void oldFilesGoAndTheRestStillKnowTheirQueries() throws IOException {
         write(0, 299, query(5, 10, null));
+
         Files.setLastModifiedTime(file(0), FileTime.from(Instant.EPOCH));
 
-        archive.deleteWrittenBefore(Instant.EPOCH.plusSeconds(1));
+        archive.delete(Expiry.filesBefore(archive, 1000));
 
         assertThat(archive.list().get(Series.WHOLE_TICKS).files()).containsOnlyKeys(120L, 240L);
         assertThat(incident(200, 299).results()).hasSize(100);

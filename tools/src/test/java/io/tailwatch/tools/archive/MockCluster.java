@@ -15,6 +15,7 @@ import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 
 /** Answers an archive's requests. A test moves its clock, and says what each shard has. */
 final class MockCluster {
+    private final Semaphore described = new Semaphore(0);
     final String id;
     final String graph;
     final int window;
@@ -34,6 +36,10 @@ final class MockCluster {
     volatile LogDescription.Tenure tenure = new LogDescription.Tenure("owning", 0L, 0L, null);
     volatile long closed = -1;
     volatile long oldestTick;
+    volatile long tickMs = 1000;
+    volatile List<URI> servers = List.of();
+    volatile boolean takesToken = true;
+    volatile boolean givesShards = true;
     volatile boolean listsQueries = true;
     volatile long forgottenThrough = -1;
     volatile List<WireQuery> queries = List.of();
@@ -62,6 +68,12 @@ final class MockCluster {
         tenure = new LogDescription.Tenure("handed_over", tenure.firstTick(), tenure.knownFrom(), limit);
     }
 
+    /** Until the archive has asked for a description from now on, and has come back for another. */
+    void awaitRound() throws InterruptedException {
+        described.drainPermits();
+        described.acquire(2);
+    }
+
     LogDescription describe() {
         return new LogDescription(
                 1,
@@ -72,19 +84,24 @@ final class MockCluster {
                 graph,
                 shards,
                 window,
-                1000,
+                tickMs,
                 500,
                 clock,
                 closed,
                 oldestTick,
                 tenure,
-                List.of(),
+                servers,
                 Collections.nCopies(shards, null));
     }
 
     /** @param isHere whether the address still leads to this cluster */
     void answer(HttpExchange exchange, BooleanSupplier isHere) throws IOException {
         String path = exchange.getRequestURI().getPath();
+        if (!takesToken || (!givesShards && path.startsWith("/v1/log/shards/"))) {
+            exchange.sendResponseHeaders(takesToken ? 503 : 401, -1);
+            exchange.close();
+            return;
+        }
         if (path.startsWith("/v1/log/shards/")) {
             stream(exchange, Integer.parseInt(path.replaceAll(".*/", "")), isHere);
             return;
@@ -92,11 +109,16 @@ final class MockCluster {
         if (!listsQueries && path.startsWith("/v1/queries")) {
             throw new IOException("no control leader");
         }
+        if (path.equals("/v1/log")) {
+            described.release();
+        }
         long fixed = closed;
         byte[] body = Json.write(
                 path.equals("/v1/log")
                         ? describe()
                         : Map.of(
+                                "now_ms",
+                                System.currentTimeMillis(),
                                 "cluster_id",
                                 id,
                                 "history",
@@ -125,7 +147,7 @@ final class MockCluster {
         OutputStream out = exchange.getResponseBody();
         for (long tick = Long.parseLong(range[0]); tick <= until && !hasHandedOver(tick); ) {
             boolean isClosed = tick <= closed;
-            if (!isHere.getAsBoolean() || !tenureName.equals(tenure.name())) {
+            if (!isHere.getAsBoolean() || !givesShards || !tenureName.equals(tenure.name())) {
                 throw new IOException("breaks the connection");
             }
             if (isClosed && !hasHandedOver(tick)) {

@@ -1,0 +1,119 @@
+package io.tailwatch.tools.archive;
+
+import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.LogDescription.Limit;
+import io.tailwatch.tools.archive.TickRanges.Run;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The histories whose clusters are still looked for. One is closed only when each tick is written or reported as missed. */
+final class OpenHistories {
+    /** How far another cluster goes on before a silent one is given up. No log keeps a tick for so long by default. */
+    private static final int PATIENCE_TICKS = 300;
+
+    private record Silence(String owner, long sinceTick) {}
+
+    private final Archive archive;
+    private final Report report;
+    private final Map<ArchiveFolder, Silence> silences = new HashMap<>();
+
+    OpenHistories(Archive archive, Report report) {
+        this.archive = archive;
+        this.report = report;
+    }
+
+    /** Of each one's cluster, and of each successor that has none of its own yet. */
+    List<List<URI>> addresses() throws IOException {
+        Collection<Origin> all = origins().values();
+        List<List<URI>> addresses = new ArrayList<>();
+        for (Origin origin : all) {
+            if (origin.addresses() != null) {
+                addresses.add(origin.addresses());
+            }
+            if (!origin.isClosed()) {
+                unfoundSuccessor(origin, all).ifPresent(handover -> addresses.add(handover.urls()));
+            }
+        }
+        return addresses;
+    }
+
+    /** @param heard the clusters that have just answered */
+    void closeSettled(List<LogDescription> heard, List<Following> followed) throws IOException {
+        Map<ArchiveFolder, Origin> all = origins();
+        Optional<LogDescription> owner = heard.reversed().stream()
+                .filter(log -> !log.tenure().hasHandedOver())
+                .findFirst();
+        for (Map.Entry<ArchiveFolder, Origin> history : all.entrySet()) {
+            ArchiveFolder folder = history.getKey();
+            Origin origin = history.getValue();
+            boolean isDone = origin.handover() != null
+                    && followed.stream().anyMatch(each -> each.folder.equals(folder) && each.isDone());
+            Optional<Limit> unfound = unfoundSuccessor(origin, all.values());
+            if (origin.isClosed() || (!isDone && heard.stream().anyMatch(origin::isOf))) {
+                silences.remove(folder);
+            } else if ((isDone && unfound.isEmpty()) || (owner.isPresent() && hasWaitedEnough(folder, owner.get()))) {
+                reportMissed(
+                        folder,
+                        origin,
+                        isDone ? origin.contested() : TickRanges.of(origin.firstTick(), origin.lastTick()));
+                unfound.ifPresent(
+                        handover -> report.say("Missed the ticks of cluster %s, from tick %d, since it was never found"
+                                .formatted(handover.successor(), handover.tick())));
+                folder.write(origin.at(List.of()));
+            }
+        }
+    }
+
+    private boolean hasWaitedEnough(ArchiveFolder folder, LogDescription owner) {
+        Silence silence = silences.merge(
+                folder,
+                new Silence(owner.cluster(), owner.fixedThrough()),
+                (earlier, now) -> earlier.owner().equals(now.owner()) ? earlier : now);
+        return owner.fixedThrough() - silence.sinceTick() > PATIENCE_TICKS;
+    }
+
+    private void reportMissed(ArchiveFolder folder, Origin origin, TickRanges unreported) throws IOException {
+        ArchiveFolder.Listing files = folder.list();
+        long heldThrough = folder.heldThrough(files);
+        long whole = files.get(Series.QUERIES).lastTick(false).orElse(-1);
+        TickRanges missed = new TickRanges();
+        for (int shard = 0; shard < origin.shards(); shard++) {
+            Series series = files.get(Series.ofShard(shard));
+            whole = Math.min(whole, series.lastTick(true).orElse(-1));
+            new Awaited(folder, shard, series, whole - PATIENCE_TICKS)
+                    .runs()
+                    .forEach(run -> missed.add(run.first(), run.last()));
+        }
+        missed.add(Math.max(whole, heldThrough) + 1, origin.lastTick());
+        for (Run run : missed.within(unreported).runs()) {
+            boolean isEndless = origin.handover() == null && run.last() == origin.lastTick();
+            report.say("Missed %s of cluster %s, which gives no more"
+                    .formatted(isEndless ? "any ticks from " + run.first() : run, origin.clusterId()));
+        }
+    }
+
+    private static Optional<Limit> unfoundSuccessor(Origin origin, Collection<Origin> all) {
+        return Optional.ofNullable(origin.handover())
+                .filter(handover -> all.stream()
+                        .noneMatch(other -> other.clusterId().equals(handover.successor())
+                                && other.firstTick() == handover.tick()
+                                && other.addresses() != null));
+    }
+
+    private Map<ArchiveFolder, Origin> origins() throws IOException {
+        Map<ArchiveFolder, Origin> origins = new LinkedHashMap<>();
+        for (ArchiveFolder folder : archive.folders().values()) {
+            if (folder.exists()) {
+                origins.put(folder, folder.origin());
+            }
+        }
+        return origins;
+    }
+}

@@ -1,0 +1,259 @@
+package io.tailwatch.tools.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.Result;
+import io.tailwatch.model.ShardTick.Mark;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** An archive has every tick or says which it lacks, deletes none on one clock's word, and hides no doubt. */
+class KeepingEvidenceTest extends ArchiverFixture {
+    @Test
+    void followsAClusterWhoseServersAreAllReplacedAlsoAfterARestart() throws Exception {
+        first.servers = List.of(address);
+        start();
+        closeAndAwait(first, 1, 40);
+        URI added = serve(() -> first);
+        first.servers = List.of(address, added);
+        first.awaitRound();
+        first.servers = List.of(added);
+        atAddress = null;
+        closeAndAwait(first, 1, 60);
+        stop();
+
+        start();
+        closeAndAwait(first, 1, 80);
+
+        assertRight(10, 80);
+    }
+
+    /** The second cluster hands over at tick 80, while the archive has its positions only through 70. */
+    private MockCluster switchTwice(MockCluster second, Supplier<MockCluster> atSecond) throws Exception {
+        first.closed = 49;
+        first.handOver(second, 50, serve(atSecond));
+        start();
+        closeAndAwait(second, 2, 70);
+        awaitArchived(1, 49);
+        atAddress = null;
+        MockCluster third = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
+        third.takeOver(second, 80, 0);
+        third.queries = first.queries;
+        second.givesShards = false;
+        second.closed = 79;
+        second.handOver(third, 80, serve(() -> third));
+        closeAndAwait(third, 3, 90);
+        stop();
+        return third;
+    }
+
+    @Test
+    void getsTheMiddleClustersLastTicksAfterARestartAtItsSecondSwitch() throws Exception {
+        MockCluster second = successor(town, WINDOW, 50, 0);
+        var _ = switchTwice(second, () -> second);
+        second.givesShards = true;
+
+        start();
+        awaitArchived(2, 79);
+
+        assertRight(10, 90);
+        assertThat(said).noneMatch(line -> line.contains("Missed"));
+    }
+
+    @Test
+    void saysWhatItLacksOfAClusterThatIsGone() throws Exception {
+        MockCluster second = successor(town, WINDOW, 50, 0);
+        var atSecond = new AtomicReference<>(second);
+        MockCluster third = switchTwice(second, atSecond::get);
+        atSecond.set(null);
+        start();
+        third.awaitRound();
+
+        third.closed = 400;
+
+        awaitSaying("Missed ticks 71 to 79 of cluster b");
+    }
+
+    @Test
+    void failsOnceItsTokenHasBeenRefusedForLong() throws Exception {
+        first.tickMs = 10;
+        start();
+        closeAndAwait(first, 1, 20);
+
+        first.takesToken = false;
+
+        assertThatThrownBy(run::get).hasMessageContaining("401").hasMessageContaining("will soon leave");
+    }
+
+    @Test
+    void failsIfTheClusterGoesOnAndGivesNoTicks() throws Exception {
+        first.givesShards = false;
+        start();
+
+        while (!run.isDone()) {
+            first.closed = first.describe().fixedThrough() + 1;
+            Thread.sleep(10);
+        }
+
+        assertThatThrownBy(run::get).hasMessageContaining("does not give shard");
+    }
+
+    /** As they look to a machine whose clock has leapt ahead. */
+    private void archiveAndAge() throws Exception {
+        start();
+        closeAndAwait(first, 1, 130);
+        stop();
+        for (Series series : archive.first().list().byName().values()) {
+            for (Path file : series.files().values()) {
+                Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
+            }
+        }
+    }
+
+    @Test
+    void itsOwnClockAloneDeletesNothing() throws Exception {
+        archiveAndAge();
+
+        start();
+        closeAndAwait(first, 1, 140);
+
+        assertRight(10, 140);
+    }
+
+    @Test
+    void theClustersClockAloneDeletesNothing() throws Exception {
+        nowMillis = 131_000;
+        archiveAndAge();
+
+        leapTo(10_000);
+
+        assertRight(10, 130);
+    }
+
+    private void leapTo(long tick) throws Exception {
+        first.givesShards = false;
+        first.closed = tick;
+        start();
+        first.awaitRound();
+    }
+
+    @Test
+    void aRunThatIsRefusedDeletesNothing() throws Exception {
+        archiveAndAge();
+        MockCluster stranger = new MockCluster("b", town.fingerprint(), WINDOW, 3, Town::traffic);
+        stranger.closed = 10_000;
+        atAddress = stranger;
+
+        start();
+
+        assertThatThrownBy(run::get).hasMessageContaining("archive of another cluster");
+        assertRight(10, 130);
+    }
+
+    @Test
+    void aRunThatNamesNoHoursKeepsThoseOfTheLast() throws Exception {
+        kept = Duration.ofDays(7);
+        archiveAndAge();
+        kept = null;
+
+        leapTo(Duration.ofDays(4).toSeconds());
+
+        assertRight(10, 130);
+    }
+
+    @Test
+    void aDeletionThatIsCutShortHasNotedWhatExpired() throws Exception {
+        archiveAndAge();
+        List<Path> files = new ArrayList<>(
+                archive.first().list().get(Series.ofShard(0)).files().values());
+        files.add(folder.resolve("cannot be deleted"));
+
+        assertThatThrownBy(() -> archive.first().delete(files)).isInstanceOf(IOException.class);
+
+        assertThat(archive.first().expiredThrough()).isEqualTo(130);
+    }
+
+    @Test
+    void keepsWhatAnOldSiteServedBeforeItStoodDown() throws Exception {
+        MockCluster forced = successor(town, WINDOW, 50, 50);
+        start(serve(() -> forced));
+        closeAndAwait(first, 1, 90);
+        closeAndAwait(forced, 2, 120);
+        stop();
+        first.closed = 100;
+        first.handOver(forced, 50);
+
+        start();
+        first.awaitRound();
+
+        assertRefused(70, 90, "name it with --history");
+        assertRefused(95, 100, "history 1 went on in ticks 95 to 100");
+        assertThat(incident(OptionalInt.of(1), 40, 90).results())
+                .map(Result::toString)
+                .isEqualTo(town.results(WINDOW, Town::traffic, 5, 40, 90));
+        assertRight(101, 120);
+        awaitSaying("Missed ticks 91 to 100 of cluster a");
+    }
+
+    @Test
+    void namesAHoleThatCoversTheWholeRideOrOnlyItsSecondWindow() throws Exception {
+        first.positions =
+                tick -> tick >= 300 && tick < 900 ? Town.traffic(tick).select(new int[] {0}) : Town.traffic(tick);
+        start();
+        closeAndAwait(first, 1, 880);
+        assertThat(holes(700, 720)).containsExactly("685 to 720");
+
+        closeAndAwait(first, 1, 950);
+        assertThat(holes(910, 950)).containsExactly("895 to 899");
+        assertThat(holes(100, 200)).isEmpty();
+    }
+
+    private List<String> holes(long from, long until) throws IOException {
+        Incident incident = incident(OptionalInt.empty(), from, until);
+        return incident.findings(incident.results()).holes().stream()
+                .map(hole -> hole.firstTick() + " to " + hole.lastTick())
+                .toList();
+    }
+
+    @Test
+    void noFlippedBitInItsDescriptionGoesUnnoticed() throws Exception {
+        ArchiveFolder held = archive.folderOf(first.describe());
+        Path file = held.path().resolve("archive.json");
+        byte[] sound = Files.readAllBytes(file);
+
+        for (int bit = 0; bit < Byte.SIZE * sound.length; bit++) {
+            byte[] flipped = sound.clone();
+            flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            Files.write(file, flipped);
+            assertThatThrownBy(held::origin).hasMessageContaining("is damaged");
+        }
+    }
+
+    @Test
+    void aDamagedNoteOfAwaitedTicksLosesNone() throws Exception {
+        first.marks = (shard, tick) -> shard == 1 && tick >= 50 && tick <= 80 ? Mark.AWAY : Mark.WHOLE;
+        start();
+        closeAndAwait(first, 1, 100);
+        stop();
+        Path note = archive.path().resolve("shard-1.awaited.json");
+        Files.writeString(note, Files.readString(note).replace(":50", ":70"));
+        first.marks = (_, _) -> Mark.WHOLE;
+
+        start();
+        awaitSaying("Got ticks");
+
+        assertRight(10, 100);
+    }
+}
