@@ -21,6 +21,11 @@ public final class DiskWatch {
         public static Disk of(Path folder) {
             return new Disk(folder.toFile().getUsableSpace(), folder.toFile().getTotalSpace());
         }
+
+        /** The room that is kept free while the replicas take so many bytes. */
+        public long reserve(double taken) {
+            return Math.min(LEAST_RESERVE_BYTES + (long) (taken / RESERVE_DIVISOR), total / 10);
+        }
     }
 
     /** Seals and checkpoints for days. */
@@ -50,7 +55,7 @@ public final class DiskWatch {
         Disk space = disk.get();
         double taken = REPLICA_BYTES_A_SCRATCH_BYTE * (double) scratchBytes.getSum();
         double oneMore = REPLICA_BYTES_A_SCRATCH_BYTE * (double) Math.max(0, scratchBytes.getMax());
-        long reserve = Math.min(LEAST_RESERVE_BYTES + (long) (taken / RESERVE_DIVISOR), space.total() / 10);
+        long reserve = space.reserve(taken);
         // Recovery needs twice the reserve, so that the state does not flap at the line.
         DiskRoom now = space.free() < (isShort() ? 2 : 1) * reserve
                 ? DiskRoom.SHORT

@@ -42,6 +42,9 @@ final class AuditFiles {
 
     private static final int MAX_WRITER_CHARS = 60;
 
+    /** In place of the dot before a time that no majority had confirmed. */
+    private static final String UNCONFIRMED = "@";
+
     private static final class OpenFile {
         final Path path;
         final OutputStream out;
@@ -65,6 +68,8 @@ final class AuditFiles {
 
     private final Map<String, OpenFile> open = new HashMap<>();
     private Instant periodBegan = Instant.EPOCH;
+    private boolean isTimeConfirmed = true;
+    private boolean awaitsTime;
 
     AuditFiles(Path folder, String suffix, long fileBytes) {
         this.folder = folder;
@@ -73,12 +78,19 @@ final class AuditFiles {
         name = Pattern.compile("(.*)(\\d{8}T\\d{6}\\.\\d{3}Z)" + Pattern.quote(suffix));
     }
 
+    /** While the times that it is given may be wrong, nothing is deleted by age. */
+    void trustTime(boolean isConfirmed) {
+        isTimeConfirmed = isConfirmed;
+    }
+
     void append(String writer, Instant now, byte[] line) throws IOException {
         endPeriodIfOver(now);
         OpenFile file = open.get(writer);
         if (file == null) {
             DurableFiles.createFolder(folder);
-            file = new OpenFile(folder.resolve(asFileName(writer) + "." + TIME.format(now) + suffix));
+            awaitsTime |= !isTimeConfirmed;
+            file = new OpenFile(folder.resolve(
+                    asFileName(writer) + (isTimeConfirmed ? "." : UNCONFIRMED) + TIME.format(now) + suffix));
             open.put(writer, file);
         }
         file.bytes += line.length + 1;
@@ -125,10 +137,11 @@ final class AuditFiles {
     }
 
     private void endPeriodIfOver(Instant now) throws IOException {
-        if (Duration.between(periodBegan, now).abs().compareTo(PERIOD) < 0) {
+        if (Duration.between(periodBegan, now).abs().compareTo(PERIOD) < 0 && !(awaitsTime && isTimeConfirmed)) {
             return;
         }
         periodBegan = now;
+        awaitsTime = !isTimeConfirmed;
         try {
             close();
         } finally {
@@ -137,12 +150,30 @@ final class AuditFiles {
     }
 
     private void deleteOld(Instant now) throws IOException {
+        if (isTimeConfirmed) {
+            dateUnconfirmed(now);
+        }
         String oldestKept = TIME.format(now.minus(KEPT).plus(PERIOD));
         Map<String, Long> taken = new HashMap<>();
         for (ClosedFile file : closedFiles().reversed()) {
-            if (file.began.compareTo(oldestKept) < 0
+            if ((isTimeConfirmed && file.began.compareTo(oldestKept) < 0)
                     || taken.merge(file.writer, file.bytes, Long::sum) > FULL_FILES * fileBytes) {
                 Files.delete(file.path);
+            }
+        }
+    }
+
+    /** Their age counts from now. */
+    private void dateUnconfirmed(Instant now) throws IOException {
+        Instant date = now;
+        for (ClosedFile file : closedFiles()) {
+            if (file.writer.endsWith(UNCONFIRMED)) {
+                Path dated;
+                do {
+                    date = date.minusMillis(1);
+                    dated = folder.resolve(file.writer.replace(UNCONFIRMED, ".") + TIME.format(date) + suffix);
+                } while (Files.exists(dated));
+                Files.move(file.path, dated);
             }
         }
     }

@@ -8,6 +8,7 @@ import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Loop;
+import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.transport.Failures;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,6 +84,7 @@ public final class AuditLog {
     private final Series done;
     private final Series byPhones;
     private final Series refused;
+    private final AuditRoom room;
     private final Loop loop;
     private final Counter lost;
     private final Map<String, Line> conflictsByWriter = new ConcurrentHashMap<>();
@@ -93,14 +96,16 @@ public final class AuditLog {
         done = new Series(parts.auditFolder(), ".jsonl", 32 << 20);
         byPhones = new Series(parts.auditFolder(), ".phones.jsonl", 4 << 20);
         refused = new Series(parts.auditFolder(), ".refused.jsonl", 1 << 20);
+        room = new AuditRoom(
+                parts.auditFolder(),
+                () -> DiskRoom.of(parts.liveness(), parts.self().id()));
         lost = Counter.builder("tailwatch.audit.failures")
                 .description("Times that the audit log could not be written, each of which may have lost lines")
                 .register(parts.registry());
         // It waits for the disk, so it shares its loop with nothing.
         loop = parts.platform().newDiskLoop("audit");
         loop.every(Duration.ofHours(1), () -> phoneLines = new AtomicIntegerArray(PHONE_COUNTERS));
-        loop.every(
-                FLUSH, () -> flush(files -> files.flush(parts.platform().wall().instant())));
+        loop.every(FLUSH, () -> flush(AuditFiles::flush));
     }
 
     /** Names the riders that a request is about, for its line. */
@@ -120,6 +125,11 @@ public final class AuditLog {
 
     /** For a stream, which may never end: records its refusal or its start. */
     public Handler<RoutingContext> ofStream(Handler<RoutingContext> handler) {
+        return ofStream(handler, _ -> false);
+    }
+
+    /** The same, unless an earlier request's line stands for this one too. That is asked as the reply begins. */
+    public Handler<RoutingContext> ofStream(Handler<RoutingContext> handler, Predicate<RoutingContext> hasLine) {
         return request -> {
             var _ = AuditedRequest.methodAndPath(request);
             request.addHeadersEndHandler(_ -> {
@@ -127,7 +137,9 @@ public final class AuditLog {
                 int status = request.failure() == null
                         ? request.response().getStatusCode()
                         : Refusal.of(Failures.cause(request.failure())).status();
-                note(request, status == 200 ? null : status);
+                if (!hasLine.test(request)) {
+                    note(request, status == 200 ? null : status);
+                }
             });
             handler.handle(request);
         };
@@ -146,9 +158,10 @@ public final class AuditLog {
     }
 
     private void flush(Step step) {
+        room.forget();
         for (String writer : List.copyOf(conflictsByWriter.keySet())) {
             Line line = Objects.requireNonNull(conflictsByWriter.remove(writer));
-            attempt(done, files -> files.append(writer, parts.platform().wall().instant(), Json.write(line)));
+            attempt(done, appending(writer, line));
         }
         onAll(step);
     }
@@ -158,7 +171,7 @@ public final class AuditLog {
         QueryTokens.Grant grant = Access.grantOf(request);
         return new Line(
                 FORMAT,
-                parts.platform().wall().instant().toString(),
+                now().toString(),
                 caller == null ? null : caller.token().name(),
                 grant == null ? null : grant.query(),
                 String.valueOf(request.request().remoteAddress()),
@@ -185,7 +198,6 @@ public final class AuditLog {
 
     private void enqueue(Series series, Line line) {
         String writer = writerOf(line);
-        Instant now = parts.platform().wall().instant();
         AtomicLong waiting = series.waitingByWriter().computeIfAbsent(writer, _ -> new AtomicLong());
         int weight = 1 + line.queries().size();
         if (waiting.addAndGet(weight) > MAX_WAITING) {
@@ -195,17 +207,33 @@ public final class AuditLog {
         }
         loop.execute(() -> {
             waiting.addAndGet(-weight);
-            attempt(series, files -> files.append(writer, now, Json.write(line)));
+            attempt(series, appending(writer, line));
         });
     }
 
     /** Completes once the lines so far are in their file. */
     public CompletableFuture<Void> close() {
-        return CompletableFuture.runAsync(() -> flush(AuditFiles::close), loop);
+        return CompletableFuture.runAsync(() -> flush((files, _) -> files.close()), loop);
     }
 
     private interface Step {
-        void run(AuditFiles files) throws IOException;
+        void run(AuditFiles files, Instant now) throws IOException;
+    }
+
+    private Step appending(String writer, Line line) {
+        return (files, now) -> {
+            byte[] bytes = Json.write(line);
+            room.take(bytes.length + 1);
+            files.append(writer, now, bytes);
+        };
+    }
+
+    private Instant now() {
+        return Instant.ofEpochMilli(parts.liveness().nowMillis());
+    }
+
+    private boolean isTimeConfirmed() {
+        return parts.liveness().hasMajority() && !parts.liveness().mayBeAhead();
     }
 
     private void onAll(Step step) {
@@ -214,7 +242,10 @@ public final class AuditLog {
 
     private void attempt(Series series, Step step) {
         try {
-            step.run(series.files());
+            boolean wasConfirmed = isTimeConfirmed();
+            Instant now = now();
+            series.files().trustTime(wasConfirmed && isTimeConfirmed());
+            step.run(series.files(), now);
         } catch (IOException e) {
             lost.increment();
             if (!failing) {

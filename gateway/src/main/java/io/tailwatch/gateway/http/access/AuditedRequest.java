@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 public final class AuditedRequest {
     /** The parameters that say what was read. Others may be secret, or of any length. */
     private static final List<String> PARAMETERS =
-            List.of("from", "until", "after", "added_version", "seconds", "origin", "paths");
+            List.of("from", "until", "after", "since", "added_version", "seconds", "origin", "paths");
 
     private static final String PATH = "audited-path";
     private static final String ACTED_ON = "acted-on";

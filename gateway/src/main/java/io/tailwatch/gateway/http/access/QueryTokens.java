@@ -53,18 +53,21 @@ public final class QueryTokens {
             return exp * 1000 - nowMillis;
         }
 
-        /** False for any other query that has had the id, before or since. A successor cluster keeps all that this names. */
+        /** False for any other query that has had the id, before or since. */
         public boolean isFor(StandingQuery standing) {
             return query.equals(Long.toString(standing.query().id()))
                     && rider.equals(Long.toString(standing.query().rider()))
-                    && hasVersionOf(standing)
-                    && standing.firstTick() == firstTick;
+                    && hasVersionOf(standing);
         }
 
+        /** A restore keeps versions, and may renumber ticks. So the first tick counts only where there is no version. */
         private boolean hasVersionOf(StandingQuery standing) {
-            return standing.addedVersion() == addedVersion
-                    || (addedVersion == StandingQuery.NO_VERSION
-                            && standing.addedVersion() == QueryBook.standInVersion(firstTick));
+            if (addedVersion != StandingQuery.NO_VERSION) {
+                return standing.addedVersion() == addedVersion;
+            }
+            return standing.firstTick() == firstTick
+                    && (standing.addedVersion() == addedVersion
+                            || standing.addedVersion() == QueryBook.standInVersion(firstTick));
         }
     }
 

@@ -1,7 +1,9 @@
 package io.tailwatch.gateway.http.queries;
 
 import io.tailwatch.control.QueryFile;
+import io.tailwatch.control.QueryFileReader;
 import io.tailwatch.control.QuerySnapshot;
+import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.connections.Connections;
 import io.tailwatch.gateway.http.request.GatewayParts;
@@ -16,14 +18,19 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the queries to a backup or a standby, a piece at a time, from a view that has every acknowledged change. */
 public final class QueryFileRoute {
@@ -32,24 +39,45 @@ public final class QueryFileRoute {
 
     private static final long STALLED_MILLIS = 30_000;
 
+    private static final String GOES_ON = "goes-on";
+
+    /** What a connection was last given. */
+    private record Served(@Nullable String token, long version) {}
+
     private final GatewayParts parts;
     private final Handler<RoutingContext> audited;
-    private final Set<HttpConnection> polling =
-            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+    private final Map<HttpConnection, Served> served = Collections.synchronizedMap(new WeakHashMap<>());
     private final Semaphore places = new Semaphore(MOST_AT_ONCE);
 
     public QueryFileRoute(GatewayParts parts, AuditLog audit) {
         this.parts = parts;
-        audited = audit.ofStream(this::answer);
+        audited = audit.ofStream(this::answer, request -> request.get(GOES_ON, false));
     }
 
-    /** A standby asks several times a second, which makes one line of the audit log for each connection. */
     public void get(RoutingContext request) {
-        if (request.request().getParam("since") == null
-                || polling.add(request.request().connection())) {
-            audited.handle(request);
-        } else {
-            answer(request);
+        audited.handle(request);
+    }
+
+    /**
+     * A standby asks several times a second. Like a stream, that has one line in the audit log, for as long as one token
+     * gets just the changes since its last reply on the connection.
+     */
+    private void noteReply(RoutingContext request, byte[] firstPiece) {
+        try (var reply = new QueryFileReader(new ByteArrayInputStream(firstPiece), "the reply")) {
+            Access.Caller caller = Access.callerOf(request);
+            var now = new Served(
+                    caller == null ? null : caller.token().name(),
+                    reply.header().version());
+            Served before = served.put(request.request().connection(), now);
+            Long since = reply.header().since();
+            request.put(
+                    GOES_ON,
+                    before != null
+                            && Objects.equals(before.token(), now.token())
+                            && since != null
+                            && since >= before.version());
+        } catch (IOException inMemory) {
+            throw new UncheckedIOException(inMemory);
         }
     }
 
@@ -96,7 +124,10 @@ public final class QueryFileRoute {
                 });
     }
 
-    private static Future<Void> write(RoutingContext request, byte[] piece) {
+    private Future<Void> write(RoutingContext request, byte[] piece) {
+        if (!request.response().headWritten()) {
+            noteReply(request, piece);
+        }
         return request.response().write(Buffer.buffer(piece)).timeout(STALLED_MILLIS, TimeUnit.MILLISECONDS);
     }
 }

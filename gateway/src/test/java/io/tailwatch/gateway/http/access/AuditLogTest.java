@@ -3,6 +3,7 @@ package io.tailwatch.gateway.http.access;
 import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.TestGateway;
@@ -10,6 +11,7 @@ import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.DiskRoom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -23,6 +25,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuditLogTest {
     private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
@@ -51,6 +57,7 @@ class AuditLogTest {
         String[] asBackend = {"Authorization", "Bearer " + secretFor(tokens, Right.QUERY)};
         try (TestGateway api =
                 new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+            api.cluster.now = START.toEpochMilli();
             api.send("PUT", "/v1/queries/7", "{'rider':5,'feed':'a\\nb'}", asBackend);
             String phone = api.send("POST", "/v1/queries/7/token", "", asBackend)
                     .json()
@@ -302,6 +309,7 @@ class AuditLogTest {
         String[] asBackend = {"Authorization", "Bearer " + secretFor(tokens, Right.QUERY)};
         try (TestGateway api =
                 new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
+api.cluster.now = START.toEpochMilli();
             api.send("PUT", "/v1/queries/7", "{'rider':5}", asBackend);
             JsonNode phone =
                     api.send("POST", "/v1/queries/7/token", "", asBackend).json();
@@ -314,6 +322,76 @@ class AuditLogTest {
             assertThat(api.parts.auditFolder().toFile().list())
                     .extracting(name -> name.replaceFirst("\\.20.*Z", ""))
                     .containsOnly("query.jsonl", "query+phone.refused.jsonl", "query+busy-phone.refused.jsonl");
+        }
+    }
+
+    @Test
+    void linesAreDatedAndDeletedByTheMajoritysTime() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.cluster.now = Instant.parse("2001-01-02T00:00:00Z").toEpochMilli();
+            Files.writeString(
+                    Files.createDirectories(api.parts.auditFolder()).resolve("desk.20010101T000000.000Z.jsonl"),
+                    "kept\n");
+
+            api.get("/v1/vehicles/9/path");
+
+            TestGateway.await(
+                    "it is flushed",
+                    () -> lines(api.parts.auditFolder()).toString().contains("path"));
+            assertThat(lines(api.parts.auditFolder())).contains("kept").anyMatch(line -> line.contains("2001-01-02"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-20_000, 31})
+    void aTimeThatNoMajorityHasConfirmedCostsNoLine(int daysOut) throws IOException {
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        files.append("query", START, "before".getBytes(UTF_8));
+        files.trustTime(false);
+        files.append("query", START.plus(Duration.ofDays(daysOut)), "meanwhile".getBytes(UTF_8));
+        files.trustTime(true);
+
+        files.flush(START.plusSeconds(1));
+        assertThat(lines(folder)).containsExactly("before", "meanwhile");
+        files.flush(START.plus(AuditFiles.KEPT));
+        assertThat(lines(folder)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TIGHT", "SHORT"})
+    void itTakesNothingOfADiskThatIsNearItsReserve(DiskRoom room) {
+        assertThatThrownBy(() -> new AuditRoom(folder.resolve("audit"), () -> room).take(1))
+                .hasMessageContaining("kept for positions");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-reads-without-an-audit-line.md")
+    void aTokenCannotPushOutItsOwnLines() throws IOException {
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        for (int line = 1000; line < 3000; line++) {
+            files.append("desk", START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
+        }
+        files.close();
+
+        assertThat(lines(folder)).contains("1000");
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-reads-without-an-audit-line.md")
+    void noRiderIsReadWhileNoLineCanBeWritten() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            Files.createFile(api.parts.auditFolder());
+            api.get("/v1/queries");
+            TestGateway.await(
+                    "it has failed",
+                    () -> api.parts
+                                    .registry()
+                                    .get("tailwatch.audit.failures")
+                                    .counter()
+                                    .count()
+                            > 0);
+
+            api.get("/v1/queries").assertRefused(503, "audit");
         }
     }
 }

@@ -1,0 +1,46 @@
+package io.tailwatch.gateway.http.access;
+
+import io.tailwatch.log.leader.DiskWatch;
+import io.tailwatch.transport.DiskRoom;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** Keeps the audit log out of the disk's reserve, which is for saving positions. One thread's. */
+final class AuditRoom {
+    /** So much is written between two looks at the disk. */
+    private static final int STEP_BYTES = 64 << 10;
+
+    private final Path folder;
+    private final Supplier<DiskRoom> ofData;
+    private long granted;
+
+    AuditRoom(Path folder, Supplier<DiskRoom> ofData) {
+        this.folder = folder.toAbsolutePath();
+        this.ofData = ofData;
+    }
+
+    void take(int bytes) throws IOException {
+        if (granted < bytes) {
+            if (isNearReserve()) {
+                throw new IOException("the disk's last room is kept for positions");
+            }
+            granted = STEP_BYTES;
+        }
+        granted -= bytes;
+    }
+
+    /** Others fill the disk too. */
+    void forget() {
+        granted = 0;
+    }
+
+    private boolean isNearReserve() throws IOException {
+        Path data = Objects.requireNonNull(folder.getParent());
+        DiskWatch.Disk disk = DiskWatch.Disk.of(data);
+        return (ofData.get() != DiskRoom.ENOUGH || disk.free() < 2 * disk.reserve(0))
+                && (!Files.isDirectory(folder) || Files.getFileStore(folder).equals(Files.getFileStore(data)));
+    }
+}
