@@ -62,6 +62,7 @@ tests:
     input_series:
       - {series: 'tailwatch_tick_positions_least{instance="a"}', values: 1000x10 250 250 1000x10}
       - {series: 'tailwatch_tick_positions_least{instance="b"}', values: 1000x8 NaN NaN NaN NaN 1000x10}
+      - {series: 'tailwatch_tick_positions_usual{instance="a"}', values: 1000x23}
     alert_rule_test:
       - {alertname: TailwatchPositionsCollapsed, eval_time: 10m}
       - alertname: TailwatchPositionsCollapsed
@@ -70,10 +71,30 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: A recent tick had only 25% of the usual positions}
       - {alertname: TailwatchPositionsCollapsed, eval_time: 13m}
+  - name: holes that recur go on paging
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_tick_positions_least{instance="a"}', values: 10x90}
+      - {series: 'tailwatch_tick_positions_usual{instance="a"}', values: 100x90}
+    alert_rule_test:
+      - alertname: TailwatchPositionsCollapsed
+        eval_time: 90m
+        exp_alerts: &collapsed
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: A recent tick had only 10% of the usual positions}
+  - name: a collapse that lasts goes on paging
+    interval: 1m
+    input_series:
+      - {series: 'tailwatch_tick_positions_least{instance="a"}', values: 100x30 10x200 100x5}
+      - {series: 'tailwatch_tick_positions_usual{instance="a"}', values: 100x32 10x197 100x6}
+    alert_rule_test:
+      - {alertname: TailwatchPositionsCollapsed, eval_time: 225m, exp_alerts: *collapsed}
+      - {alertname: TailwatchPositionsCollapsed, eval_time: 235m}
   - name: neither nightfall nor a switch is a collapse
     interval: 1m
     input_series:
       - {series: 'tailwatch_tick_positions_least{instance="a"}', values: 1000-7x120 0x10}
+      - {series: 'tailwatch_tick_positions_usual{instance="a"}', values: 1000-7x120 0x10}
       - {series: 'tailwatch_owner{instance="a"}', values: 1x120 0x10}
     alert_rule_test:
       - {alertname: TailwatchPositionsCollapsed, eval_time: 120m}

@@ -27,12 +27,18 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: No positions are being saved}
+      - record: tailwatch:usual_positions
+        # It follows the day, but stands still during a collapse, for up to six hours.
+        expr: >
+          (tailwatch:usual_positions > 2 * max(tailwatch_tick_positions_usual)
+            and tailwatch:usual_positions <= max(max_over_time(tailwatch_tick_positions_usual[6h])))
+          or max(quantile_over_time(0.5, tailwatch_tick_positions_usual[30m]))
       - alert: TailwatchPositionsCollapsed
         # Results stay exact over the few that were saved, so nothing else shows a hole in the pipeline. One tick sets it off.
         # A fleet of under 20 halves by chance.
         expr: >
           quantile(0.5, tailwatch_tick_positions_least >= 0)
-          / (max(quantile_over_time(0.5, tailwatch_tick_positions_least[30m])) >= 20) < 0.5
+          / (tailwatch:usual_positions >= 20) < 0.5
           unless max(tailwatch_owner) == 0
         labels: {severity: page}
         annotations: {summary: 'A recent tick had only {{ $value | humanizePercentage }} of the usual positions'}

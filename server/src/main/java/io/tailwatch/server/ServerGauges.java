@@ -12,6 +12,7 @@ import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.tls.KeyFiles;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -120,11 +121,15 @@ final class ServerGauges {
         gauges.add(
                 "tick.positions.least",
                 "The fewest positions that the cluster saved in one of the last 120 ticks, so no hole falls between two scrapes",
-                now -> now.ticks().stream()
-                        .filter(tick -> tick.positions() != FeedEvent.UNCOUNTED)
-                        .mapToDouble(TickStats::positions)
-                        .min()
-                        .orElse(Double.NaN));
+                now -> positionsQuantile(now.ticks(), 0));
+        gauges.add(
+                "tick.positions.usual",
+                "The positions that a tenth of the last 120 ticks reached, so that holes which recur do not pass for the usual",
+                now -> positionsQuantile(now.ticks(), 0.9));
+        // A rate misses a counter's first rise unless it was there before.
+        for (String code : List.of("429", "500", "503", "504")) {
+            var _ = registry.counter("tailwatch.refused.requests", "status", code);
+        }
         gauges.add("region.paths", "Paths in this server's region", now -> perTick(now, TickStats::paths));
         gauges.add(
                 "region.match.cpu.seconds",
@@ -149,5 +154,14 @@ final class ServerGauges {
                 .mapToDouble(value)
                 .average()
                 .orElse(0);
+    }
+
+    private static double positionsQuantile(List<TickStats> ticks, double share) {
+        double[] counts = ticks.stream()
+                .filter(tick -> tick.positions() != FeedEvent.UNCOUNTED)
+                .mapToDouble(TickStats::positions)
+                .sorted()
+                .toArray();
+        return counts.length == 0 ? Double.NaN : counts[(int) (share * counts.length)];
     }
 }
