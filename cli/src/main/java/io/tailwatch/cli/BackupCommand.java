@@ -55,7 +55,7 @@ final class BackupCommand implements Callable<Integer> {
     @Option(names = "--despite-damage", description = "If the newest log is damaged, takes the changes before that.")
     private boolean despiteDamage;
 
-    @Option(names = "--out", paramLabel = "FILE", required = true, description = "The file to write or replace.")
+    @Option(names = "--out", paramLabel = "FILE", required = true, description = "A new file, or a backup to replace.")
     private Path out;
 
     @Override
@@ -77,17 +77,12 @@ final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** A slip must not cost a cluster's file. */
+    /** A slip must not cost any other file. */
     private void requireReplaceable() throws IOException {
         if (OutputFile.isDevice(out)) {
             throw new BadInputException(out + " is not a file, and a backup must be written whole or not at all");
         }
-        List<Path> inputs = new ArrayList<>(data);
-        cluster.folder().ifPresent(folder -> inputs.add(folder.path()));
-        for (Path input : inputs) {
-            if (!Files.exists(out) || !out.toRealPath().startsWith(input.toRealPath())) {
-                continue;
-            }
+        if (Files.exists(out) && Files.size(out) > 0) {
             try {
                 QueryFileReader.of(out).close();
             } catch (BadInputException other) {
@@ -105,13 +100,17 @@ final class BackupCommand implements Callable<Integer> {
         try (TailwatchClient client = new TailwatchClient(cluster.clientOptions(Right.EXPORT))) {
             while (true) {
                 List<String> failures = new ArrayList<>();
+                List<RuntimeException> refusals = new ArrayList<>();
                 for (URI server : client.servers()) {
                     try (InputStream body = client.open(server, "/v1/log/queries", QueryFile.MEDIA_TYPE)) {
                         var in = new QueryFileReader(body, "the reply of " + server);
                         requireCurrent(in.header(), server, expected);
                         return write(in);
                     } catch (ClientException e) {
-                        requirePassing(e, server);
+                        lasting(e, server).ifPresent(refusals::add);
+                        failures.add(String.valueOf(e.getMessage()));
+                    } catch (BadInputException e) {
+                        refusals.add(e);
                         failures.add(String.valueOf(e.getMessage()));
                     } catch (IOException e) {
                         if (e instanceof FileSystemException) {
@@ -119,6 +118,9 @@ final class BackupCommand implements Callable<Integer> {
                         }
                         failures.add(server + ": " + e.getMessage());
                     }
+                }
+                if (refusals.size() == failures.size()) {
+                    throw refusals.getFirst();
                 }
                 if (System.nanoTime() - giveUpNanos > 0) {
                     throw new IOException(
@@ -130,14 +132,12 @@ final class BackupCommand implements Callable<Integer> {
         }
     }
 
-    private static void requirePassing(ClientException refusal, URI server) {
-        if (refusal.status() == 404) {
-            throw new BadInputException(
-                    server + " is of a release that gives no backups: stop it, and use backup --data");
+    private static Optional<RuntimeException> lasting(ClientException failure, URI server) {
+        if (failure.status() == 404) {
+            return Optional.of(new BadInputException(
+                    server + " is of a release that gives no backups: stop it, and use backup --data"));
         }
-        if (refusal.status() >= 400 && refusal.status() < 429) {
-            throw refusal;
-        }
+        return failure.status() >= 400 && failure.status() < 408 ? Optional.of(failure) : Optional.empty();
     }
 
     private static void requireCurrent(QueryFile.Header header, URI server, Optional<String> expected) {

@@ -98,6 +98,11 @@ final class InitCommand implements Callable<Integer> {
                   tailwatch server --config FOLDER/config.json --id ID --graph GRAPH --data DATA
                   tailwatch found --cluster %s
                 """, restore.isNamed() ? Restorer.FILE + ", " : "", out, out);
+        if (restore.isNamed()) {
+            System.out.printf(
+                    "%s names riders. Once status exits with 0, delete it from %s and from each server.%n",
+                    Restorer.FILE, out);
+        }
         return 0;
     }
 

@@ -1,18 +1,22 @@
 package io.tailwatch.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.control.Restorer;
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
@@ -20,18 +24,29 @@ import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Ports;
+import java.io.BufferedReader;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clusters of one server in this JVM. The old one has closed ticks 100 to 104 on the manual clock. */
 @Timeout(120)
@@ -180,11 +195,139 @@ class BackupCommandTest {
             Thread.sleep(20);
         }
         assertThat(client.isReady(server)).isFalse();
+        assertThat(Run.of(folder, "status --cluster @/new").exitCode()).isEqualTo(Main.FAILED);
         assertThat(Run.of(folder, "backup --cluster @/new --out @/other").err()).contains("being restored");
 
         Files.write(file, whole);
         awaitReady();
         assertThat(client.request("GET", "/v1/queries", null).findValuesAsText("query"))
                 .containsExactly("7");
+    }
+
+    @Test
+    void replacesOnlyABackup() throws Exception {
+        String command =
+                "backup --url https://%s --ca @/old/ca.pem --token %s --out @/".formatted(host, oldOptions.token());
+
+        assertThat(Run.of(folder, command + "old/ca.key").err()).contains("would be overwritten");
+        Run.succeeding(folder, command + "backup");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {401, 404, 200})
+    void oneAddressThatRefusesOrIsAnothersStopsNoBackup(int status) throws Exception {
+        HttpServer other = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        other.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(status, -1);
+            exchange.close();
+        });
+        other.start();
+        started.add(() -> other.stop(0));
+
+        assertThat(Run.succeeding(
+                        folder,
+                        "backup --cluster @/old --url http://127.0.0.1:%d,https://%s --out @/second"
+                                .formatted(other.getAddress().getPort(), host)))
+                .contains("1 standing query");
+    }
+
+    @Test
+    void variablesMayBeEmptyOrEndALine() throws Exception {
+        for (String command : List.of("backup --cluster @/old --out @/second", "found")) {
+            ProcessBuilder builder = Run.prepare(folder, command);
+            builder.environment()
+                    .putAll(Map.of(
+                            "TAILWATCH_TOKEN",
+                            "",
+                            "TAILWATCH_CLUSTER",
+                            folder + "/old\n",
+                            "TAILWATCH_AT",
+                            "2027-01-01T00:00:00+0000\r\n"));
+            Process process = builder.start();
+            String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+
+            assertThat(process.waitFor()).as(said).isZero();
+        }
+    }
+
+    @Test
+    void aPhonesTokenWorksAfterItsTicksAreRenumbered() throws Exception {
+        String phone = client.request("POST", "/v1/queries/7/token", null)
+                .path("token")
+                .asText();
+        stop();
+        Run.succeeding(folder, restoring("backup", " --clock wall --tick-ms 200"));
+        start("new");
+        awaitReady();
+
+        try (var onPhone = new TailwatchClient(oldOptions.withCredentials(oldOptions.caCert(), phone));
+                InputStream results =
+                        onPhone.open(client.servers().getFirst(), "/v1/queries/7/results", "text/event-stream")) {
+            assertThat(results.read()).isPositive();
+        }
+    }
+
+    @Test
+    void aRestoredFileThatCannotBeDeletedIsAProblemUntilItIsGone() throws Exception {
+        stop();
+        Run.succeeding(folder, restoring("backup", ""));
+        start("new");
+        awaitReady();
+        stop();
+        // Not even root deletes a folder that has something in it.
+        Path file = folder.resolve("new/" + Restorer.FILE);
+        Files.deleteIfExists(file);
+        Path obstacle = Files.createDirectories(file.resolve("obstacle"));
+
+        start("new");
+
+        while (!client.status().path("problems").toString().contains("names riders")) {
+            Thread.sleep(20);
+        }
+        Files.delete(obstacle);
+        while (client.status().path("problems").toString().contains("names riders")) {
+            Thread.sleep(20);
+        }
+        assertThat(file).doesNotExist();
+    }
+
+    @Test
+    void everyExportOnOneConnectionIsAuditedUnlessItOnlyGoesOn() throws Exception {
+        Tokens tokens = Tokens.read(folder.resolve("old/tokens.json"));
+        URI server = client.servers().getFirst();
+        try (HttpClient http = oldOptions.newHttpClient();
+                Socket socket = http.sslContext().getSocketFactory().createSocket(server.getHost(), server.getPort())) {
+            var replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            String version = "";
+            for (String step : List.of(
+                    "all 0", "all LAST", "export LAST", "export LAST", "export 0", "export " + Long.MAX_VALUE)) {
+                String[] words = step.replace("LAST", version).split(" ", -1);
+                String secret = tokens.tokens().stream()
+                        .filter(token -> token.name().equals(words[0]))
+                        .findAny()
+                        .orElseThrow()
+                        .secret();
+                socket.getOutputStream()
+                        .write("GET /v1/log/queries?since=%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n\r\n"
+                                .formatted(words[1], host, secret)
+                                .getBytes(UTF_8));
+                for (String line = replies.readLine(); !line.equals("0"); line = replies.readLine()) {
+                    version = line.contains("taken_at_ms")
+                            ? Json.MAPPER.readTree(line).path("version").asText()
+                            : version;
+                }
+            }
+        }
+        stop();
+
+        List<String> audited = new ArrayList<>();
+        try (Stream<Path> files = Files.list(folder.resolve("old-data/audit"))) {
+            for (Path file : files.toList()) {
+                Files.readAllLines(file).stream()
+                        .filter(line -> line.contains("since"))
+                        .forEach(line -> audited.add(line.replaceAll(".*\"token\":\"(\\w+).*", "$1")));
+            }
+        }
+        assertThat(audited).containsExactlyInAnyOrder("all", "export", "export", "export");
     }
 }

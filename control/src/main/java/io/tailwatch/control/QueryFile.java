@@ -19,9 +19,17 @@ import org.jspecify.annotations.Nullable;
  * {"changed":7,"version":…,"tick":…}    each recent change
  * {"end":2}                             how many lines lie between the header and this one
  * </pre>
+ *
+ * <p>A backup's last line also has a {@code checksum}: the CRC32C of the lines before it, as they were written and without
+ * their ends. A reader takes it of the values, so a file may be saved with another layout.
  */
 public final class QueryFile {
+    /** Of what a server gives, which a standby of 0.5.0 must read too. */
     public static final int FORMAT = 1;
+
+    /** It must have its checksum. No one flipped bit makes this number the other. */
+    public static final int BACKUP_FORMAT = 2;
+
     public static final String MEDIA_TYPE = "application/x-ndjson";
 
     /**
@@ -81,10 +89,11 @@ public final class QueryFile {
             @Nullable Long changed,
             @Nullable Long version,
             @Nullable Long tick,
-            @Nullable Long end) {
+            @Nullable Long end,
+            @Nullable Long checksum) {
         static Line of(Life life) {
             var standing = new StandingQuery(life.query(), life.firstTick(), life.lastTick(), life.addedVersion());
-            return new Line(WireQuery.shown(standing), life.deleted(), null, null, null, null);
+            return new Line(WireQuery.shown(standing), life.deleted(), null, null, null, null, null);
         }
     }
 

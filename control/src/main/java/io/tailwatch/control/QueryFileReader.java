@@ -5,6 +5,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.control.QueryFile.Header;
 import io.tailwatch.control.QueryFile.Life;
 import io.tailwatch.control.QueryFile.Line;
@@ -12,6 +16,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LargeIds;
 import io.tailwatch.model.wire.WireQuery;
 import java.io.CharConversionException;
 import java.io.Closeable;
@@ -24,7 +29,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +43,24 @@ public final class QueryFileReader implements Closeable {
     private static final ObjectReader LINES =
             Json.MAPPER.readerFor(Line.class).without(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
 
+    /** The mapper cannot refuse others, since a query's fields are unwrapped. */
+    private static final Set<String> FIELDS = Stream.of(Line.class, WireQuery.class)
+            .flatMap(
+                    type -> Json.MAPPER
+                            .getSerializationConfig()
+                            .introspect(Json.MAPPER.constructType(type))
+                            .findProperties()
+                            .stream())
+            .map(BeanPropertyDefinition::getName)
+            .collect(Collectors.toUnmodifiableSet());
+
     /** Sums of a few versions cannot overflow. */
     private static final long MOST = 1L << 60;
 
     private final String name;
     private final JsonParser parser;
     private final Header header;
+    private final CRC32C checksum = new CRC32C();
     private Line next;
     private long passed;
     private long lastId = -1;
@@ -119,6 +139,11 @@ public final class QueryFileReader implements Closeable {
             throw damaged("this is not a query, a change or the end");
         }
         require(end == passed, "it should have %d lines before this one, and has %d".formatted(end + 1, passed + 1));
+        require(
+                header.format() == QueryFile.BACKUP_FORMAT
+                        ? Objects.equals(next.checksum(), checksum.getValue())
+                        : next.checksum() == null,
+                "the checksum does not fit the lines before it");
         try {
             require(parser.nextToken() == null, "something follows its last line");
         } catch (JacksonException e) {
@@ -136,14 +161,15 @@ public final class QueryFileReader implements Closeable {
             throw foreign();
         }
         int format = first.path("format").intValue();
-        if (format != QueryFile.FORMAT) {
-            throw new BadInputException(
-                    "%s has format %d, but this release reads %d".formatted(name, format, QueryFile.FORMAT));
+        if (format != QueryFile.FORMAT && format != QueryFile.BACKUP_FORMAT) {
+            throw new BadInputException("%s has format %d, but this release reads up to %d"
+                    .formatted(name, format, QueryFile.BACKUP_FORMAT));
         }
         Stream.of("cluster", "lineage", "version", "fixed_through", "tenure", "graph", "settings")
                 .forEach(field -> require(first.hasNonNull(field), field + " is missing"));
         Stream.of("shards", "window", "tick_ms", "close_delay_ms", "clock", "partition")
                 .forEach(field -> require(first.path("settings").hasNonNull(field), field + " is missing"));
+        checksum.update(Json.write(first));
         Header read = Json.MAPPER.treeToValue(first, Header.class);
         within("version", read.version(), 0, MOST);
         within("lead", read.lead(), 0, MOST);
@@ -196,15 +222,46 @@ public final class QueryFileReader implements Closeable {
 
     private Line readLine() throws IOException {
         try {
-            Line line = parser.nextToken() == null ? null : LINES.readValue(parser);
-            if (line == null) {
+            if (parser.nextToken() == null) {
                 throw new BadInputException(name + " is cut short: it lacks its last line, {\"end\":…}");
             }
-            return line;
+            if (!(Json.MAPPER.readTree(parser) instanceof ObjectNode line)) {
+                throw damaged("this is not a query, a change or the end");
+            }
+            line.fieldNames().forEachRemaining(field -> {
+                if (!FIELDS.contains(field)) {
+                    throw damaged("there is no field " + BadInputException.quote(field));
+                }
+            });
+            for (String field : List.of("query", "rider", "exclude")) {
+                if (line.has(field + "_text")) {
+                    line.set(field, exact(field, line.path(field), line.path(field + "_text")));
+                }
+            }
+            if (!line.has("end")) {
+                checksum.update(Json.write(line));
+            }
+            return LINES.readValue(line);
         } catch (JacksonException e) {
             throw new BadInputException(
                     "%s is cut short or damaged at line %d: %s".formatted(name, line(), e.getOriginalMessage()), e);
         }
+    }
+
+    /** The id or ids of the text, since a program that has saved the file may have rounded the numbers. */
+    private JsonNode exact(String field, JsonNode number, JsonNode text) {
+        if (text.isArray() && number.isArray() && text.size() == number.size()) {
+            ArrayNode ids = Json.MAPPER.createArrayNode();
+            for (int i = 0; i < text.size(); i++) {
+                ids.add(exact(field, number.get(i), text.get(i)));
+            }
+            return ids;
+        }
+        long id = text.asLong(-1);
+        if (!Long.toString(id).equals(text.textValue()) || !LargeIds.standsFor(number.asText(), id)) {
+            throw damaged("%s and %s_text disagree".formatted(field, field));
+        }
+        return LongNode.valueOf(id);
     }
 
     private void require(boolean holds, String otherwise) {

@@ -1,46 +1,53 @@
 package io.tailwatch.control;
 
-import com.fasterxml.jackson.databind.SequenceWriter;
-import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.model.wire.Json;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Map;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link QueryFile}, whose order the caller keeps. It never closes the stream. */
 public final class QueryFileWriter {
     private record ChangeLine(long changed, long version, long tick) {}
 
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record LastLine(long end, @Nullable Long checksum) {}
+
     private final OutputStream out;
-    private final SequenceWriter lines;
-    private long count;
+    private final boolean isBackup;
+    private final CRC32C checksum = new CRC32C();
+    private long lines;
 
     public QueryFileWriter(OutputStream out, QueryFile.Header header) throws IOException {
-        this.out = out;
-        lines = Json.MAPPER
-                .writer()
-                .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-                .withRootValueSeparator("\n")
-                .writeValues(out)
-                .write(header);
+        this.out = new BufferedOutputStream(out);
+        isBackup = header.format() == QueryFile.BACKUP_FORMAT;
+        writeLine(header);
     }
 
     public void write(QueryFile.Life life) throws IOException {
-        lines.write(QueryFile.Line.of(life));
-        count++;
+        writeLine(QueryFile.Line.of(life));
     }
 
     void write(RecentChanges.Change change) throws IOException {
-        lines.write(new ChangeLine(change.key(), change.version(), change.tick()));
-        count++;
+        writeLine(new ChangeLine(change.key(), change.version(), change.tick()));
     }
 
     void flush() throws IOException {
-        lines.flush();
+        out.flush();
     }
 
     public void finish() throws IOException {
-        lines.write(Map.of("end", count)).flush();
+        writeLine(new LastLine(lines - 1, isBackup ? checksum.getValue() : null));
+        flush();
+    }
+
+    private void writeLine(Object line) throws IOException {
+        byte[] bytes = Json.write(line);
+        checksum.update(bytes);
+        out.write(bytes);
         out.write('\n');
+        lines++;
     }
 }

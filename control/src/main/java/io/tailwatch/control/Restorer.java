@@ -56,6 +56,7 @@ public final class Restorer {
     private final Supplier<QueryLimit> limit;
     private final long startedNanos;
     private volatile @Nullable String problem;
+    private volatile @Nullable String leftover;
 
     // On its loop.
     private long held;
@@ -89,7 +90,7 @@ public final class Restorer {
     }
 
     public List<String> problems() {
-        return Optional.ofNullable(problem).filter(_ -> isWanted()).stream().toList();
+        return Optional.ofNullable(isWanted() ? problem : leftover).stream().toList();
     }
 
     /**
@@ -118,7 +119,7 @@ public final class Restorer {
 
     private void step(Loop loop, Path file, Origin origin) {
         if (!isWanted()) {
-            delete(file);
+            delete(loop, file);
             return;
         }
         CompletableFuture<Void> attempt = isDue()
@@ -241,11 +242,20 @@ public final class Restorer {
         }
     }
 
-    private static void delete(Path file) {
+    /** The folder may be read-only. */
+    private void delete(Loop loop, Path file) {
         try {
-            Files.deleteIfExists(file);
+            if (Files.exists(file)) {
+                Files.deleteIfExists(file);
+            }
+            leftover = null;
         } catch (IOException e) {
-            LOG.warn("{} has been restored, and names riders, so delete it: {}", file, e.toString());
+            String line = file + " has been restored, and names riders. This server cannot delete it, so do that";
+            if (leftover == null) {
+                LOG.warn("{}: {}", line, e.toString());
+            }
+            leftover = line;
+            loop.after(Duration.ofSeconds(1), () -> delete(loop, file));
         }
     }
 }

@@ -203,7 +203,9 @@ class QueryCopyTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "\"format\":1|\"format\":2|has format 2",
+                "\"format\":1|\"format\":3|has format 3",
+                "\"k\":5|\"Measure\":\"trail\",\"k\":5|there is no field",
+                "\"rider\":1,|\"rider\":1,\"rider_text\":\"2\",|disagree",
                 "\"taken_at_ms\"|\"other\"|not a Tailwatch backup",
                 "\"window\":60,||window is missing",
                 "\"k\":5|\"k\":500|line 2: k must be",

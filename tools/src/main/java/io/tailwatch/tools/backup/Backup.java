@@ -29,7 +29,7 @@ public record Backup(Header header, long standing, long ended) {
             throws IOException {
         Header was = in.header();
         var header = new Header(
-                QueryFile.FORMAT,
+                QueryFile.BACKUP_FORMAT,
                 was.cluster(),
                 was.lineage(),
                 was.takenAtMs(),

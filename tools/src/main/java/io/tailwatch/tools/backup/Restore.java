@@ -31,6 +31,7 @@ public final class Restore implements Predecessor {
         }
         try (QueryFileReader reader = QueryFileReader.of(file)) {
             header = reader.header();
+            reader.finish();
         }
         if (header.since() != null) {
             throw new BadInputException(file + " has only the changes since a version, so it is no backup");
