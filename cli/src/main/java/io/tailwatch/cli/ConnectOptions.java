@@ -40,6 +40,10 @@ final class ConnectOptions {
         return folders.stream().findFirst().map(ClusterFolder::new);
     }
 
+    boolean namesUrls() {
+        return !urls.isEmpty();
+    }
+
     boolean namesACluster() {
         return !urls.isEmpty() || !folders.isEmpty();
     }

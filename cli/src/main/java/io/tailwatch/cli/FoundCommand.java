@@ -2,15 +2,22 @@ package io.tailwatch.cli;
 
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Founders;
+import io.tailwatch.tools.Progress;
 import java.io.Console;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +34,12 @@ import picocli.CommandLine.Option;
         defaultValueProvider = Environment.class,
         footer = {"  tailwatch found --cluster marrow", "  tailwatch found --cluster marrow --at 2027-01-15T08:00Z"})
 final class FoundCommand implements Callable<Integer> {
+    private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .appendPattern("[XXX][X]")
+            .toFormatter(Locale.ROOT);
+
     @Option(
             names = "--cluster",
             paramLabel = "DIR",
@@ -51,16 +64,44 @@ final class FoundCommand implements Callable<Integer> {
             if (state.history() != null) {
                 System.out.printf("The cluster was founded before, with history %s.%n", state.history());
             } else {
-                String history = founders.order(named == null ? confirmed(state.now()) : named);
+                Instant time = named == null ? confirmed(state.now()) : named;
+                String order = folder.config().clusterId() + " " + time;
+                requireNoOtherOrder(order, folder.config().clusterId());
+                String history = founders.order(time);
+                note(order);
                 System.out.printf("Founded the cluster, with history %s.%n", history);
             }
         }
         return 0;
     }
 
+    private Path orderFile() {
+        return cluster.resolve("founding-order");
+    }
+
+    /** Servers refuse the same order again, but cannot tell a new one from the first. */
+    private void requireNoOtherOrder(String order, String clusterId) throws IOException {
+        String earlier =
+                Files.exists(orderFile()) ? Files.readString(orderFile()).strip() : order;
+        if (earlier.startsWith(clusterId) && !earlier.equals(order)) {
+            throw new BadInputException(
+                    ("this cluster was founded before, and its founders' disks are now empty. Give them"
+                                    + " their own disks, or restore a backup. To found it anew, without its data, delete %s")
+                            .formatted(orderFile()));
+        }
+    }
+
+    private void note(String order) {
+        try {
+            DurableFiles.replace(orderFile(), (order + "\n").getBytes(StandardCharsets.UTF_8));
+        } catch (IOException readOnly) {
+            Progress.note("The folder cannot note this founding, so never give it another --at: " + readOnly);
+        }
+    }
+
     private static Instant parse(String time) {
         try {
-            return OffsetDateTime.parse(time).toInstant();
+            return OffsetDateTime.parse(time, TIME).toInstant();
         } catch (DateTimeParseException e) {
             throw new BadInputException("--at must be like 2027-01-15T08:00Z, not " + BadInputException.quote(time), e);
         }

@@ -1,14 +1,11 @@
 package io.tailwatch.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.tools.TickWaits;
 import io.tailwatch.transport.tls.KeyFiles;
 import java.io.IOException;
-import java.net.URI;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,18 +17,23 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Shows a cluster's state. Exits with 1 if a server is down or refuses, or a shard has no leader.",
+        description =
+                "Shows a cluster's state. Exits with 0 only if every shard has a leader, and every server says that it is ready or copies as a standby.",
         footer = {"  tailwatch status --url http://127.0.0.1:7400", "  tailwatch status --cluster marrow --json"})
 final class StatusCommand implements Callable<Integer> {
-    /** Stands in the place of the status of a server that turns clients away. */
-    private static final String REFUSAL = "refusal";
+    /** A first request may time out only because this process is still starting. */
+    private static final int ATTEMPTS = 3;
 
     private static final int RECENT_TICKS = 10;
     private static final int LATE_TICKS = 5;
@@ -45,17 +47,14 @@ final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (TailwatchClient client =
-                new TailwatchClient(connect.clientOptions().withGiveUpAfter(Duration.ofSeconds(2)))) {
-            JsonNode status = client.status();
+        try (TailwatchClient client = new TailwatchClient(connect.clientOptions());
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            JsonNode status = firstStatus(client, threads);
             long leaderless = status.path("shards")
                     .valueStream()
                     .filter(shard -> !isServer(shard.path("leader")))
                     .count();
-            Map<Integer, JsonNode> own = new TreeMap<>();
-            for (JsonNode server : status.path("servers")) {
-                own.put(server.path("id").asInt(), ownStatus(client, server));
-            }
+            Map<Integer, OwnWord> own = askEach(client, status, threads);
             if (json) {
                 System.out.println(status.toPrettyString());
             } else {
@@ -84,9 +83,53 @@ final class StatusCommand implements Callable<Integer> {
             boolean allUp = status.path("servers")
                     .valueStream()
                     .allMatch(server -> server.path("up").asBoolean());
-            boolean anyRefuses = own.values().stream().anyMatch(one -> one.has(REFUSAL));
-            return allUp && !anyRefuses && leaderless == 0 ? 0 : Main.FAILED;
+            boolean allServe = !own.isEmpty() && own.values().stream().allMatch(word -> word.fault() == null);
+            return allUp && allServe && leaderless == 0 ? 0 : Main.FAILED;
         }
+    }
+
+    /** Of whichever server of the cluster gives one. */
+    private JsonNode firstStatus(TailwatchClient client, ExecutorService threads)
+            throws IOException, InterruptedException {
+        String wanted = connect.folder().isEmpty() || connect.namesUrls()
+                ? null
+                : connect.folder().get().config().clusterId();
+        List<Callable<JsonNode>> questions = client.servers().stream()
+                .<Callable<JsonNode>>map(url -> () -> {
+                    JsonNode status = client.status(url);
+                    if (wanted != null
+                            && !wanted.equals(status.path("cluster_id").asText())) {
+                        throw new IOException("another cluster than the folder's answers at " + url);
+                    }
+                    return status;
+                })
+                .toList();
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return threads.invokeAny(questions);
+            } catch (ExecutionException e) {
+                if (attempt == ATTEMPTS) {
+                    throw new CompletionException(e.getCause());
+                }
+                Thread.sleep(500);
+            }
+        }
+    }
+
+    private static Map<Integer, OwnWord> askEach(TailwatchClient client, JsonNode status, ExecutorService threads)
+            throws InterruptedException {
+        List<JsonNode> servers = status.path("servers").valueStream().toList();
+        List<Future<OwnWord>> words = threads.invokeAll(servers.stream()
+                .<Callable<OwnWord>>map(server -> () -> OwnWord.ask(client, status, server))
+                .toList());
+        Map<Integer, OwnWord> byId = new TreeMap<>();
+        for (int i = 0; i < servers.size(); i++) {
+            if (words.get(i).state() == Future.State.FAILED) {
+                throw new CompletionException(words.get(i).exceptionNow());
+            }
+            byId.put(servers.get(i).path("id").asInt(), words.get(i).resultNow());
+        }
+        return byId;
     }
 
     private static boolean isServer(JsonNode id) {
@@ -148,9 +191,9 @@ final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    private static void printCertificatesAndProblems(Map<Integer, JsonNode> own) {
+    private static void printCertificatesAndProblems(Map<Integer, OwnWord> own) {
         own.values().stream()
-                .flatMap(status -> status.path("certificates").valueStream())
+                .flatMap(word -> word.status().path("certificates").valueStream())
                 .map(certificate -> Json.MAPPER.convertValue(certificate, KeyFiles.Summary.class))
                 .filter(KeyFiles.Summary::matters)
                 .min(Comparator.comparingLong(KeyFiles.Summary::expiresMs))
@@ -158,16 +201,17 @@ final class StatusCommand implements Callable<Integer> {
                         "%nThe first certificate expires at %s (%s).%n",
                         Instant.ofEpochMilli(first.expiresMs()), first.role()));
         Map<String, List<Integer>> tellers = new LinkedHashMap<>();
-        own.forEach((id, status) -> Stream.concat(
-                        Stream.ofNullable(status.get(REFUSAL)),
-                        status.path("problems").valueStream())
-                .forEach(problem -> tellers.computeIfAbsent(problem.asText(), _ -> new ArrayList<>())
-                        .add(id)));
+        own.forEach((id, word) -> word.problems()
+                .distinct()
+                .forEach(problem ->
+                        tellers.computeIfAbsent(problem, _ -> new ArrayList<>()).add(id)));
         tellers.forEach((problem, ids) -> System.out.printf(
                 "%s: %s%n", ids.size() == 1 ? "Server " + ids.getFirst() : ids.size() + " servers", problem));
     }
 
-    private static void printServer(JsonNode status, JsonNode server, JsonNode own) {
+    private static void printServer(JsonNode status, JsonNode server, OwnWord word) {
+        JsonNode own = word.status();
+        OwnWord.Fault fault = word.fault();
         int id = server.path("id").asInt();
         List<JsonNode> shards = status.path("shards").valueStream().toList();
         List<JsonNode> ticks = own.path("ticks").valueStream().toList();
@@ -179,11 +223,9 @@ final class StatusCommand implements Callable<Integer> {
                 server.path("zone").asText().isEmpty()
                         ? "-"
                         : server.path("zone").asText(),
-                own.has(REFUSAL)
-                        ? "REFUSES"
-                        : server.path("up").asBoolean()
-                                ? server.path("draining").asText("up")
-                                : "DOWN",
+                server.path("up").asBoolean()
+                        ? server.path("draining").asText(fault == null ? "up" : fault.state())
+                        : "DOWN",
                 shards.stream()
                         .filter(shard -> shard.path("leader").asInt(-1) == id)
                         .count(),
@@ -197,19 +239,6 @@ final class StatusCommand implements Callable<Integer> {
                 !own.has("rss_bytes")
                         ? "-"
                         : Long.toString(own.path("rss_bytes").asLong() / 1_000_000));
-    }
-
-    private static JsonNode ownStatus(TailwatchClient client, JsonNode server) throws InterruptedException {
-        try {
-            return server.path("up").asBoolean()
-                    ? client.status(URI.create(server.path("url").asText()))
-                    : Json.MAPPER.missingNode();
-        } catch (ClientException e) {
-            // Its peers may reach a server that this machine cannot, or know it by a name that only they trust.
-            boolean refuses =
-                    e.status() == 401 || String.valueOf(e.getMessage()).contains("has expired");
-            return refuses ? Json.MAPPER.createObjectNode().put(REFUSAL, e.getMessage()) : Json.MAPPER.missingNode();
-        }
     }
 
     private static String mean(List<JsonNode> ticks, String field) {

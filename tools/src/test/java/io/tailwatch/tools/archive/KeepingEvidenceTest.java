@@ -3,6 +3,7 @@ package io.tailwatch.tools.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ShardTick.Mark;
 import java.io.IOException;
@@ -209,14 +210,19 @@ class KeepingEvidenceTest extends ArchiverFixture {
 
     @Test
     void namesAHoleThatCoversTheWholeRideOrOnlyItsSecondWindow() throws Exception {
-        first.positions =
-                tick -> tick >= 300 && tick < 900 ? Town.traffic(tick).select(new int[] {0}) : Town.traffic(tick);
+        first.positions = tick -> {
+            PositionBatch.Builder batch = new PositionBatch.Builder(tick);
+            for (int vehicle = 0; vehicle < (tick >= 300 && tick < 900 ? 6 : 20); vehicle++) {
+                batch.add(vehicle, 0, vehicle);
+            }
+            return batch.build();
+        };
         start();
         closeAndAwait(first, 1, 880);
-        assertThat(holes(700, 720)).containsExactly("685 to 720");
+        assertThat(holes(700, 720)).containsExactly("686 to 720");
 
         closeAndAwait(first, 1, 950);
-        assertThat(holes(910, 950)).containsExactly("895 to 899");
+        assertThat(holes(910, 950)).containsExactly("896 to 899");
         assertThat(holes(100, 200)).isEmpty();
     }
 

@@ -1,0 +1,138 @@
+package io.tailwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.tools.ClusterFolder;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What commands make of two mock servers' words. */
+@Timeout(30)
+class MockServersTest {
+    @TempDir
+    Path folder;
+
+    private final List<HttpServer> servers = new ArrayList<>();
+    private final ObjectNode status = Json.MAPPER.createObjectNode();
+
+    /** By a server's id and a path. */
+    private final Map<String, Integer> failing = new ConcurrentHashMap<>();
+
+    private volatile boolean isFounded = true;
+    private ClusterFolder cluster;
+
+    @BeforeEach
+    void start() throws IOException {
+        status.put("cluster_id", "c")
+                .put("control_leader", 0)
+                .put("majority", true)
+                .put("tick_ms", 1000)
+                .put("now_ms", 1_000_000);
+        List<Member> members = new ArrayList<>();
+        for (int id : List.of(0, 1)) {
+            HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+            server.createContext("/", exchange -> answer(id, exchange));
+            server.start();
+            servers.add(server);
+            members.add(new Member(id, "127.0.0.1", server.getAddress().getPort(), id + 1));
+            status.withArrayProperty("servers")
+                    .addObject()
+                    .put("id", id)
+                    .put("url", members.getLast().url(false))
+                    .put("up", true);
+        }
+        cluster = new ClusterFolder(folder.resolve("c"));
+        cluster.create(new ClusterConfig(
+                ClusterConfig.FORMAT, "c", members.subList(0, 1), 1, 60, Schedule.WALL, "cost", null));
+        cluster.add(members.getLast());
+    }
+
+    private void answer(int id, HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        if (path.equals("/v1/founding")) {
+            isFounded = true;
+        }
+        byte[] body = Json.write(status.deepCopy().put("server", id).put("history", isFounded ? "h" : null));
+        exchange.sendResponseHeaders(failing.getOrDefault(id + path, 200), body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
+    }
+
+    @AfterEach
+    void stop() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1/v1/status,503,REFUSES", "0/v1/status,401,REFUSES", "1/readyz,503,UNREADY"})
+    void statusNeedsEveryServersOwnWord(String resource, int reply, String state) {
+        Run.succeeding(folder, "status --cluster @/c");
+        failing.put(resource, reply);
+
+        Run run = Run.of(folder, "status --cluster @/c");
+
+        assertThat(run.exitCode()).isEqualTo(Main.FAILED);
+        assertThat(run.out()).contains(state, "answered " + reply);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"998,0", "900,1"})
+    void aStandbyIsWellOnlyWhileItCopies(long copiedThrough, int exitCode) {
+        status.putObject("tenure").put("role", "following");
+        status.putObject("standby").put("copied_through", copiedThrough);
+        failing.putAll(Map.of("0/readyz", 503, "1/readyz", 503));
+
+        assertThat(Run.of(folder, "status --cluster @/c").exitCode()).isEqualTo(exitCode);
+    }
+
+    @Test
+    void foundAsksTheServersThatHaveReplacedTheFounders() throws IOException {
+        cluster.retire(0);
+        failing.put("0/v1/status", 503);
+
+        assertThat(Run.succeeding(folder, "found --cluster @/c --at 1970-01-01T00:00Z"))
+                .contains("founded before");
+    }
+
+    private Run foundAgainOnEmptyDisks(String from) {
+        isFounded = false;
+        Run.succeeding(folder, "found --cluster @/c --at 1970-01-01T00:00Z");
+        isFounded = false;
+        return Run.of(folder, "found --at 1970-01-01T00:01Z --cluster @/" + from);
+    }
+
+    @Test
+    void aJobThatComputesItsTimeFoundsOnce() {
+        assertThat(foundAgainOnEmptyDisks("c").err()).contains("founded before");
+        assertThat(isFounded).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-computed-order-founds-again.md")
+    void alsoIfItHasAFreshCopyOfTheFolderEachTime() throws IOException {
+        new ClusterFolder(folder.resolve("copy")).create(cluster.config());
+
+        assertThat(foundAgainOnEmptyDisks("copy").exitCode()).isEqualTo(Main.BAD_INPUT);
+    }
+}
