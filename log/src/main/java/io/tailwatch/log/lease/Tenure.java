@@ -151,6 +151,20 @@ public record Tenure(
         return own.closeMillis(tick) + Math.max(0, feed.closeDelayMs() - own.closeDelayMillis() - madeUp);
     }
 
+    /** The newest tick up to that one for which a stream may ask. It would take one that is still put off for lost. */
+    public long lastToDeliver(Schedule own, long closed, long nowMillis) {
+        long tick = closed;
+        while (isPutOff(own, tick, nowMillis) || isPutOff(own, tick - 1, nowMillis)) {
+            tick--;
+        }
+        return tick;
+    }
+
+    private boolean isPutOff(Schedule own, long tick, long nowMillis) {
+        long from = searchableMillis(own, tick);
+        return from > own.closeMillis(tick) && nowMillis < from + own.searchMillis();
+    }
+
     /**
      * Whether a result that is made here from these ticks is the one that the last tick's owner would give. A newer view
      * may have given up, and sealed, a tick that this one still awaits.

@@ -21,5 +21,7 @@ class TenureTest {
         assertThat(successor.searchableMillis(OWN, T - 1)).isEqualTo(THEIRS.closeMillis(T - 1));
         assertThat(successor.searchableMillis(OWN, T)).isEqualTo(THEIRS.closeMillis(T - 1) + 500);
         assertThat(successor.searchableMillis(OWN, T + 8)).isEqualTo(OWN.closeMillis(T + 8));
+        assertThat(successor.lastToDeliver(OWN, T + 4, OWN.closeMillis(T + 4))).isEqualTo(T - 2);
+        assertThat(successor.lastToDeliver(OWN, T + 9, OWN.closeMillis(T + 9))).isEqualTo(T + 9);
     }
 }
