@@ -32,6 +32,11 @@ public record MemberList(long version, List<Member> members) {
         return (int) members.stream().filter(member -> !member.joining()).count() / 2 + 1;
     }
 
+    /** The most that may fail. */
+    public int minority() {
+        return members.size() - joining().size() - majority();
+    }
+
     public Set<Integer> joining() {
         return members.stream().filter(Member::joining).map(Member::id).collect(Collectors.toSet());
     }

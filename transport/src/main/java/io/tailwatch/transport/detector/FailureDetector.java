@@ -415,7 +415,7 @@ public final class FailureDetector implements Liveness {
                 && peers.size() < list.members().size()
                 && !setup.links().isTripped();
         if (enough) {
-            time.update(now, peers, list.majority(), turn || !report.hasMajority());
+            time.update(now, peers, list, turn || !report.hasMajority());
         }
         enough &= !setup.needsTime() || time.isKnown(now, report.hasMajority());
         aside = verdicts.mustStandAside(peers, awake) && enough;

@@ -181,7 +181,7 @@ final class Timekeeper {
     }
 
     /** Sets the time, if a majority's clocks are known. Unless it is in doubt, that is needed only now and then. */
-    void update(long now, List<PeerWatch> peers, int majority, boolean due) {
+    void update(long now, List<PeerWatch> peers, MemberList members, boolean due) {
         if (!due && !doubtful) {
             return;
         }
@@ -195,11 +195,11 @@ final class Timekeeper {
                 peer.agreedOffset().ifPresent(agreed::add);
             }
         }
-        if (clocks.size() >= majority) {
+        if (clocks.size() >= members.majority()) {
             long own = clock.agreedOffset().orElse(wallOffset);
             Optional<Span> nearest = agreed.stream().min(Comparator.comparingLong(span -> span.distanceTo(own)));
             boolean confirmed =
-                    clock.update(wallOffset, clock.withUnheard(clocks, agreed, peers.size() + 1 - majority), nearest);
+                    clock.update(wallOffset, clock.withUnheard(clocks, agreed, members.minority()), nearest);
             clock.agreedOffset().ifPresent(offset -> {
                 if (confirmed) {
                     heard.forEach(peer -> peer.noteRightTime(wallOffset, offset));
