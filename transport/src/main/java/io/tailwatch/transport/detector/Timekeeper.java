@@ -5,6 +5,7 @@ import static io.tailwatch.transport.detector.DetectorTimes.LEASE;
 import static io.tailwatch.transport.detector.DetectorTimes.MILLI;
 
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.MemberList;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
