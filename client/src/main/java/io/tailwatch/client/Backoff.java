@@ -35,18 +35,39 @@ final class Backoff {
         return new Backoff(left.compareTo(most) < 0 ? (left.isZero() ? Duration.ofNanos(1) : left) : most);
     }
 
-    /** Sleeps and returns true, or returns false if it is time to give up. An overloaded server gets the longest pause. */
+    Backoff younger(Backoff other) {
+        return startNanos - other.startNanos > 0 ? this : other;
+    }
+
+    boolean canPauseAfter(Reply reply) {
+        return canPause(millisAfter(reply));
+    }
+
+    /** Sleeps and returns true, or returns false if it is time to give up. */
     boolean pauseAfter(Reply reply) throws InterruptedException {
-        return reply.isOverload() ? pause(MAX_MILLIS) : pause();
+        return pause(millisAfter(reply));
     }
 
     boolean pause() throws InterruptedException {
-        return pause(Math.max(MIN_MILLIS, Math.min(spent().toMillis() / 2, MAX_MILLIS)));
+        return pause(usualMillis());
+    }
+
+    /** An overloaded server gets the longest pause. */
+    private long millisAfter(Reply reply) {
+        return reply.isOverload() ? MAX_MILLIS : usualMillis();
+    }
+
+    private long usualMillis() {
+        return Math.max(MIN_MILLIS, Math.min(spent().toMillis() / 2, MAX_MILLIS));
     }
 
     /** An attempt that is cut off hides its outcome, so none begins with less time than the pause before it. */
+    private boolean canPause(long millis) {
+        return left().compareTo(Duration.ofMillis(2 * millis)) >= 0;
+    }
+
     private boolean pause(long millis) throws InterruptedException {
-        if (left().compareTo(Duration.ofMillis(2 * millis)) < 0) {
+        if (!canPause(millis)) {
             return false;
         }
         Thread.sleep(ThreadLocalRandom.current().nextLong(millis / 2, millis + 1));

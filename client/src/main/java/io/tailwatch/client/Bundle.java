@@ -1,72 +1,87 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.wire.Json;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Batches of one tick and form that travel as one request, and each get a receipt of their own. Not thread-safe. */
+/** The open positions of batches of one kind, for one attempt. */
 final class Bundle {
     /** Servers refuse large requests first, so a bundle stays well below the limit. */
     static final int MAX_POSITIONS = 16_384;
 
-    private record Share(int from, int to, CompletableFuture<Receipt> receipt, Consumer<Receipt> soFar) {
-        Receipt of(Receipt all) {
-            return new Receipt(all.tick(), Arrays.copyOfRange(all.codes(), from, to));
+    /** A listed refusal takes twice the bytes of its position, so an overloaded cluster is asked for a digit each. */
+    private static final String PATH = "/v1/positions?brief=true";
+
+    private record Rejection(int index, String reason) {}
+
+    private record Answer(
+            @Nullable List<Rejection> rejected, @Nullable String outcomes) {
+        /** A new array reads as all accepted, which is what a reply means by not listing a position. */
+        byte[] codes(int size) {
+            byte[] codes = new byte[size];
+            if (outcomes == null) {
+                Objects.requireNonNull(rejected)
+                        .forEach(one ->
+                                codes[one.index] = Outcome.ofReason(one.reason).code());
+            } else {
+                for (int i = 0; i < size; i++) {
+                    codes[i] = Outcome.ofCode((byte) (outcomes.charAt(i) - '0')).code();
+                }
+            }
+            return codes;
         }
     }
 
-    private final long tick;
-    private final List<Cargo> batches = new ArrayList<>();
-    private final List<Share> shares = new ArrayList<>();
-    private int size;
+    private final List<Delivery> batches = new ArrayList<>();
+    private final List<Cargo> parts = new ArrayList<>();
+    private byte[] outcomes = {};
 
-    Bundle(long tick) {
-        this.tick = tick;
+    /** Leaves out those that have ended. */
+    Bundle(List<Delivery> candidates) {
+        for (Delivery batch : candidates) {
+            Cargo part = batch.depart();
+            if (part != null) {
+                batches.add(batch);
+                parts.add(part);
+            }
+        }
     }
 
-    long tick() {
-        return tick;
+    boolean isEmpty() {
+        return batches.isEmpty();
     }
 
-    int size() {
-        return size;
+    /** That of the batch with the most time left. The others end by themselves. */
+    Backoff backoff() {
+        return batches.stream()
+                .map(batch -> batch.backoff)
+                .reduce(Backoff::younger)
+                .orElseThrow();
     }
 
-    boolean hasRoomFor(Cargo batch) {
-        return size + batch.size() <= MAX_POSITIONS
-                && batch.getClass() == batches.get(0).getClass();
+    Call call(boolean json) {
+        return parts.get(0).join(parts).post(PATH, json);
     }
 
-    CompletableFuture<Receipt> add(Cargo batch, Consumer<Receipt> soFar) {
-        Share share = new Share(size, size + batch.size(), new CompletableFuture<>(), soFar);
-        batches.add(batch);
-        shares.add(share);
-        size = share.to;
-        return share.receipt;
+    /** Gives each batch its part of the reply. */
+    void learn(Reply reply) {
+        if (reply.isSuccess()) {
+            outcomes = Json.read(reply.body(), Answer.class)
+                    .codes(parts.stream().mapToInt(Cargo::size).sum());
+        }
+        int from = 0;
+        for (int i = 0; i < batches.size(); i++) {
+            batches.get(i).learn(reply, outcomes, from);
+            from += parts.get(i).size();
+        }
     }
 
-    /** All positions in the order added. The bundle lets go of them, so that settled ones take no memory. */
-    Cargo takePositions() {
-        Cargo all = batches.get(0).join(batches);
-        batches.clear();
-        return all;
-    }
-
-    boolean isWanted() {
-        return shares.stream().anyMatch(share -> !share.receipt.isCancelled());
-    }
-
-    void tellSoFar(Receipt ofAll) {
-        shares.forEach(share -> share.soFar.accept(share.of(ofAll)));
-    }
-
-    void complete(Receipt ofAll) {
-        shares.forEach(share -> share.receipt.complete(share.of(ofAll)));
-    }
-
-    void fail(Throwable cause) {
-        shares.forEach(share -> share.receipt.completeExceptionally(cause));
+    /** Whether the reply has shown that its tick is closed. */
+    boolean foundLate() {
+        return IntStream.range(0, outcomes.length).anyMatch(i -> outcomes[i] == Outcome.LATE.code());
     }
 }

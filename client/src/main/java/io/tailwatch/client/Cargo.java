@@ -7,6 +7,13 @@ import java.util.List;
 
 /** One tick's positions, in either of the forms that a caller can give. */
 sealed interface Cargo {
+    /** Batches of one kind can share a request. */
+    record Kind(long tick, boolean isOnEdges) {}
+
+    default Kind kind() {
+        return new Kind(tick(), this instanceof OnEdges);
+    }
+
     long tick();
 
     int size();
@@ -19,6 +26,13 @@ sealed interface Cargo {
     Call post(String path, boolean json);
 
     record OnEdges(PositionBatch batch) implements Cargo {
+        static OnEdges copyOf(PositionBatch batch) {
+            if (batch.edgeIds().length != batch.size() || batch.offsetsDm().length != batch.size()) {
+                throw new IllegalArgumentException("a batch's arrays must have equal lengths");
+            }
+            return new OnEdges(batch.slice(0, batch.size()));
+        }
+
         @Override
         public long tick() {
             return batch.tick();

@@ -1,113 +1,199 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.Outcome;
-import io.tailwatch.model.wire.Json;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What is known of one request's positions, and the next attempt for those still in doubt. */
+/**
+ * One caller's batch on its way to a receipt. It has its own positions, room, time limit and listener, so that nothing
+ * depends on which batches it travels with. Thread-safe.
+ */
 final class Delivery {
-    private record Rejection(int index, String reason) {}
+    /** A batch, its future and its timer cost about as much memory as this many positions. */
+    private static final int BATCH_WEIGHT = 24;
 
-    /** A listed refusal takes twice the bytes of its position, so an overloaded cluster is asked for a digit each. */
-    private static final String PATH = "/v1/positions?brief=true";
+    /** A settled position keeps one byte of the 21 that an open one takes. */
+    private static final int SETTLED_PER_OPEN = 20;
 
-    private record Answer(
-            @Nullable List<Rejection> rejected, @Nullable String outcomes) {
-        List<Rejection> rejections() {
-            return outcomes == null
-                    ? Objects.requireNonNull(rejected)
-                    : IntStream.range(0, outcomes.length())
-                            .filter(i -> outcomes.charAt(i) != '0')
-                            .mapToObj(i -> new Rejection(
-                                    i,
-                                    Outcome.ofCode((byte) (outcomes.charAt(i) - '0'))
-                                            .reason()))
-                            .toList();
-        }
-    }
+    final Cargo.Kind kind;
+    final Backoff backoff;
 
-    /** Each position's outcome. A new array reads as all accepted, which is what a reply means by not listing one. */
+    private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+    private final Consumer<Receipt> soFar;
+    private final Room.Charge charge;
+    private final Consumer<Delivery> onEnd;
+
+    /** Each position's outcome. An open one is {@code UNKNOWN} if an attempt may have stored it, or else {@code UNAVAILABLE}. */
     private final byte[] codes;
 
-    /** For each position, whether an attempt may have stored it without our hearing so. */
-    private final boolean[] maybeStored;
+    /** The positions without a final outcome. Null once the delivery has ended. */
+    private @Nullable Open open;
 
-    /** The positions without a final outcome, and their indexes in the whole batch. */
-    private Cargo open;
-
-    private int[] openIndexes;
-    private boolean foundLate;
+    private @Nullable Future<?> expiry;
+    private boolean isUnderWay;
     private boolean mayHaveSaved;
 
-    Delivery(Cargo batch) {
-        codes = new byte[batch.size()];
-        maybeStored = new boolean[batch.size()];
-        open = batch;
-        openIndexes = new int[batch.size()];
-        Arrays.setAll(openIndexes, index -> index);
+    /** @param indexes in the whole batch */
+    private record Open(Cargo positions, int[] indexes) {}
+
+    Delivery(Cargo batch, Consumer<Receipt> soFar, Room.Charge charge, Backoff backoff, Consumer<Delivery> onEnd) {
+        this.soFar = soFar;
+        this.charge = charge;
+        this.backoff = backoff;
+        this.onEnd = onEnd;
+        kind = batch.kind();
+        codes = unsent(batch).codes();
+        open = new Open(batch, new int[batch.size()]);
+        Arrays.setAll(open.indexes, index -> index);
     }
 
-    long tick() {
-        return open.tick();
+    static Receipt unsent(Cargo batch) {
+        byte[] codes = new byte[batch.size()];
+        Arrays.fill(codes, Outcome.UNAVAILABLE.code());
+        return new Receipt(batch.tick(), codes);
     }
 
-    /** Whether a reply has shown that its tick is closed. */
-    boolean foundLate() {
-        return foundLate;
+    static int weight(int positions, int unsettled) {
+        return BATCH_WEIGHT + positions / SETTLED_PER_OPEN + unsettled;
     }
 
-    int unsettled() {
-        return open.size();
+    /** Starts its time. To cancel the future ends the delivery. */
+    synchronized CompletableFuture<Receipt> begin() {
+        expiry = Background.after(backoff.leftForAttempt(), this::finish);
+        var unused = receipt.whenComplete((outcomes, failure) -> {
+            if (receipt.isCancelled()) {
+                finish();
+            }
+        });
+        return receipt;
     }
 
-    /** Takes in the reply to the latest call, and throws if the cluster refuses it outright. */
-    void learn(Reply reply) {
-        mayHaveSaved |= reply.hidesOutcome() || reply.isSuccess();
-        if (reply.hidesOutcome()) {
-            Arrays.stream(openIndexes).forEach(index -> maybeStored[index] = true);
+    synchronized int unsettled() {
+        return open == null ? 0 : open.indexes.length;
+    }
+
+    synchronized boolean hasEnded() {
+        return open == null;
+    }
+
+    /** False if it has ended, or the old have no room for it. */
+    synchronized boolean countAsOld() {
+        return open != null && charge.countAsOld();
+    }
+
+    /** The positions for an attempt, or null if it has ended. */
+    synchronized @Nullable Cargo depart() {
+        isUnderWay = open != null;
+        return open == null ? null : open.positions;
+    }
+
+    /** Takes in the reply to its attempt. If that is a success, its outcomes begin at {@code from}. */
+    void learn(Reply reply, byte[] outcomes, int from) {
+        Receipt partial;
+        boolean isSettled;
+        synchronized (this) {
+            Open sent = open;
+            if (sent == null) {
+                return;
+            }
+            isUnderWay = false;
+            if (reply.hidesOutcome()) {
+                doubt(sent);
+            }
+            if (reply.isSuccess()) {
+                settle(sent, outcomes, from);
+            }
+            isSettled = reply.isSuccess() && unsettled() == 0;
+            partial = !isSettled && unsettled() < sent.indexes.length ? new Receipt(kind.tick(), codes.clone()) : null;
         }
-        if (reply.isSuccess()) {
-            settle(Json.read(reply.body(), Answer.class).rejections());
-        } else if (!reply.isWorthRepeating()) {
-            throw (mayHaveSaved ? reply.hidingOutcome() : reply).asException();
+        if (partial != null) {
+            tell(partial);
+        }
+        if (!reply.isSuccess() && !reply.isWorthRepeating()) {
+            fail(reply.asException());
+        } else if (isSettled || !backoff.canPauseAfter(reply)) {
+            finish();
         }
     }
 
-    Call call(boolean json) {
-        return open.post(PATH, json);
+    private void tell(Receipt partial) {
+        try {
+            soFar.accept(partial);
+        } catch (Throwable thrown) {
+            fail(thrown);
+        }
     }
 
-    private void settle(List<Rejection> rejections) {
-        IntStream.Builder inDoubt = IntStream.builder();
-        for (Rejection rejection : rejections) {
-            int index = openIndexes[rejection.index()];
-            Outcome outcome = Outcome.ofReason(rejection.reason());
-            foundLate |= outcome == Outcome.LATE;
-            maybeStored[index] |= outcome == Outcome.UNKNOWN;
+    private void doubt(Open sent) {
+        mayHaveSaved = true;
+        for (int index : sent.indexes) {
+            codes[index] = Outcome.UNKNOWN.code();
+        }
+    }
+
+    private void settle(Open sent, byte[] outcomes, int from) {
+        mayHaveSaved = true;
+        int[] places = new int[sent.indexes.length];
+        int left = 0;
+        for (int place = 0; place < places.length; place++) {
+            int index = sent.indexes[place];
+            Outcome outcome = Outcome.ofCode(outcomes[from + place]);
+            boolean maybeStored = codes[index] == Outcome.UNKNOWN.code();
+            boolean isOfThisAttemptOnly =
+                    outcome == Outcome.UNAVAILABLE || outcome == Outcome.EARLY || outcome == Outcome.EXPIRED;
+            if (!(maybeStored && isOfThisAttemptOnly)) {
+                codes[index] = outcome.code();
+            }
             // An attempt held by a paused server may yet arrive when the tick is no longer early.
             if (outcome == Outcome.UNAVAILABLE
                     || outcome == Outcome.UNKNOWN
-                    || (outcome == Outcome.EARLY && maybeStored[index])) {
-                inDoubt.add(rejection.index());
-            } else {
-                codes[index] = (outcome == Outcome.EXPIRED && maybeStored[index] ? Outcome.UNKNOWN : outcome).code();
+                    || (outcome == Outcome.EARLY && maybeStored)) {
+                places[left++] = place;
             }
         }
-        int[] places = inDoubt.build().sorted().toArray();
-        open = open.select(places);
-        openIndexes = Arrays.stream(places).map(place -> openIndexes[place]).toArray();
+        if (left < places.length) {
+            int[] kept = Arrays.copyOf(places, left);
+            open = new Open(
+                    sent.positions.select(kept),
+                    Arrays.stream(kept).map(place -> sent.indexes[place]).toArray());
+            charge.shrinkTo(weight(codes.length, left));
+        }
     }
 
-    Receipt receipt() {
-        // A later reply accepts an open position by not listing it, so its own code must stay.
-        byte[] shown = openIndexes.length == 0 ? codes : codes.clone();
-        for (int index : openIndexes) {
-            shown[index] = (maybeStored[index] ? Outcome.UNKNOWN : Outcome.UNAVAILABLE).code();
+    /** Ends it with the outcomes as they stand. */
+    void finish() {
+        if (end()) {
+            // What the caller has chained to the future must hold up none of the client's threads.
+            Background.run(() -> receipt.complete(new Receipt(kind.tick(), codes)));
         }
-        return new Receipt(open.tick(), shown);
+    }
+
+    void fail(Throwable cause) {
+        if (end()) {
+            Throwable told = mayHaveSaved && cause instanceof ClientException refusal ? refusal.afterAnEffect() : cause;
+            Background.run(() -> receipt.completeExceptionally(told));
+        }
+    }
+
+    /** True only the first time. Nothing changes afterwards. */
+    private boolean end() {
+        synchronized (this) {
+            if (open == null) {
+                return false;
+            }
+            if (isUnderWay) {
+                doubt(open);
+            }
+            open = null;
+            charge.release();
+            if (expiry != null) {
+                expiry.cancel(false);
+            }
+        }
+        onEnd.accept(this);
+        return true;
     }
 }

@@ -1,17 +1,16 @@
 package io.tailwatch.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a client's unsettled batches are sent. Only a few requests are under way at once, and batches that have
@@ -31,20 +30,8 @@ final class Outbox {
     /** With time to spare it waits once so many are under way, since a request costs a server as much as hundreds of positions. */
     private static final int BUSY_REQUESTS = 8;
 
-    /** A tenth of the heap, and at least 400 MB, which is seven seconds of a city. */
-    private static final int MAX_POSITIONS =
-            (int) Math.min(1 << 28, Math.max(1 << 24, Runtime.getRuntime().maxMemory() / 256));
-
-    private static final int MAX_OLD_POSITIONS = MAX_POSITIONS / 3 * 2;
-
-    /** A batch and its futures cost about as much memory as this many positions. */
-    private static final int BATCH_WEIGHT = 16;
-
-    /** And so does a bundle's virtual thread. */
-    private static final int BUNDLE_WEIGHT = 112;
-
-    /** A settled position keeps two bytes of the 22 that an open one takes. */
-    private static final int SETTLED_PER_OPEN = 11;
+    /** An errand's virtual thread costs about as much memory as this many positions. */
+    private static final int ERRAND_WEIGHT = 112;
 
     /** By this age a batch's tick has usually closed. It is repeated only to learn its outcome, which can wait. */
     private static final Duration OLD = Duration.ofMillis(1500);
@@ -52,22 +39,17 @@ final class Outbox {
     /** Each is listed in the reply. More at once would take the client's and the servers' cores from the open ticks. */
     private static final int OLD_POSITIONS_AT_ONCE = 4 * Bundle.MAX_POSITIONS;
 
-    private static final int OLD_REQUESTS_AT_ONCE = 32;
-
     /** As many again as can be under way wait for a permit, so that the newest tick can go first. */
     private static final int MOST_PLATFORM_THREADS = 4 * REQUEST_PERMITS;
 
     private final Router router;
-    private final Lanes young;
-
-    /** An old bundle has a thread only for one attempt and the pause after it. */
-    private final Lanes old;
+    private final Lanes errands;
+    private final Room room;
+    private final Backlog old = new Backlog();
+    private final Consumer<Delivery> forget = old::remove;
 
     /** The newest tick goes first. */
     private final Turnstile permits = new Turnstile(REQUEST_PERMITS);
-
-    /** Counted in positions. */
-    private final Semaphore room = new Semaphore(MAX_POSITIONS);
 
     /**
      * An old request holds turns for its positions through an attempt and the pause after it. An outage leaves thousands of them, and
@@ -76,55 +58,63 @@ final class Outbox {
     private final Semaphore turns = new Semaphore(OLD_POSITIONS_AT_ONCE, true);
 
     private final Closes closes = new Closes();
-    private final AtomicLong oldPositions = new AtomicLong();
 
     /** The newest tick for which a position has been refused as late. */
     private final AtomicLong closed = new AtomicLong(Long.MIN_VALUE);
 
-    /** By tick, the newest bundle that has yet to leave. */
-    private final Map<Long, Bundle> boarding = new HashMap<>();
+    /** Of each kind, the newest errand that has yet to leave. */
+    private final Map<Cargo.Kind, Errand> boarding = new HashMap<>();
 
     Outbox(Router router) {
+        this(router, Room.ofThisProcess());
+    }
+
+    Outbox(Router router, Room room) {
         this.router = router;
-        young = router.newLanes(NewerJava.mostRequestThreads(MOST_PLATFORM_THREADS));
-        old = router.newLanes(OLD_REQUESTS_AT_ONCE);
+        this.room = room;
+        errands = router.newLanes(NewerJava.mostRequestThreads(MOST_PLATFORM_THREADS));
     }
 
-    /** The future ends on one of the client's own threads. To cancel it ends the repeats. */
+    /** Nobody may change the batch afterwards. To cancel the future ends the repeats. */
     CompletableFuture<Receipt> send(Cargo batch, Consumer<Receipt> soFar) {
-        int lasting = BATCH_WEIGHT + batch.size() / SETTLED_PER_OPEN;
-        if (!room.tryAcquire(BUNDLE_WEIGHT + lasting + batch.size())) {
-            return CompletableFuture.completedFuture(new Delivery(batch).receipt());
+        Optional<Room.Charge> charge = room.take(Delivery.weight(batch.size(), batch.size()));
+        if (charge.isPresent()) {
+            Delivery delivery = new Delivery(batch, soFar, charge.get(), router.newBackoff(), forget);
+            try {
+                CompletableFuture<Receipt> receipt = delivery.begin();
+                if (board(delivery, batch.size())) {
+                    return receipt;
+                }
+                delivery.finish();
+            } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+                delivery.finish();
+            }
         }
-        try {
-            CompletableFuture<Receipt> receipt = board(batch, soFar);
-            var unused = receipt.whenComplete((outcomes, failure) -> room.release(lasting));
-            return receipt;
-        } catch (RejectedExecutionException shut) {
-            room.release(BUNDLE_WEIGHT + lasting + batch.size());
-            return CompletableFuture.failedFuture(Router.closed());
-        } catch (OutOfMemoryError noThread) {
-            room.release(BUNDLE_WEIGHT + lasting + batch.size());
-            return CompletableFuture.completedFuture(new Delivery(batch).receipt());
-        }
+        return router.isClosed()
+                ? CompletableFuture.failedFuture(Router.closed())
+                : CompletableFuture.completedFuture(Delivery.unsent(batch));
     }
 
-    private synchronized CompletableFuture<Receipt> board(Cargo batch, Consumer<Receipt> soFar) {
-        Bundle waiting = boarding.get(batch.tick());
-        if (waiting != null && waiting.hasRoomFor(batch)) {
-            room.release(BUNDLE_WEIGHT);
-            return waiting.add(batch, soFar);
+    /** False if it needs a new errand, and there is no room for one. */
+    private synchronized boolean board(Delivery batch, int size) {
+        Errand errand = boarding.get(batch.kind);
+        if (errand == null || errand.size + size > Bundle.MAX_POSITIONS) {
+            Optional<Room.Charge> charge = room.take(ERRAND_WEIGHT);
+            if (charge.isEmpty()) {
+                return false;
+            }
+            errand = new Errand(batch.kind, charge.get());
+            errand.start();
+            boarding.put(batch.kind, errand);
         }
-        Bundle bundle = new Bundle(batch.tick());
-        Errand errand = new Errand(bundle);
-        young.execute(() -> errand.run(errand::whileYoung));
-        boarding.put(batch.tick(), bundle);
-        return bundle.add(batch, soFar);
+        errand.batches.add(batch);
+        errand.size += size;
+        return true;
     }
 
-    /** Nothing can join the bundle after this. */
-    private synchronized void depart(Bundle bundle) {
-        boarding.remove(bundle.tick(), bundle);
+    /** Nothing can join the errand after this. */
+    private synchronized void depart(Errand errand) {
+        boarding.remove(errand.kind, errand);
     }
 
     /** Never just before the close, when the wait would make the positions late. */
@@ -138,155 +128,121 @@ final class Outbox {
     }
 
     private interface Stage {
-        /** Returns whether to try again, as an old request. */
-        boolean run() throws InterruptedException;
+        void run() throws InterruptedException;
     }
 
-    /** One bundle on its way to an outcome, which it gets whatever is thrown. One thread has it at a time. */
+    /** A thread that sends some batches while they are young, and then works on the old ones if too few others do. */
     private final class Errand {
-        private final Bundle bundle;
-        private final Backoff backoff = router.newBackoff();
-        private @Nullable Delivery delivery;
+        private final Cargo.Kind kind;
+        private final Room.Charge charge;
+        private final Backoff youth = new Backoff(OLD);
 
-        /** What it has added to the count of old positions. */
-        private int counted;
+        /** Those in its hands. Until it departs, the outbox's lock guards them. */
+        private List<Delivery> batches = new ArrayList<>();
 
-        Errand(Bundle bundle) {
-            this.bundle = bundle;
+        private int size;
+
+        Errand(Cargo.Kind kind, Room.Charge charge) {
+            this.kind = kind;
+            this.charge = charge;
         }
 
-        void run(Stage stage) {
+        void start() {
             try {
-                if (router.isClosed()) {
-                    throw new InterruptedException();
+                errands.execute(this::run);
+            } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+                charge.release();
+                throw noThread;
+            }
+        }
+
+        private void run() {
+            carry(this::whileYoung);
+            charge.release();
+            if (old.hire()) {
+                for (batches = old.take(); !batches.isEmpty(); batches = old.take()) {
+                    carry(this::inTurn);
                 }
-                if (stage.run() && isWanted() && hasRoomAsOld()) {
-                    awaitTurn();
-                } else {
-                    finish(null);
+            }
+        }
+
+        /** Whatever is thrown, each batch afterwards has ended or is among the old. */
+        private void carry(Stage stage) {
+            try {
+                try {
+                    if (router.isClosed()) {
+                        throw Router.closed();
+                    }
+                    stage.run();
+                } finally {
+                    depart(this);
                 }
-            } catch (InterruptedException | RejectedExecutionException stopped) {
-                finish(delivery == null ? Router.closed() : Router.closed().afterAnEffect());
+                for (Delivery batch : batches) {
+                    if (batch.countAsOld()) {
+                        old.add(batch);
+                    } else {
+                        batch.finish();
+                    }
+                }
+            } catch (InterruptedException stopped) {
+                batches.forEach(batch -> batch.fail(Router.closed()));
             } catch (RuntimeException | Error e) {
-                finish(e);
+                batches.forEach(batch -> batch.fail(e));
             }
         }
 
-        private Delivery delivery() {
-            if (delivery == null) {
-                depart(bundle);
-                delivery = new Delivery(bundle.takePositions());
-            }
-            return delivery;
-        }
-
-        boolean whileYoung() throws InterruptedException {
-            if (shouldLinger(bundle.tick())) {
+        private void whileYoung() throws InterruptedException {
+            long tick = kind.tick();
+            if (shouldLinger(tick)) {
                 Thread.sleep(LINGER.toMillis());
             }
-            boolean hasPermit = (router.hasLongHadNoReply() && permits.overdraw(REQUEST_PERMITS)) || takePermit();
-            for (; hasPermit; hasPermit = takePermit()) {
-                if (bundle.tick() <= closed.get()) {
+            boolean hasPermit = (router.hasLongHadNoReply() && permits.overdraw(REQUEST_PERMITS))
+                    || permits.enter(tick, youth.left());
+            while (hasPermit) {
+                if (tick <= closed.get()) {
                     permits.leave();
-                    return true;
+                    return;
                 }
-                boolean again = attempt();
-                if (!again || backoff.spent().compareTo(OLD) >= 0) {
-                    return again;
-                }
+                depart(this);
+                hasPermit = attempt(tick) && !youth.left().isNegative() && permits.enter(tick, youth.left());
             }
-            return false;
         }
 
-        /** An attempt that had no time at all would only hide that nothing was saved. */
-        private boolean takePermit() throws InterruptedException {
-            return !backoff.leftForAttempt().isNegative() && permits.enter(bundle.tick(), backoff.left());
-        }
-
-        private boolean isWanted() {
-            depart(bundle);
-            return bundle.isWanted();
-        }
-
-        /** It gives up if old requests would leave too little room for new ones. */
-        private boolean hasRoomAsOld() {
-            if (counted > 0) {
-                return true;
-            }
-            counted = delivery().unsettled();
-            return oldPositions.addAndGet(counted) <= MAX_OLD_POSITIONS;
-        }
-
-        private void awaitTurn() {
-            AtomicBoolean taken = new AtomicBoolean();
-            Future<?> expiry = Background.after(backoff.leftForAttempt(), () -> {
-                if (!taken.getAndSet(true)) {
-                    finish(null);
-                }
-            });
+        private void inTurn() throws InterruptedException {
+            long tick = batches.get(0).kind.tick();
+            int weight = Math.min(batches.stream().mapToInt(Delivery::unsettled).sum(), OLD_POSITIONS_AT_ONCE);
+            turns.acquire(weight);
             try {
-                old.execute(() -> {
-                    if (!taken.getAndSet(true)) {
-                        expiry.cancel(false);
-                        run(this::inTurn);
-                    }
-                });
-            } catch (RejectedExecutionException | OutOfMemoryError noThread) {
-                if (!taken.getAndSet(true)) {
-                    throw noThread;
+                if (permits.enter(tick, OLD)) {
+                    attempt(tick);
                 }
-            }
-        }
-
-        private boolean inTurn() throws InterruptedException {
-            int weight = Math.min(counted, OLD_POSITIONS_AT_ONCE);
-            if (!turns.tryAcquire(weight, TimeUnit.NANOSECONDS.convert(backoff.left()), TimeUnit.NANOSECONDS)) {
-                return false;
-            }
-            try {
-                return takePermit() && attempt();
             } finally {
                 turns.release(weight);
             }
         }
 
         /** Uses and gives back the permit that it has taken. Returns whether to try again, having paused if so. */
-        private boolean attempt() throws InterruptedException {
+        private boolean attempt(long tick) throws InterruptedException {
             Reply reply;
+            Backoff backoff;
             try {
-                Delivery open = delivery();
-                int unsettled = open.unsettled();
-                long sentNanos = System.nanoTime();
-                reply = router.ask(open.call(router.options.json()), backoff);
-                reply.closesInMillis()
-                        .ifPresent(millis -> closes.learn(open.tick(), sentNanos, Duration.ofMillis(millis)));
-                open.learn(reply);
-                room.release(unsettled - open.unsettled());
-                if (open.unsettled() > 0 && open.unsettled() < unsettled) {
-                    bundle.tellSoFar(open.receipt());
+                Bundle bundle = new Bundle(batches);
+                if (bundle.isEmpty()) {
+                    return false;
                 }
-                if (open.foundLate()) {
-                    closed.accumulateAndGet(open.tick(), Math::max);
+                backoff = bundle.backoff();
+                long sentNanos = System.nanoTime();
+                reply = router.ask(bundle.call(router.options.json()), backoff);
+                reply.closesInMillis().ifPresent(millis -> closes.learn(tick, sentNanos, Duration.ofMillis(millis)));
+                bundle.learn(reply);
+                if (bundle.foundLate()) {
+                    closed.accumulateAndGet(tick, Math::max);
                 }
             } finally {
                 permits.leave();
             }
-            return delivery().unsettled() > 0 && backoff.pauseAfter(reply);
-        }
-
-        private void finish(@Nullable Throwable failure) {
-            depart(bundle);
-            oldPositions.addAndGet(-counted);
-            room.release(BUNDLE_WEIGHT + (delivery == null ? bundle.size() : delivery.unsettled()));
-            try {
-                if (failure == null) {
-                    bundle.complete(delivery().receipt());
-                } else {
-                    bundle.fail(failure);
-                }
-            } catch (RuntimeException | Error e) {
-                bundle.fail(e);
-            }
+            batches.removeIf(Delivery::hasEnded);
+            return !batches.isEmpty() && backoff.pauseAfter(reply);
         }
     }
 }

@@ -42,7 +42,7 @@ public final class PositionBatcher implements AutoCloseable {
         if (byTick.remove(tick, pending)) {
             CompletableFuture<Receipt> receipt;
             try {
-                receipt = client.sendOnOwnThreads(pending.positions().build());
+                receipt = client.send(pending.positions().build());
             } catch (RuntimeException | Error e) {
                 receipt = CompletableFuture.failedFuture(e);
             }

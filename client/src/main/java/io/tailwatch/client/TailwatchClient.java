@@ -54,19 +54,20 @@ public final class TailwatchClient implements AutoCloseable {
 
     /**
      * Sends up to {@link PositionBatch#MAX_SIZE} positions without blocking. If too many are already unsettled, these
-     * are not sent and come back {@code UNAVAILABLE} at once.
+     * are not sent and come back {@code UNAVAILABLE} at once. The arrays are copied, so the caller may fill them again.
+     * A caller that cancels the future ends the repeats, and never learns whether the positions were saved.
      */
     public CompletableFuture<Receipt> send(PositionBatch batch) {
-        return onCallersThreads(sendOnOwnThreads(batch));
+        return send(batch, soFar -> {});
     }
 
     /**
      * Also tells the outcomes so far after each attempt that has settled only some positions, as while one shard has no leader. The
      * rest show as {@code UNAVAILABLE} or {@code UNKNOWN}. The listener runs on the client's own threads, and must not block.
-     * A caller that cancels the future soon ends the repeats, and never learns whether the rest were saved.
+     * Whatever it throws fails this batch's future, and no other.
      */
     public CompletableFuture<Receipt> send(PositionBatch batch, Consumer<Receipt> soFar) {
-        return cancellable(dispatch(new Cargo.OnEdges(batch), soFar));
+        return dispatch(Cargo.OnEdges.copyOf(batch), soFar);
     }
 
     /** The same for coordinates. One that is over 50 m from every road, or is no number, is {@code INVALID}. */
@@ -75,30 +76,7 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     public CompletableFuture<Receipt> send(CoordinateBatch batch, Consumer<Receipt> soFar) {
-        return cancellable(dispatch(new Cargo.AtCoordinates(batch.tick(), batch.fixes()), soFar));
-    }
-
-    private static CompletableFuture<Receipt> cancellable(CompletableFuture<Receipt> ours) {
-        CompletableFuture<Receipt> callers = onCallersThreads(ours);
-        var unused = callers.whenComplete((receipt, failure) -> {
-            if (callers.isCancelled()) {
-                ours.cancel(false);
-            }
-        });
-        return callers;
-    }
-
-    private static CompletableFuture<Receipt> onCallersThreads(CompletableFuture<Receipt> ours) {
-        if (ours.isDone()) {
-            return ours;
-        }
-        CompletableFuture<Receipt> callers = new CompletableFuture<>();
-        Background.pass(ours, callers);
-        return callers;
-    }
-
-    CompletableFuture<Receipt> sendOnOwnThreads(PositionBatch batch) {
-        return dispatch(new Cargo.OnEdges(batch), soFar -> {});
+        return dispatch(new Cargo.AtCoordinates(batch.tick(), batch.fixes()), soFar);
     }
 
     private CompletableFuture<Receipt> dispatch(Cargo batch, Consumer<Receipt> soFar) {

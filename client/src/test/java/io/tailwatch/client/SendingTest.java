@@ -106,7 +106,9 @@ class SendingTest {
         try (FakeServer server =
                         new FakeServer((number, exchange) -> FakeServer.reply(exchange, 200, "{'outcomes':'4444'}"));
                 TailwatchClient client = new TailwatchClient(options(server))) {
-            client.send(FOUR, soFar -> {}).cancel(false);
+            CompletableFuture<Receipt> receipt = client.send(FOUR, soFar -> {});
+            FakeCluster.await(() -> server.requests() > 0);
+            receipt.cancel(false);
             // Otherwise it is repeated several times a second, until the test's time is up.
             int requests;
             do {
@@ -341,6 +343,40 @@ class SendingTest {
             recovered.countDown();
             receipts.forEach(CompletableFuture::join);
             assertThat(client.send(large).join().count(Outcome.ACCEPTED)).isEqualTo(size);
+        }
+    }
+
+    @Test
+    void smallOldBatchesLeaveRoomForThePresent() throws IOException {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    PositionBatch batch = batchIn(exchange);
+                    Outcome outcome = batch.tick() == 6
+                            ? Outcome.UNAVAILABLE
+                            : batch.tick() == 7 ? Outcome.LATE : Outcome.ACCEPTED;
+                    reply(
+                            exchange,
+                            200,
+                            "{'outcomes':'" + Byte.toString(outcome.code()).repeat(batch.size()) + "'}");
+                });
+                Router router = new Router(options(server))) {
+            int batches = 300;
+            int room = batches * Delivery.weight(1, 1);
+            Outbox outbox = new Outbox(router, new Room(room));
+            outbox.send(new Cargo.OnEdges(FOUR), soFar -> {}).join();
+            Cargo old = new Cargo.OnEdges(new PositionBatch(6, new long[1], new int[1], new int[1]));
+            int size = room / 4;
+            Cargo present = new Cargo.OnEdges(new PositionBatch(8, new long[size], new int[size], new int[size]));
+            CompletableFuture<Receipt> oldest = outbox.send(old, soFar -> {});
+            for (int round = 0; round < 10; round++) {
+                for (int i = 0; i < batches; i++) {
+                    var unused = outbox.send(old, soFar -> {});
+                }
+                // They count as young for a moment.
+                while (outbox.send(present, soFar -> {}).join().outcome(0) != Outcome.ACCEPTED) {
+                    LockSupport.parkNanos(1_000_000);
+                }
+            }
+            assertThat(oldest).isNotDone();
         }
     }
 
