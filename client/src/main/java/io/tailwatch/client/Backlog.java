@@ -1,12 +1,15 @@
 package io.tailwatch.client;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The old batches that wait for another attempt, and how many threads work on them. Ticks take turns, and a tick's batches
@@ -15,12 +18,15 @@ import java.util.Set;
 final class Backlog {
     private static final int MOST_WORKERS = 32;
 
-    private final Map<Cargo.Kind, Set<Delivery>> waiting = new LinkedHashMap<>();
+    private final NavigableMap<Cargo.Kind, Set<Delivery>> waiting =
+            new TreeMap<>(Comparator.comparingLong(Cargo.Kind::tick).thenComparing(Cargo.Kind::isOnEdges));
+    private final Set<Cargo.Kind> inTurn = new LinkedHashSet<>();
     private int workers;
 
     synchronized void add(Delivery batch) {
         if (!batch.hasEnded()) {
             waiting.computeIfAbsent(batch.kind, kind -> new LinkedHashSet<>()).add(batch);
+            inTurn.add(batch.kind);
         }
     }
 
@@ -28,7 +34,14 @@ final class Backlog {
         Set<Delivery> alike = waiting.get(batch.kind);
         if (alike != null && alike.remove(batch) && alike.isEmpty()) {
             waiting.remove(batch.kind);
+            inTurn.remove(batch.kind);
         }
+    }
+
+    synchronized Optional<Delivery> oldestBefore(long tick) {
+        return Optional.ofNullable(waiting.firstEntry())
+                .filter(oldest -> oldest.getKey().tick() < tick)
+                .map(oldest -> oldest.getValue().iterator().next());
     }
 
     /** If true, the caller must {@link #take} until it gets nothing. */
@@ -45,17 +58,16 @@ final class Backlog {
             workers--;
             return taken;
         }
-        Map.Entry<Cargo.Kind, Set<Delivery>> first =
-                waiting.entrySet().iterator().next();
-        Cargo.Kind kind = first.getKey();
-        Set<Delivery> alike = first.getValue();
-        waiting.remove(kind);
+        Cargo.Kind kind = inTurn.iterator().next();
+        inTurn.remove(kind);
+        Set<Delivery> alike = Objects.requireNonNull(waiting.remove(kind));
         int size = 0;
         for (Iterator<Delivery> each = alike.iterator(); each.hasNext(); each.remove()) {
             Delivery next = each.next();
             size += next.unsettled();
             if (size > Bundle.MAX_POSITIONS && !taken.isEmpty()) {
                 waiting.put(kind, alike);
+                inTurn.add(kind);
                 break;
             }
             taken.add(next);

@@ -4,6 +4,7 @@ import io.tailwatch.model.Outcome;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class Delivery {
 
     private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     private final Consumer<Receipt> soFar;
-    private final Room.Charge charge;
+    private final Semaphore room;
     private final Consumer<Delivery> onEnd;
 
     /** Each position's outcome. An open one is {@code UNKNOWN} if an attempt may have stored it, or else {@code UNAVAILABLE}. */
@@ -39,9 +40,10 @@ final class Delivery {
     /** @param indexes in the whole batch */
     private record Open(Cargo positions, int[] indexes) {}
 
-    Delivery(Cargo batch, Consumer<Receipt> soFar, Room.Charge charge, Backoff backoff, Consumer<Delivery> onEnd) {
+    /** @param room from which its {@link #weight} has been taken */
+    Delivery(Cargo batch, Consumer<Receipt> soFar, Semaphore room, Backoff backoff, Consumer<Delivery> onEnd) {
         this.soFar = soFar;
-        this.charge = charge;
+        this.room = room;
         this.backoff = backoff;
         this.onEnd = onEnd;
         kind = batch.kind();
@@ -77,11 +79,6 @@ final class Delivery {
 
     synchronized boolean hasEnded() {
         return open == null;
-    }
-
-    /** False if it has ended, or the old have no room for it. */
-    synchronized boolean countAsOld() {
-        return open != null && charge.countAsOld();
     }
 
     /** The positions for an attempt, or null if it has ended. */
@@ -159,7 +156,7 @@ final class Delivery {
             open = new Open(
                     sent.positions.select(kept),
                     Arrays.stream(kept).map(place -> sent.indexes[place]).toArray());
-            charge.shrinkTo(weight(codes.length, left));
+            room.release(places.length - left);
         }
     }
 
@@ -187,8 +184,8 @@ final class Delivery {
             if (isUnderWay) {
                 doubt(open);
             }
+            room.release(weight(codes.length, unsettled()));
             open = null;
-            charge.release();
             if (expiry != null) {
                 expiry.cancel(false);
             }

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +32,10 @@ final class Outbox {
     /** With time to spare it waits once so many are under way, since a request costs a server as much as hundreds of positions. */
     private static final int BUSY_REQUESTS = 8;
 
+    /** A tenth of the heap, and at least 400 MB, which is seven seconds of a city. */
+    private static final int MAX_POSITIONS =
+            (int) Math.min(1 << 28, Math.max(1 << 24, Runtime.getRuntime().maxMemory() / 256));
+
     /** An errand's virtual thread costs about as much memory as this many positions. */
     private static final int ERRAND_WEIGHT = 112;
 
@@ -44,18 +50,23 @@ final class Outbox {
 
     private final Router router;
     private final Lanes errands;
-    private final Room room;
     private final Backlog old = new Backlog();
     private final Consumer<Delivery> forget = old::remove;
 
     /** The newest tick goes first. */
     private final Turnstile permits = new Turnstile(REQUEST_PERMITS);
 
+    /** Counted in positions. */
+    private final Semaphore room;
+
     /**
      * An old request holds turns for its positions through an attempt and the pause after it. An outage leaves thousands of them, and
      * without turns they would greet the recovering cluster with many times its usual load.
      */
     private final Semaphore turns = new Semaphore(OLD_POSITIONS_AT_ONCE, true);
+
+    /** Batches in a thread's hands cannot give way to new ones, so only one thread waits for turns with some. */
+    private final Lock nextInTurn = new ReentrantLock();
 
     private final Closes closes = new Closes();
 
@@ -66,27 +77,25 @@ final class Outbox {
     private final Map<Cargo.Kind, Errand> boarding = new HashMap<>();
 
     Outbox(Router router) {
-        this(router, Room.ofThisProcess());
+        this(router, MAX_POSITIONS);
     }
 
-    Outbox(Router router, Room room) {
+    Outbox(Router router, int mostPositions) {
         this.router = router;
-        this.room = room;
+        room = new Semaphore(mostPositions);
         errands = router.newLanes(NewerJava.mostRequestThreads(MOST_PLATFORM_THREADS));
     }
 
     /** Nobody may change the batch afterwards. To cancel the future ends the repeats. */
     CompletableFuture<Receipt> send(Cargo batch, Consumer<Receipt> soFar) {
-        Optional<Room.Charge> charge = room.take(Delivery.weight(batch.size(), batch.size()));
-        if (charge.isPresent()) {
-            Delivery delivery = new Delivery(batch, soFar, charge.get(), router.newBackoff(), forget);
+        if (takeRoom(ERRAND_WEIGHT + Delivery.weight(batch.size(), batch.size()), batch.tick())) {
+            Delivery delivery = new Delivery(batch, soFar, room, router.newBackoff(), forget);
             try {
                 CompletableFuture<Receipt> receipt = delivery.begin();
-                if (board(delivery, batch.size())) {
-                    return receipt;
-                }
-                delivery.finish();
+                board(delivery, batch.size());
+                return receipt;
             } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+                room.release(ERRAND_WEIGHT);
                 delivery.finish();
             }
         }
@@ -95,21 +104,30 @@ final class Outbox {
                 : CompletableFuture.completedFuture(Delivery.unsent(batch));
     }
 
-    /** False if it needs a new errand, and there is no room for one. */
-    private synchronized boolean board(Delivery batch, int size) {
-        Errand errand = boarding.get(batch.kind);
-        if (errand == null || errand.size + size > Bundle.MAX_POSITIONS) {
-            Optional<Room.Charge> charge = room.take(ERRAND_WEIGHT);
-            if (charge.isEmpty()) {
+    /** Gives up batches of earlier ticks for it if need be, the oldest first. */
+    private boolean takeRoom(int weight, long tick) {
+        while (!room.tryAcquire(weight)) {
+            Optional<Delivery> oldest = old.oldestBefore(tick);
+            if (oldest.isEmpty()) {
                 return false;
             }
-            errand = new Errand(batch.kind, charge.get());
-            errand.start();
+            old.remove(oldest.get());
+            oldest.get().finish();
+        }
+        return true;
+    }
+
+    private synchronized void board(Delivery batch, int size) {
+        Errand errand = boarding.get(batch.kind);
+        if (errand == null || errand.size + size > Bundle.MAX_POSITIONS) {
+            errand = new Errand(batch.kind);
+            errands.execute(errand::run);
             boarding.put(batch.kind, errand);
+        } else {
+            room.release(ERRAND_WEIGHT);
         }
         errand.batches.add(batch);
         errand.size += size;
-        return true;
     }
 
     /** Nothing can join the errand after this. */
@@ -134,7 +152,6 @@ final class Outbox {
     /** A thread that sends some batches while they are young, and then works on the old ones if too few others do. */
     private final class Errand {
         private final Cargo.Kind kind;
-        private final Room.Charge charge;
         private final Backoff youth = new Backoff(OLD);
 
         /** Those in its hands. Until it departs, the outbox's lock guards them. */
@@ -142,27 +159,35 @@ final class Outbox {
 
         private int size;
 
-        Errand(Cargo.Kind kind, Room.Charge charge) {
+        Errand(Cargo.Kind kind) {
             this.kind = kind;
-            this.charge = charge;
         }
 
-        void start() {
-            try {
-                errands.execute(this::run);
-            } catch (RejectedExecutionException | OutOfMemoryError noThread) {
-                charge.release();
-                throw noThread;
+        void run() {
+            carry(this::whileYoung);
+            room.release(ERRAND_WEIGHT);
+            for (boolean hasWork = old.hire(); hasWork; ) {
+                int weight = takeOldBatches();
+                hasWork = !batches.isEmpty();
+                if (hasWork) {
+                    carry(this::inTurn);
+                }
+                turns.release(weight);
             }
         }
 
-        private void run() {
-            carry(this::whileYoung);
-            charge.release();
-            if (old.hire()) {
-                for (batches = old.take(); !batches.isEmpty(); batches = old.take()) {
-                    carry(this::inTurn);
-                }
+        /** Returns the turns that it has taken for them. */
+        private int takeOldBatches() {
+            batches.clear();
+            nextInTurn.lock();
+            try {
+                batches = old.take();
+                int weight =
+                        Math.min(batches.stream().mapToInt(Delivery::unsettled).sum(), OLD_POSITIONS_AT_ONCE);
+                turns.acquireUninterruptibly(weight);
+                return weight;
+            } finally {
+                nextInTurn.unlock();
             }
         }
 
@@ -177,13 +202,7 @@ final class Outbox {
                 } finally {
                     depart(this);
                 }
-                for (Delivery batch : batches) {
-                    if (batch.countAsOld()) {
-                        old.add(batch);
-                    } else {
-                        batch.finish();
-                    }
-                }
+                batches.forEach(old::add);
             } catch (InterruptedException stopped) {
                 batches.forEach(batch -> batch.fail(Router.closed()));
             } catch (RuntimeException | Error e) {
@@ -210,14 +229,8 @@ final class Outbox {
 
         private void inTurn() throws InterruptedException {
             long tick = batches.get(0).kind.tick();
-            int weight = Math.min(batches.stream().mapToInt(Delivery::unsettled).sum(), OLD_POSITIONS_AT_ONCE);
-            turns.acquire(weight);
-            try {
-                if (permits.enter(tick, OLD)) {
-                    attempt(tick);
-                }
-            } finally {
-                turns.release(weight);
+            if (permits.enter(tick, OLD)) {
+                attempt(tick);
             }
         }
 

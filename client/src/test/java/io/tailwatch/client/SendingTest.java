@@ -12,6 +12,7 @@ import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,10 @@ class SendingTest {
 
     private static PositionBatch batchIn(HttpExchange exchange) throws IOException {
         return PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes());
+    }
+
+    private static Cargo ofZeros(long tick, int size) {
+        return new Cargo.OnEdges(new PositionBatch(tick, new long[size], new int[size], new int[size]));
     }
 
     /** Refuses every third vehicle, and other ones in each tick. */
@@ -347,36 +352,37 @@ class SendingTest {
     }
 
     @Test
-    void smallOldBatchesLeaveRoomForThePresent() throws IOException {
+    void smallOldBatchesGiveWayToThePresent() throws IOException, InterruptedException {
         try (FakeServer server = new FakeServer((number, exchange) -> {
                     PositionBatch batch = batchIn(exchange);
-                    Outcome outcome = batch.tick() == 6
+                    Outcome outcome = batch.tick() < 1000
                             ? Outcome.UNAVAILABLE
-                            : batch.tick() == 7 ? Outcome.LATE : Outcome.ACCEPTED;
+                            : batch.tick() == 1000 ? Outcome.LATE : Outcome.ACCEPTED;
                     reply(
                             exchange,
                             200,
                             "{'outcomes':'" + Byte.toString(outcome.code()).repeat(batch.size()) + "'}");
                 });
                 Router router = new Router(options(server))) {
-            int batches = 300;
-            int room = batches * Delivery.weight(1, 1);
-            Outbox outbox = new Outbox(router, new Room(room));
-            outbox.send(new Cargo.OnEdges(FOUR), soFar -> {}).join();
-            Cargo old = new Cargo.OnEdges(new PositionBatch(6, new long[1], new int[1], new int[1]));
-            int size = room / 4;
-            Cargo present = new Cargo.OnEdges(new PositionBatch(8, new long[size], new int[size], new int[size]));
-            CompletableFuture<Receipt> oldest = outbox.send(old, soFar -> {});
-            for (int round = 0; round < 10; round++) {
-                for (int i = 0; i < batches; i++) {
-                    var unused = outbox.send(old, soFar -> {});
-                }
-                // They count as young for a moment.
-                while (outbox.send(present, soFar -> {}).join().outcome(0) != Outcome.ACCEPTED) {
-                    LockSupport.parkNanos(1_000_000);
+            int room = 300 * Delivery.weight(1, 1);
+            Outbox outbox = new Outbox(router, room);
+            outbox.send(ofZeros(1000, 1), soFar -> {}).join();
+            List<CompletableFuture<Receipt>> old = new ArrayList<>();
+            while (old.size() < 250) {
+                CompletableFuture<Receipt> receipt = outbox.send(ofZeros(999 - old.size(), 1), soFar -> {});
+                if (!receipt.isDone()) {
+                    old.add(receipt);
                 }
             }
-            assertThat(oldest).isNotDone();
+
+            // They count as young for a moment.
+            FakeCluster.await(() ->
+                    outbox.send(ofZeros(1001, room / 2), soFar -> {}).join().outcome(0) == Outcome.ACCEPTED);
+
+            FakeCluster.await(() -> old.stream().anyMatch(CompletableFuture::isDone));
+            assertThat(old)
+                    .filteredOn(CompletableFuture::isDone)
+                    .allMatch(receipt -> receipt.join().outcome(0) == Outcome.UNAVAILABLE);
         }
     }
 
