@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ final class Http implements AutoCloseable {
     private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(10);
 
     private final HttpClient client;
-    private volatile @Nullable String token;
+    private final AtomicReference<@Nullable String> token;
 
     /** One for all streams, so that they can resume each other's TLS sessions. */
     private final SSLSocketFactory streamSockets;
@@ -32,7 +33,7 @@ final class Http implements AutoCloseable {
     Http(ClientOptions options) {
         readTimeout = Duration.ofSeconds(30).plus(options.patience().multipliedBy(4));
         client = newClient(options);
-        token = options.token();
+        token = new AtomicReference<>(options.token());
         streamSockets = client.sslContext().getSocketFactory();
     }
 
@@ -46,8 +47,10 @@ final class Http implements AutoCloseable {
         return builder.build();
     }
 
-    void useToken(String newToken) {
-        token = newToken;
+    /** Returns what takes the change back, unless another has followed it. */
+    Runnable useToken(String newToken) {
+        String earlier = token.getAndSet(newToken);
+        return () -> token.compareAndSet(newToken, earlier);
     }
 
     Reply send(URI server, Call call, Duration timeout) throws InterruptedException {
@@ -76,7 +79,7 @@ final class Http implements AutoCloseable {
     }
 
     StreamConnection stream(URI target, String accept, OptionalLong lastEventId) throws IOException {
-        return new StreamConnection(target, accept, lastEventId, token, streamSockets, readTimeout);
+        return new StreamConnection(target, accept, lastEventId, token.get(), streamSockets, readTimeout);
     }
 
     StreamConnection openExport(URI target, Duration longestSilence) throws IOException {
@@ -84,7 +87,7 @@ final class Http implements AutoCloseable {
                         target,
                         PositionBatchCodec.MEDIA_TYPE,
                         OptionalLong.empty(),
-                        token,
+                        token.get(),
                         streamSockets,
                         longestSilence)
                 .ask();
@@ -92,7 +95,12 @@ final class Http implements AutoCloseable {
 
     InputStream download(URI server, String path, String accept) throws IOException {
         StreamConnection connection = new StreamConnection(
-                        server.resolve(path), accept, OptionalLong.empty(), token, streamSockets, DOWNLOAD_SILENCE)
+                        server.resolve(path),
+                        accept,
+                        OptionalLong.empty(),
+                        token.get(),
+                        streamSockets,
+                        DOWNLOAD_SILENCE)
                 .ask();
         if (connection.status() == 200) {
             return connection.body();
@@ -105,7 +113,8 @@ final class Http implements AutoCloseable {
 
     private HttpRequest.Builder request(URI server, String path) {
         HttpRequest.Builder builder = HttpRequest.newBuilder(server.resolve(path));
-        return token == null ? builder : builder.header("Authorization", "Bearer " + token);
+        String secret = token.get();
+        return secret == null ? builder : builder.header("Authorization", "Bearer " + secret);
     }
 
     @Override

@@ -46,15 +46,26 @@ public final class TailwatchClient implements AutoCloseable {
         return router.options.servers();
     }
 
-    /** Uses this token from now on, and opens every stream again with it, so that the old one can be removed. */
+    /**
+     * Uses this token from now on, and opens every stream again with it, so that the old one can be removed. If it is
+     * refused for a stream, this throws and the old one stays in use.
+     */
     public void useToken(String token) throws InterruptedException {
-        router.http.useToken(ClientOptions.checked(token));
-        subscriptions.reopen();
+        Runnable undo = router.http.useToken(ClientOptions.checked(token));
+        try {
+            subscriptions.reopen();
+        } catch (ClientException failure) {
+            if (failure.status() == 401 || failure.status() == 403) {
+                undo.run();
+            }
+            throw failure;
+        }
     }
 
     /**
-     * Sends up to {@link PositionBatch#MAX_SIZE} positions without blocking. If too many are already unsettled, these
-     * are not sent and come back {@code UNAVAILABLE} at once. The arrays are copied, so the caller may fill them again.
+     * Sends up to {@link PositionBatch#MAX_SIZE} positions without blocking. If too many are already unsettled, those
+     * of earlier ticks are given up, or else these are not sent and come back {@code UNAVAILABLE} at once.
+     * The arrays are copied, so the caller may fill them again.
      * A caller that cancels the future ends the repeats, and never learns whether the positions were saved.
      */
     public CompletableFuture<Receipt> send(PositionBatch batch) {

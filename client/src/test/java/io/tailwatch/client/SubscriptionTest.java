@@ -244,6 +244,29 @@ class SubscriptionTest {
     }
 
     @Test
+    void aRefusedTokenIsNotKept() throws IOException, InterruptedException {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    if (!"Bearer good".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+                        FakeServer.reply(exchange, 401, "{}");
+                    } else if (exchange.getRequestURI().getPath().endsWith("/results")) {
+                        write(exchange, event(from(exchange), 2000, false));
+                        Thread.sleep(Long.MAX_VALUE);
+                    } else {
+                        FakeServer.reply(exchange, 200, "7");
+                    }
+                });
+                TailwatchClient client = new TailwatchClient(
+                        options(server).withCredentials(null, "good").withPatience(Duration.ofMinutes(1)))) {
+            CountDownLatch heard = new CountDownLatch(1);
+            client.subscribeToFeed("f", 0, 1, (event, received) -> heard.countDown());
+            heard.await();
+
+            assertThatCode(() -> client.useToken("bad")).hasMessageContaining("401");
+            assertThat(client.status().asInt()).isEqualTo(7);
+        }
+    }
+
+    @Test
     void hangsUpAfterItsLastTickAndDeliversNothingBeyond() throws IOException, InterruptedException {
         CountDownLatch hungUp = new CountDownLatch(1);
         List<Long> ticks = new CopyOnWriteArrayList<>();
