@@ -28,7 +28,7 @@ public final class IsoTimes {
             .withResolverStyle(ResolverStyle.STRICT);
 
     /** Digits past the nanosecond, and a zone's name, which adds nothing to its offset. */
-    private static final Pattern NEEDLESS = Pattern.compile("(?<=\\.\\d{9})\\d+|\\[.*\\]$");
+    private static final Pattern NEEDLESS = Pattern.compile("(?<=\\.\\d{9})\\d+|\\[.*\\]$|(?<= [-+]\\d{4}) [A-Z]+$");
 
     private static final int MAX_CHARS = 80;
 

@@ -1,59 +1,173 @@
 package io.tailwatch.gateway.http.positions;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import io.tailwatch.model.Decimals;
+import io.tailwatch.model.IsoTimes;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.Ticks;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The time that a position states under another name than {@code tick}. Senders choose its unit, so it counts only where
- * it can be compared with the batch's tick: both are dates, or on the manual clock neither is.
+ * The time that a position states under another name than {@code tick}. Some reading of it must lie in the batch's tick.
+ * The readings of a number are years apart, so its unit need not be guessed.
+ *
+ * @param value Unix seconds, unless the form is a number
  */
-final class OwnTime {
-    /** Not those for when a report was sent or received. */
-    private static final Pattern NAMES = Pattern.compile(
-            "(?i)((gps|fix|location|position|event|unix|epoch|utc)_?)?(tick|time|time_?stamp|date_?time|ts|tst|epoch|(recorded|measured|captured|observed)_?at)(_?(s|sec|seconds|ms|millis|us|ns|utc))?|t");
+record OwnTime(Form form, double value) {
+    enum Form {
+        NUMBER,
+        DATE,
+        /** Read as if it were in UTC. */
+        DATE_WITHOUT_ZONE,
+        UNREADABLE
+    }
+
+    /** Whether a field holds the time of the fix. */
+    enum Naming {
+        SURELY,
+        /** Only if it holds a time at all. */
+        PERHAPS,
+        NO
+    }
+
+    private static final Pattern BETWEEN_WORDS = Pattern.compile("[^A-Za-z0-9]+|(?<=[a-z])(?=[A-Z])");
+    private static final String OF_THE_FIX =
+            "_?((gps|gnss|fix|location|position|event|device|vehicle|recorded|measured|captured|observed|unix|epoch|utc)_?)*";
+    private static final String UNIT = "(_?(unix|epoch|utc|iso|(m|u|n|milli|micro|nano|_)(s|secs?|seconds)))*";
+
+    /** Any other word makes it the time of something else, such as a pickup or a report's arrival. */
+    private static final Pattern SURE_NAMES =
+            Pattern.compile(OF_THE_FIX + "((date_?)?time(_?stamp)?|ts|tst|(?<=ed_?)at(_?time)?)" + UNIT);
+
+    private static final Pattern LIKELY_NAMES = Pattern.compile(OF_THE_FIX + "(tick|epoch)" + UNIT + "|t");
+    private static final int LONGEST_TEXT = 80;
+
+    private static final double[] UNITS_A_SECOND = {1, 1e3, 1e6, 1e9};
+
+    /** The start of 6 January 1980, less the leap seconds since. */
+    private static final double GPS_EPOCH_SECONDS = 315_964_800 - 18;
 
     // The years 2001 to 2096. No Unix time in one unit lies there in another.
     private static final double FIRST_DATE_SECONDS = 1e9;
     private static final double LAST_DATE_SECONDS = 4e9;
 
+    private static final double ZONE_STEP_SECONDS = 15 * 60;
+    private static final double FURTHEST_ZONE_SECONDS = 14 * 3600;
+
     /** A fix is made a moment before it is put into a batch, and by another clock. */
     private static final double SLACK_SECONDS = 1;
 
-    private OwnTime() {}
-
-    static boolean isName(String name) {
-        return NAMES.matcher(name).matches();
-    }
-
-    /** NaN if it is neither a number nor an ISO 8601 time with its zone. */
-    static double parse(String text) {
-        return Decimals.parse(Ticks.timeToDigits(text));
-    }
-
-    static boolean contradicts(double time, long tick, Schedule schedule) {
-        if (Math.floor(time) == (double) tick) {
-            return false;
+    static Naming naming(String name) {
+        String words = name.length() > LONGEST_TEXT
+                ? ""
+                : BETWEEN_WORDS.matcher(name).replaceAll("_").toLowerCase(Locale.ROOT);
+        if (SURE_NAMES.matcher(words).matches()) {
+            return Naming.SURELY;
         }
+        return LIKELY_NAMES.matcher(words).matches() ? Naming.PERHAPS : Naming.NO;
+    }
+
+    /** Reads the parser's value. Null if it is one that senders give for "none". */
+    static @Nullable OwnTime read(JsonParser in) throws IOException {
+        OwnTime time = switch (in.currentToken()) {
+            case VALUE_NULL -> null;
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new OwnTime(Form.NUMBER, in.getDoubleValue());
+            case START_OBJECT -> ofProtobuf(in);
+            default -> in.getText().isBlank() ? null : ofText(in.getText().strip());
+        };
+        return time != null && (time.value > 0 || time.form == Form.UNREADABLE) ? time : null;
+    }
+
+    private static OwnTime ofProtobuf(JsonParser in) throws IOException {
+        double seconds = Double.NaN;
+        double nanos = 0;
+        for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+            JsonToken token = in.nextToken();
+            seconds = name.equals("seconds") ? Decimals.parse(in.getText()) : seconds;
+            nanos = name.equals("nanos") && token.isNumeric() ? in.getDoubleValue() : nanos;
+            in.skipChildren();
+        }
+        return new OwnTime(Double.isNaN(seconds) ? Form.UNREADABLE : Form.DATE, seconds + nanos / 1e9);
+    }
+
+    private static OwnTime ofText(String text) {
+        double number = text.indexOf(':') < 0 ? Decimals.parse(text) : Double.NaN;
+        if (!Double.isNaN(number)) {
+            return new OwnTime(Form.NUMBER, number);
+        }
+        return IsoTimes.parse(text)
+                .map(time -> of(Form.DATE, time))
+                .or(() -> IsoTimes.parse(text + "Z").map(time -> of(Form.DATE_WITHOUT_ZONE, time)))
+                .or(() -> httpDate(text).map(time -> of(Form.DATE, time)))
+                .orElse(new OwnTime(Form.UNREADABLE, Double.NaN));
+    }
+
+    private static Optional<Instant> httpDate(String text) {
+        try {
+            return Optional.of(DateTimeFormatter.RFC_1123_DATE_TIME.parse(text, Instant::from));
+        } catch (DateTimeParseException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static OwnTime of(Form form, Instant time) {
+        return new OwnTime(form, (double) time.toEpochMilli() / 1000);
+    }
+
+    /** What is wrong with it, to follow the field's name. */
+    @Nullable
+    String fault(Naming naming, long tick, Schedule schedule) {
         double length = (double) schedule.tickMillis() / 1000;
         double start = (double) tick * length;
-        if (start >= FIRST_DATE_SECONDS && start < LAST_DATE_SECONDS) {
-            double seconds = unixSeconds(time);
-            return seconds < start - SLACK_SECONDS || seconds >= start + length + SLACK_SECONDS;
+        if (liesIn(start - SLACK_SECONDS, start + length + SLACK_SECONDS)
+                || (form == Form.NUMBER && Math.abs(Math.floor(value) - (double) tick) <= 1)) {
+            return null;
         }
-        return start < FIRST_DATE_SECONDS
-                && time > 0
-                && time < FIRST_DATE_SECONDS
-                && Math.abs(Math.floor(time) - (double) tick) > 1;
+        boolean isDate = form == Form.NUMBER ? isUnixDate() : form != Form.UNREADABLE;
+        boolean ticksAreDates = isDate(start);
+        // A manual clock's ticks may count from anywhere, and no date can be compared with those.
+        if (ticksAreDates ? isDate : form == Form.NUMBER && value < FIRST_DATE_SECONDS && start < FIRST_DATE_SECONDS) {
+            return "is not in its batch's tick, " + tick + "; send it with its own tick";
+        }
+        return ticksAreDates && naming == Naming.SURELY
+                ? "cannot be read as a time; give Unix time or ISO 8601, or rename the field if it is not the time of the fix"
+                : null;
     }
 
-    /** From seconds, milliseconds, microseconds or nanoseconds. NaN if it is a date in none of them. */
-    private static double unixSeconds(double time) {
-        double seconds = time;
-        for (int unit = 0; unit < 3 && seconds >= LAST_DATE_SECONDS; unit++) {
-            seconds /= 1000;
+    private boolean liesIn(double from, double until) {
+        return switch (form) {
+            case UNREADABLE -> false;
+            case DATE -> value >= from && value < until;
+            case DATE_WITHOUT_ZONE -> {
+                double zone = Math.floor((value - from) / ZONE_STEP_SECONDS) * ZONE_STEP_SECONDS;
+                yield Math.abs(zone) <= FURTHEST_ZONE_SECONDS && value - zone < until;
+            }
+            case NUMBER ->
+                isInSomeUnit(from, until) || isInSomeUnit(from - GPS_EPOCH_SECONDS, until - GPS_EPOCH_SECONDS);
+        };
+    }
+
+    private boolean isUnixDate() {
+        return isInSomeUnit(FIRST_DATE_SECONDS, LAST_DATE_SECONDS);
+    }
+
+    private boolean isInSomeUnit(double fromSeconds, double untilSeconds) {
+        for (double unit : UNITS_A_SECOND) {
+            if (value / unit >= fromSeconds && value / unit < untilSeconds) {
+                return true;
+            }
         }
-        return seconds >= FIRST_DATE_SECONDS && seconds < LAST_DATE_SECONDS ? seconds : Double.NaN;
+        return false;
+    }
+
+    private static boolean isDate(double seconds) {
+        return seconds >= FIRST_DATE_SECONDS && seconds < LAST_DATE_SECONDS;
     }
 }

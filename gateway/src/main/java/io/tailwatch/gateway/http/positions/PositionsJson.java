@@ -38,17 +38,17 @@ import org.jspecify.annotations.Nullable;
 final class PositionsJson {
     /** What a name in a position stands for. Neither, if it is ignored. */
     private record Meaning(
-            String name, SerializedString quoted, @Nullable Field field, boolean isTime) {
+            String name, SerializedString quoted, @Nullable Field field, OwnTime.Naming asTime) {
         static Meaning of(String name) {
-            return new Meaning(name, new SerializedString(name), Field.named(name), OwnTime.isName(name));
+            return new Meaning(name, new SerializedString(name), Field.named(name), OwnTime.naming(name));
         }
     }
 
-    private record StatedTime(int index, String name, double time) {}
+    private record StatedTime(int index, Meaning meaning, OwnTime time) {}
 
     private static final int MOST_MEANINGS = 256;
     private static final int MOST_EXPECTED = 32;
-    private static final int MOST_TIMES_A_POSITION = 4;
+    private static final int MOST_TIMES_A_POSITION = 8;
 
     /** Python writes NaN for a missing number, most often in a field that is ignored. */
     private static final ObjectReader READER = Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
@@ -138,11 +138,9 @@ final class PositionsJson {
             }
         }
         for (StatedTime own : ownTimes) {
-            if (OwnTime.contradicts(own.time(), tick, schedule)) {
-                faults.putIfAbsent(
-                        own.index(),
-                        "its own " + own.name() + " is not in its batch's tick, " + tick
-                                + "; send it with its own tick");
+            String fault = own.time().fault(own.meaning().asTime(), tick, schedule);
+            if (fault != null) {
+                faults.putIfAbsent(own.index(), "its own " + own.meaning().name() + " " + fault);
             }
         }
         PositionBatch read = positions.build();
@@ -180,9 +178,13 @@ final class PositionsJson {
                 problem = set(meaning.field(), name);
             } else if (name.equals("tick")) {
                 problem = ownTick();
-            } else if (meaning.isTime() && times++ < MOST_TIMES_A_POSITION) {
-                double time = in.currentToken().isNumeric() ? in.getDoubleValue() : OwnTime.parse(in.getText());
-                ownTimes.add(new StatedTime(positions.size(), meaning.name(), time));
+            } else if (meaning.asTime() != OwnTime.Naming.NO) {
+                OwnTime time = OwnTime.read(in);
+                if (++times > MOST_TIMES_A_POSITION) {
+                    problem = "it gives its time more than " + MOST_TIMES_A_POSITION + " times";
+                } else if (time != null) {
+                    ownTimes.add(new StatedTime(positions.size(), meaning, time));
+                }
             }
             fault = fault == null ? problem : fault;
             in.skipChildren();

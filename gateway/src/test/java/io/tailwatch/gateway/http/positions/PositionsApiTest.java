@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PositionsApiTest {
     private static final String GOOD = "{'vehicle':5,'edge':17,'offset_m':12.3}";
@@ -432,7 +433,7 @@ class PositionsApiTest {
             40         | 'time':10                             | true
             1800000000 | 'timestamp':1799999999300             | false
             1800000000 | 'time':'2027-01-15T09:00:00+01:00'    | false
-            1800000000 | 'time':0,'ts':'noon','t':{'a':1}      | false
+            1800000000 | 'time':0,'ts':'','t':{'a':1}          | false
             1800000000 | 'received_at':1799999970              | false
             40         | 'timestamp':1799999970                | false
             """)
@@ -441,6 +442,51 @@ class PositionsApiTest {
             String body = "{'positions':[{'vehicle':5,'edge':17,'offset_m':0," + time + "}],'tick':" + tick + "}";
             assertThat(manual.send("POST", "/v1/positions", body).body())
                     .contains(refused ? "is not in its batch" : "\"accepted\":1");
+        }
+    }
+
+    /** Tick 1800000000 of 1000 ms begins at 2027-01-15T08:00:00Z. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            1000 | 1800000000 | timestamp         | '2027-01-15 08:00:00.000'       | '2027-01-12 08:00:00.000'
+            1000 | 1800000000 | time              | '2027-01-15T13:30:00'           | '2027-01-15T07:59:30'
+            1000 | 1800000000 | timestamp         | 'Fri, 15 Jan 2027 08:00:00 GMT' | 'Tue, 12 Jan 2027 08:00:00 GMT'
+            1000 | 1800000000 | timestamp         | '2027-01-15 08:00:00 +0000 UTC' | '2027-01-15 07:00:00 +0000 UTC'
+            1000 | 1800000000 | timestamp         | {'seconds':'1800000000'}        | {'seconds':1799999970,'nanos':5}
+            1000 | 1800000000 | deviceTime        | '2027-01-15T08:00:00+0000'      | '1980-01-06T00:00:12Z'
+            1000 | 1800000000 | RecordedAtTime    | '20270115T080000Z'              | '2100-01-01T00:00:00Z'
+            1000 | 1800000000 | @timestamp        | 1800000000                      | 1799999998
+            1000 | 1800000000 | vehicle_timestamp | '1800000001.9'                  | '1800000002'
+            1000 | 1800000000 | timestampMicros   | 1800000000000000                | 1799999970000000
+            1000 | 1800000000 | time_usec         | 1800000000000000                | 1799999970000000
+            1000 | 1800000000 | gps_time          | 1484035218                      | 1484035188
+            1000 | 1800000000 | t                 | 'car'                           | 1799999970
+            1000 | 1800000000 | recorded_at       | null                            | 1799999970
+            1000 | 12         | timestamp_ms      | 12000                           | 2000
+            1000 | 12         | time_us           | 12400000                        | 2400000
+            500  | 24         | time_s            | 12.0                            | 2.0
+            500  | 3600000001 | timestamp         | '2027-01-15T07:59:59.900Z'      | '2027-01-15T07:59:59.400Z'
+            """)
+    void ofTwoTimesInOneFormOnlyTheWrongOneIsRefused(
+            long tickMillis, long tick, String name, String right, String wrong) {
+        try (TestGateway manual = new TestGateway(new Schedule(true, tickMillis, 500))) {
+            String body =
+                    "{'tick':%d,'positions':[{'%s':%s,'vehicle':5,'edge':17,'offset_m':0},{'%2$s':%4$s,'vehicle':6,'edge':17,'offset_m':0}]}";
+            assertThat(manual.send("POST", "/v1/positions", body.formatted(tick, name, right, wrong))
+                            .body())
+                    .contains("\"accepted\":1", "\"index\":1", "its own " + name + " is not in its batch");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'noon'", "'15/01/2027 08:00'", "80000", "[2027,1,15]", "{'a':1}"})
+    void aTimeThatCannotBeReadIsNamedUnlessItIsThatOfSomethingElse(String time) {
+        try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
+            String body =
+                    "{'tick':1800000000,'positions':[{'pickup_time':TIME,'vehicle':5,'edge':17,'offset_m':0},{'ts':TIME,'vehicle':6,'edge':17,'offset_m':0}]}";
+            assertThat(manual.send("POST", "/v1/positions", body.replace("TIME", time))
+                            .body())
+                    .contains("\"accepted\":1", "\"index\":1", "its own ts cannot be read as a time");
         }
     }
 
