@@ -4,7 +4,6 @@ import io.tailwatch.roads.OneWay;
 import io.tailwatch.roads.RoadGraph;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -49,16 +48,34 @@ final class CarRoads {
             List.of("car_sharing"),
             List.of("electric_vehicle"));
 
+    private static final List<String> DIRECTIONS = List.of(":forward", ":backward");
+
     /** What narrows an access key to some lanes, one direction or some hours. */
     private static final Pattern IN_PART = Pattern.compile("(:(lanes|forward|backward|both_ways|conditional))+");
 
-    /** Private roads are not among these: residents and taxis drive there, and their positions need a road. */
-    private static final Set<String> CLOSED = Set.of("no", "agricultural", "forestry", "emergency");
+    /** Private roads are among these: residents and taxis drive there, and their positions need a road. */
+    private static final Set<String> OPEN = Set.of(
+            "yes",
+            "permissive",
+            "designated",
+            "official",
+            "destination",
+            "delivery",
+            "customers",
+            "residents",
+            "private",
+            "permit",
+            "discouraged",
+            "taxi",
+            "psv",
+            "hov");
 
-    /** These stop cars unless a tag lets them by. Others, such as gates and toll booths, need a tag to stop them. */
-    private static final Set<String> FIXED_BARRIERS = Set.of(
+    /** A word that is in neither set, such as "unknown", says nothing. */
+    private static final Set<String> CLOSED = Set.of("no", "agricultural", "forestry", "emergency", "bus");
+
+    /** No permission gets a car past these. Others, such as gates and toll booths, are made to open. */
+    private static final Set<String> OBSTACLES = Set.of(
             "block",
-            "bollard",
             "bus_trap",
             "cycle_barrier",
             "debris",
@@ -66,11 +83,14 @@ final class CarRoads {
             "fence",
             "full-height_turnstile",
             "guard_rail",
+            "hedge",
+            "horse_stile",
             "jersey_barrier",
             "kissing_gate",
             "log",
             "motorcycle_barrier",
             "planter",
+            "retaining_wall",
             "stile",
             "sump_buster",
             "turnstile",
@@ -80,25 +100,31 @@ final class CarRoads {
 
     static boolean stopsCars(Map<String, String> nodeTags) {
         String barrier = nodeTags.get("barrier");
-        if (barrier == null || isOpenToSomeCars(nodeTags)) {
+        if (barrier == null) {
             return false;
         }
-        boolean fixed = FIXED_BARRIERS.contains(barrier) && !"rising".equals(nodeTags.get("bollard"));
+        if (OBSTACLES.contains(barrier) || "fixed".equals(nodeTags.get("bollard"))) {
+            // A tag for all public service vehicles is meant for buses, which pass a trap that no taxi does.
+            return !isOpen(nodeTags, MOTOR_KEYS, false) && !isOpen(nodeTags, List.of("taxi"), false);
+        }
+        if (isOpenToSomeCars(nodeTags)) {
+            return false;
+        }
+        boolean fixed = barrier.equals("bollard") && !"rising".equals(nodeTags.get("bollard"));
         boolean locked = "yes".equals(nodeTags.get("locked"));
         return (locked && CAR_KEYS.stream().anyMatch(key -> "private".equals(nodeTags.get(key))))
-                || !isOpen(nodeTags, CAR_KEYS).orElse(!fixed && !locked);
+                || !isOpen(nodeTags, CAR_KEYS, !fixed && !locked);
     }
 
     static boolean includes(Map<String, String> tags) {
         String kind = tags.getOrDefault("highway", "");
         if (KINDS.contains(kind)) {
-            return isLineFor(tags, isOpen(tags, CAR_KEYS).orElse(true));
+            return isLineFor(tags, isOpen(tags, CAR_KEYS, true));
         }
         if (CLOSED_KINDS.contains(kind)) {
-            return isLineFor(tags, isOpen(tags, VEHICLE_KEYS).orElse(false));
+            return isLineFor(tags, isOpen(tags, VEHICLE_KEYS, false));
         }
-        return PATH_KINDS.contains(kind)
-                && isLineFor(tags, isOpen(tags, MOTOR_KEYS).orElse(false));
+        return PATH_KINDS.contains(kind) && isLineFor(tags, isOpen(tags, MOTOR_KEYS, false));
     }
 
     private static boolean isLineFor(Map<String, String> tags, boolean allCars) {
@@ -106,7 +132,7 @@ final class CarRoads {
     }
 
     private static boolean isOpenToSomeCars(Map<String, String> tags) {
-        return SOME_CARS.stream().anyMatch(keys -> isOpen(tags, keys).orElse(false));
+        return SOME_CARS.stream().anyMatch(keys -> isOpen(tags, keys, false));
     }
 
     /** A number that is lower for greater roads. */
@@ -125,30 +151,35 @@ final class CarRoads {
         return OneWay.parse(tags.getOrDefault("oneway", implied ? "yes" : "no"));
     }
 
-    /** What the narrowest key that the way has says. Open at some hours, in one direction or in one lane is open. */
-    private static Optional<Boolean> isOpen(Map<String, String> tags, List<String> keys) {
+    /** What the narrowest key that says anything says. Open at some hours, in one direction or in one lane is open. */
+    private static boolean isOpen(Map<String, String> tags, List<String> keys, boolean otherwise) {
+        return DIRECTIONS.stream().anyMatch(direction -> isOpen(tags, keys, direction, otherwise));
+    }
+
+    private static boolean isOpen(Map<String, String> tags, List<String> keys, String direction, boolean otherwise) {
         for (String key : keys) {
             for (Map.Entry<String, String> tag : tags.entrySet()) {
                 String name = tag.getKey();
                 if (name.startsWith(key)
-                        && IN_PART.matcher(name.substring(key.length())).matches()
-                        && opens(tag.getValue(), name.endsWith(":conditional"))) {
-                    return Optional.of(true);
+                        && (name.equals(key)
+                                || IN_PART.matcher(name.substring(key.length())).matches())
+                        && words(tag.getValue(), name.endsWith(":conditional")).anyMatch(OPEN::contains)) {
+                    return true;
                 }
             }
-            if (tags.containsKey(key)) {
-                return Optional.of(opens(tags.get(key), false));
+            String value = tags.getOrDefault(key + direction, tags.get(key));
+            if (value != null && words(value, false).anyMatch(CLOSED::contains)) {
+                return false;
             }
         }
-        return Optional.empty();
+        return otherwise;
     }
 
     /** A value may list several, each with a condition after "@", and each by lane. */
-    private static boolean opens(String value, boolean conditional) {
+    private static Stream<String> words(String value, boolean conditional) {
         return Stream.of(value.replaceAll("\\([^)]*\\)", "").split(";", -1))
                 .filter(part -> !conditional || part.contains("@"))
-                .flatMap(part -> Stream.of(part.split("@", 2)[0].split("\\|", -1)))
-                .map(String::strip)
-                .anyMatch(word -> !word.isEmpty() && !CLOSED.contains(word));
+                .flatMap(part -> Stream.of(part.split("@", 2)[0].split("[|,]", -1)))
+                .map(String::strip);
     }
 }

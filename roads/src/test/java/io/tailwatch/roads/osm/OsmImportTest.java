@@ -93,6 +93,13 @@ class OsmImportTest {
         "highway=service access=no hov:minimum=no, false",
         "highway=cycleway motorcar=destination, true",
         "highway=cycleway vehicle=yes, false",
+        "highway=footway motor_vehicle=unknown, false",
+        "'highway=path motor_vehicle=agricultural,forestry', false",
+        "highway=service access=no psv=bus, false",
+        "highway=service access=no motorcar=unknown, false",
+        "highway=service motor_vehicle:forward=no motor_vehicle:backward=no, false",
+        "highway=service motor_vehicle:forward=no, true",
+        "highway=service access=unknown, true",
         "highway=footway, false",
         "highway=busway, false"
     })
