@@ -243,9 +243,14 @@ public final class PositionFields {
 
     /** At rest a compass and a course have nothing to do with each other. */
     private @Nullable String bearingsApart() {
-        return speed < 1 || bearingsAgree()
+        return isAtRest() || bearingsAgree()
                 ? null
                 : "its bearing, heading or course disagree: " + bearings + "; give only the direction of travel";
+    }
+
+    /** Phones give -1 for a speed that they do not know. */
+    private boolean isAtRest() {
+        return speed >= 0 && speed < 1;
     }
 
     private boolean bearingsAgree() {
@@ -291,7 +296,7 @@ public final class PositionFields {
     public Fix fix() {
         double bearing = bearings.isEmpty() || !bearingsAgree() ? Double.NaN : bearings.getDouble(0);
         // Devices that do not know it give 0, as they all must when at rest.
-        boolean known = !(bearing == 0 && speed < 1);
+        boolean known = !(bearing == 0 && isAtRest());
         return new Fix(lat, lon, known ? bearing + (bearing < 0 ? 360 : 0) : Double.NaN);
     }
 }

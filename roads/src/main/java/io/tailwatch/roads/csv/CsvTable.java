@@ -34,6 +34,10 @@ public final class CsvTable implements AutoCloseable {
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
     private static final Pattern ROW_START = Pattern.compile("\n\\d[-+\\d:.TZ]*,");
 
+    /** What no editor shows, a byte-order mark that was saved again as Latin-1, and quotes that those kept from being read. */
+    private static final Pattern AROUND_A_NAME =
+            Pattern.compile("^[\\p{Z}\\p{C}\"#]*+(ï»¿[\"#]*+)?|(?<![\\p{Z}\\p{C}\"])[\\p{Z}\\p{C}\"]++$");
+
     private final Path file;
     private final char separator;
     private final CloseableIterator<CsvRecord> rows;
@@ -78,7 +82,7 @@ public final class CsvTable implements AutoCloseable {
             throw e;
         }
         names = Objects.requireNonNull(row).getFields().stream()
-                .map(name -> name.replaceFirst("^#", "").strip().toLowerCase(Locale.ROOT))
+                .map(name -> AROUND_A_NAME.matcher(name).replaceAll("").toLowerCase(Locale.ROOT))
                 .toList();
         headerLine = line;
         marks = Stream.generate(Marks::new).limit(names.size()).toList();

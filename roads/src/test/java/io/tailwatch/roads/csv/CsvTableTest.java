@@ -37,6 +37,10 @@ class CsvTableTest {
                 "\"id\";\"lat\";\"length_m\"\n\"1\";\"48,5\";\"12,3\"\n2;-3;7\n",
                 "sep=,\r\nid,lat,length_m\r\n1,48.5,12.3\r\n2,-3,7",
                 "\uFEFF\"SEP=;\"\nid;lat;length_m\n1;48,5;12,3\n2;-3;7",
+                "sep=,\r\n\uFEFFid,lat,length_m\r\n1,48.5,12.3\r\n2,-3,7",
+                "sep=;\n\uFEFF\"id\";\"lat\";\"length_m\"\n1;48,5;12,3\n2;-3;7",
+                "\uFEFF\uFEFFid, \"lat\",length_m\u00A0\u200B\n1,48.5,12.3\n2,-3,7",
+                "ï»¿id,lat,length_m\n1,48.5,12.3\n2,-3,7",
                 "sep=|\nid|lat|length_m\n1|48.5|12.3\n2|-3|7",
                 "sep=\t\t\t\nid\tlat\tlength_m\n1\t48.5\t12.3\n2\t-3\t7",
                 "id\tlat\tlength_m\r1\t48.5\t12.3\r2\t-3\t7\r"
