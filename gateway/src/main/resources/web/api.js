@@ -1,6 +1,6 @@
 // Calls and streams that outlast the server that they began on.
 
-import { findStatus, isPassing, now, parse, pause, send } from './servers.js';
+import { findStatus, isPassing, now, parse, pause, Refusal, send } from './servers.js';
 
 const RETRY_MS = 500;
 const KEEP_ALIVE_MS = 1000;
@@ -30,14 +30,15 @@ export async function call(path, options) {
 
 /** Repeats an attempt, on a live server, until it succeeds, is refused for good or the signal aborts. */
 export async function persist(attempt, signal, onFailure = () => {}) {
-  for (;;) {
+  for (let isFirst = true; ; isFirst = false) {
     signal?.throwIfAborted();
     try {
       return await attempt();
     } catch (error) {
       if (!isPassing(error) || signal?.aborted) throw error;
-      onFailure(error);
-      await Promise.all([pause(2 * RETRY_MS), status().catch(() => {})]);
+      // One lost request says nothing of the servers until they have been asked.
+      if (!isFirst || error instanceof Refusal) onFailure(error);
+      await Promise.all([pause(2 * RETRY_MS), status().catch(() => signal?.aborted || onFailure(error))]);
     }
   }
 }

@@ -52,7 +52,14 @@ function go(changes) {
   const search = parameters.size > 0 ? `?${parameters}` : '';
   const same = search === location.search;
   if (!same) history.pushState(null, '', search || location.pathname);
+  if (!('view' in changes)) resetField();
   showAddress(same && !('view' in changes));
+}
+
+/** What was typed for one rider, and any complaint about it, must not stand over another's list. */
+function resetField() {
+  byId('rider').value = new URLSearchParams(location.search).get('rider') ?? '';
+  complain('rider', '');
 }
 
 function complain(input, message) {
@@ -63,7 +70,10 @@ function complain(input, message) {
 byId('show-rider').onclick = () => go({ view: null });
 byId('show-cluster').onclick = () => go({ view: 'cluster' });
 byId('show-incident').onclick = () => go({ view: 'incident' });
-addEventListener('popstate', () => showAddress(false));
+addEventListener('popstate', () => {
+  resetField();
+  showAddress(false);
+});
 
 byId('pick').onsubmit = (event) => {
   event.preventDefault();

@@ -1,6 +1,7 @@
 // Shows the paths.geojson of an incident, one window at a time. The file never leaves the browser.
 
 import { badge, byId, colour, element, setText } from './dom.js';
+import { PathLine } from './unseen.js';
 import { ALARMING_SILENCE_TICKS } from './verdict.js';
 
 const CLOSEST_ZOOM = 17;
@@ -25,8 +26,8 @@ export class IncidentView {
   }
 
   #frame() {
-    if (this.#incident?.rider.places.length > 0) {
-      this.#map.fitBounds(L.latLngBounds(this.#incident.rider.places).pad(0.2), { maxZoom: CLOSEST_ZOOM, animate: false });
+    if (this.#incident?.rider.positions.length > 0) {
+      this.#map.fitBounds(L.latLngBounds(this.#incident.rider.positions).pad(0.2), { maxZoom: CLOSEST_ZOOM, animate: false });
     }
   }
 
@@ -49,7 +50,7 @@ export class IncidentView {
   #draw() {
     const { from, window, tickMs, rider, matches } = this.#incident;
     const tick = from + Number(byId('incident-tick').value);
-    const inWindow = ({ ticks, places }) => places.filter((_, i) => ticks[i] > tick - window && ticks[i] <= tick);
+    const inWindow = ({ positions }) => positions.filter((position) => position.tick > tick - window && position.tick <= tick);
     const present = matches
       .filter(({ ranks }) => ranks[tick - from] > 0)
       .map((match) => ({ ...match, rank: match.ranks[tick - from], silence: match.silences[tick - from] }))
@@ -59,7 +60,7 @@ export class IncidentView {
     const howLong = silence === null ? `${window} ticks or more` : `${silence} ticks`;
     setText('incident-silence', silent ? `RIDER SILENT for ${howLong}. The list is no all-clear.` : '');
     this.#layer.clearLayers();
-    L.polyline(rider.places, { color: '#fff', weight: 2, opacity: 0.35, interactive: false }).addTo(this.#layer);
+    new PathLine({ color: '#fff', weight: 2, opacity: 0.35 }).setPositions(rider.positions).addTo(this.#layer);
     this.#drawPath(inWindow(rider), { color: '#fff', weight: 9, opacity: 0.85 }, element('span', silent ? '' : 'rider-dot'), 2000);
     present.toReversed().forEach((match) =>
       this.#drawPath(inWindow(match), { color: colour(match.number - 1), weight: 3 }, mark(match), 1000 - match.rank));
@@ -74,7 +75,7 @@ export class IncidentView {
 
   #drawPath(path, style, html, zIndexOffset) {
     if (path.length === 0) return;
-    L.polyline(path, { ...style, interactive: false }).addTo(this.#layer);
+    new PathLine(style).setPositions(path).addTo(this.#layer);
     const icon = L.divIcon({ html, className: '', iconSize: [24, 24] });
     L.marker(path.at(-1), { icon, zIndexOffset, keyboard: false }).addTo(this.#layer);
   }
@@ -95,8 +96,8 @@ function read(text) {
     ticksListed: String(properties.ticks_listed),
     ranks: number === 0 ? [] : [...properties.ranks],
     silences: [...properties.silent_ticks],
-    ticks: [...properties.ticks],
-    places: (geometry?.type === 'Point' ? [geometry.coordinates] : geometry?.coordinates ?? []).map(([lon, lat]) => L.latLng(lat, lon)),
+    positions: (geometry?.type === 'Point' ? [geometry.coordinates] : geometry?.coordinates ?? [])
+      .map(([lon, lat], i) => ({ tick: properties.ticks[i], lat, lon })),
   }));
   if (!rider || ![from, until, window].every(Number.isInteger)) throw new TypeError('not an incident');
   return { query, measure, from, until, window, tickMs, rider, matches };

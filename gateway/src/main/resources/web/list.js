@@ -96,12 +96,14 @@ function fill(row, match) {
   stay.replaceChildren(meter(match.ticks / Math.max(window, longest), match.colour, time));
 }
 
-function whereabouts({ goneTicks, lag_ticks: lag }) {
+function whereabouts({ goneTicks, lag_ticks: lag, lagRange }) {
   if (goneTicks) return `last listed ${duration(goneTicks)} ago`;
-  return lag === undefined ? '' : lagText(lag);
+  return lag === undefined ? '' : lagText(lag, lagRange);
 }
 
 function routeText(route) {
   if (route === null) return ['–'];
-  return [`${(route.metres / 1000).toFixed(1)} km`, element('small', 'detail', route.turns === 1 ? '1 turn' : `${route.turns} turns`)];
+  const least = route.atLeast ? '≥\u00a0' : '';
+  const turns = route.turns === 1 ? '1 turn' : `${route.turns} turns`;
+  return [`${least}${(route.metres / 1000).toFixed(1)} km`, element('small', 'detail', least + turns)];
 }

@@ -17,11 +17,13 @@ export class RiderRecord {
   held;
   /** By vehicle, positions with their ticks. The servers forget them after a window. */
   paths;
+  /** What the results of a trail query add up to. */
+  count;
 
   /** `stored` is an earlier record. Earlier releases kept the held list in the record's own fields. */
   constructor(rider, stored = {}) {
-    const { through, tick, quiet, alarm, latest, held, paths = {}, listTick, matches, source } = stored;
-    Object.assign(this, { rider, tick, quiet, latest, paths, alarm: Boolean(alarm), through: through ?? -Infinity });
+    const { through, tick, quiet, alarm, latest, held, paths = {}, count, listTick, matches, source } = stored;
+    Object.assign(this, { rider, tick, quiet, latest, paths, count, alarm: Boolean(alarm), through: through ?? -Infinity });
     this.held = listTick === undefined ? held : { tick: listTick, matches, source };
   }
 

@@ -2,7 +2,7 @@
 
 import { call, LONGEST_SILENCE_MS, pastResults, persist, results, status as askStatus } from './api.js';
 import { byId, element, keepChecking, setText, showError } from './dom.js';
-import { Evidence } from './evidence.js';
+import { countFor, Evidence } from './evidence.js';
 import { MatchTable, Stays } from './list.js';
 import { recallQuery, recallRider, remember, rememberQuery } from './memory.js';
 import { RiderRecord } from './record.js';
@@ -173,11 +173,15 @@ export class RiderView {
     if (ahead > SOON_TICKS) this.#say(STARTS_LATER, inTicks(ahead + SOON_TICKS));
     else if (this.#claim.verdict === WAITING) this.#say(WAITING, inTicks(ahead + SOON_TICKS));
     const standing = own ? await this.#likeQuery(rider, measure) : query;
+    if (signal.aborted) return;
     const closed = closedTick();
-    const tally = measure === 'trail' ? new Evidence(closed) : new Stays();
-    const listOf = (result) => ({
+    const isTrail = measure === 'trail';
+    if (isTrail) record.count = countFor(own ? { k: OWN_K, own } : query, closed, record.count);
+    const tally = isTrail ? new Evidence(record.count) : new Stays();
+    const shortened = (result) => (own ? { ...result, matches: result.matches.slice(0, OWN_K) } : result);
+    const listOf = (result, isPast) => ({
       tick: result.tick,
-      matches: tally.update(own ? { ...result, matches: result.matches.slice(0, OWN_K) } : result, clock().window, record.paths[rider]),
+      matches: tally.update(shortened(result), clock().window, record.paths[rider], isPast),
       measure,
       source: this.#source,
       incomplete: result.reason === 'incomplete',
@@ -186,14 +190,20 @@ export class RiderView {
     const past = await pastOf(standing, closed, signal);
     if (signal.aborted) return;
     for (const result of past) {
-      const list = listOf(result);
+      const list = listOf(result, true);
       if (result.tick > record.through) note(result, list);
     }
     this.#show();
+    let uncounted = isTrail && standing ? Math.max(closed, standing.first_tick) : Infinity;
     for await (const result of results(query, clock().clock === 'manual' && closed >= 0 ? closed : undefined, signal)) {
       if (signal.aborted) break;
       this.#claim.silentAt = now() + LONGEST_SILENCE_MS;
       if (result === null) continue;
+      // The ticks that closed while the stream was being opened.
+      const between = uncounted < result.tick ? await pastResults(standing, uncounted, result.tick - 1, signal) : [];
+      if (signal.aborted) break;
+      between.forEach((missed) => listOf(missed, true));
+      uncounted = Infinity;
       const list = listOf(result);
       const wasAlarm = record.alarm;
       note(result, list);

@@ -4,12 +4,15 @@ import { call } from './api.js';
 import { badge, byId, element, showError } from './dom.js';
 import { LagMark, stretchOf } from './lag.js';
 import { clock, now, Refusal } from './servers.js';
+import { PathLine } from './unseen.js';
 import { OVERDUE_TICKS, timeOf } from './verdict.js';
 
 const CLOSEST_ZOOM = 17;
 /** A fix further than this from the rider is a wild one, and not worth zooming out for. */
 const LONGEST_STRETCH_M = 2000;
 const WEIGHT = 3;
+/** From the rider's dot to the foot of its label. */
+const LABEL_PIXELS = 44;
 const UNSURE_OPACITY = 0.35;
 const LONGEST_LAG_MS = 2000;
 const NO_PATHS = new Refusal(403, 'The list is shown without paths: they need a token with the right “vehicles” too.');
@@ -189,17 +192,17 @@ export class Trails {
     }
   }
 
-  #draw({ vehicle, rank, colour, lastTick, through, lag_ticks: lag }, positions, isRider) {
+  #draw({ vehicle, rank, colour, lastTick, through, lag_ticks: lag, lagRange }, positions, isRider) {
     const path = positions.map(({ lat, lon }) => [lat, lon]);
     if (!this.#drawn.has(vehicle)) {
       const style = isRider ? { color: '#fff', weight: 9, opacity: 0.85 } : { color: colour, weight: WEIGHT };
-      const line = L.polyline(path, { ...style, interactive: false }).addTo(this.#layer);
+      const line = new PathLine(style).addTo(this.#layer);
       const marker = L.marker(path.at(-1), { icon: L.divIcon(), title: `Vehicle ${vehicle}`, keyboard: false }).addTo(this.#layer);
       this.#drawn.set(vehicle, { line, marker, isRider });
     }
-    const { line, marker } = Object.assign(this.#drawn.get(vehicle), { path, positions, rank, colour, through, lag });
+    const { line, marker } = Object.assign(this.#drawn.get(vehicle), { path, positions, rank, colour, through, lag, lagRange });
     const html = isRider ? element('span', 'rider-dot') : badge(rank, colour);
-    line.setLatLngs(path);
+    line.setPositions(positions);
     marker.setLatLng(path.at(-1)).setZIndexOffset(isRider ? 2000 : 1000 - 10 * rank);
     marker.setIcon(L.divIcon({ html, className: '', iconSize: [24, 24] }));
     // A marker says where the vehicle was last, which the end of an older path does not.
@@ -216,8 +219,9 @@ export class Trails {
   /** Only what the banner leaves free counts as in sight. On a phone an alarm takes over a third of the map. */
   #frame(path, first) {
     const corner = [0, byId('banner').offsetTop + byId('banner').offsetHeight];
+    const padding = { paddingTopLeft: corner, paddingBottomRight: [0, LABEL_PIXELS] };
     const fit = (places) => {
-      this.#map.fitBounds(L.latLngBounds(places).pad(0.3), { paddingTopLeft: corner, maxZoom: CLOSEST_ZOOM, animate: false });
+      this.#map.fitBounds(L.latLngBounds(places).pad(0.3), { ...padding, maxZoom: CLOSEST_ZOOM, animate: false });
       this.#ownZoom = this.#map.getZoom();
     };
     const isHidden = (place) => !L.bounds(corner, this.#map.getSize()).contains(this.#map.latLngToContainerPoint(place));
@@ -227,7 +231,7 @@ export class Trails {
     } else if (this.#following && this.#map.getZoom() === this.#ownZoom && lag.some(isHidden)) {
       fit(lag);
     } else if (this.#following) {
-      const middle = L.bounds(corner, this.#map.getSize()).pad(-0.2);
+      const middle = L.bounds(corner, this.#map.getSize().subtract([0, LABEL_PIXELS])).pad(-0.2);
       const end = this.#map.latLngToContainerPoint(path.at(-1));
       if (!middle.contains(end)) this.#map.panBy(end.subtract(middle.getCenter()));
     }

@@ -14,7 +14,10 @@ export function duration(ticks) {
   return seconds < 120 ? `${seconds} s` : `${Math.floor(seconds / 60)} min`;
 }
 
-export const lagText = (ticks) => (ticks === 0 ? 'level or ahead' : `${duration(ticks)} behind`);
+export function lagText(ticks, range) {
+  if (range) return `${range.map(duration).join(' to ')} behind`;
+  return ticks === 0 ? 'level or ahead' : `${duration(ticks)} behind`;
+}
 
 export const timeOf = (tick) => (clock().clock === 'manual' ? `tick ${tick}` : new Date(tick * clock().tick_ms).toLocaleTimeString());
 

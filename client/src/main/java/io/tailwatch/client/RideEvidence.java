@@ -26,6 +26,7 @@ public final class RideEvidence {
         long ticksListed;
         long ticksMissed;
         int rank;
+        boolean isLeast;
         OptionalInt lagTicks = OptionalInt.empty();
 
         Count(long vehicle, long firstTick) {
@@ -38,6 +39,9 @@ public final class RideEvidence {
     private final Map<Long, Count> counts = new HashMap<>();
     private final Odometer route = new Odometer();
     private long through = Long.MIN_VALUE;
+
+    /** For so many more results, a newcomer might be remembered from a tick that was not counted. */
+    private long resultsInDoubt;
 
     public RideEvidence() {
         this(USUAL_MEMORY_TICKS);
@@ -56,6 +60,9 @@ public final class RideEvidence {
         if (result.status().isStale() || result.tick() <= through) {
             return;
         }
+        if (through != Long.MIN_VALUE && result.tick() > through + 1) {
+            resultsInDoubt = memoryTicks;
+        }
         through = result.tick();
         counts.values().forEach(count -> count.ticksMissed++);
         for (int rank = 0; rank < result.vehicles().length; rank++) {
@@ -65,6 +72,10 @@ public final class RideEvidence {
             count.ticksMissed = 0;
             count.rank = rank;
             count.lagTicks = result.hasLags() ? OptionalInt.of(result.lagTicks()[rank]) : OptionalInt.empty();
+        }
+        if (resultsInDoubt > 0) {
+            resultsInDoubt--;
+            counts.values().forEach(count -> count.isLeast = true);
         }
         counts.values().removeIf(count -> count.ticksMissed >= memoryTicks);
         route.forgetBefore(counts.values().stream()
@@ -90,8 +101,7 @@ public final class RideEvidence {
     }
 
     private Sighting sighting(Count count) {
-        Odometer.Reading first = route.at(count.firstTick);
-        Odometer.Reading last = route.at(count.lastTick);
+        Odometer.Route went = route.between(count.firstTick, count.lastTick);
         boolean isListed = count.ticksMissed == 0;
         return new Sighting(
                 count.vehicle,
@@ -100,7 +110,9 @@ public final class RideEvidence {
                 count.lastTick,
                 isListed,
                 isListed ? count.lagTicks : OptionalInt.empty(),
-                last.metres() - first.metres(),
-                last.turns() - first.turns());
+                went.metres(),
+                went.turns(),
+                count.isLeast,
+                count.isLeast || went.isLeast());
     }
 }

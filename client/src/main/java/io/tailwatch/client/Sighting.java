@@ -10,6 +10,8 @@ import java.util.OptionalInt;
  * @param lagTicks how far behind the rider it is, if it is listed and the query is a trail query
  * @param metres how far the rider went from {@code firstTick} to {@code lastTick}; 0 without the rider's places
  * @param turns how often the rider turned in that time
+ * @param isLeastCount whether results that were stale or missing may have listed it too, so that all figures are least values
+ * @param isLeastRoute whether the metres and turns are least values, for that reason or because the rider's fixes have a gap
  */
 public record Sighting(
         long vehicle,
@@ -19,4 +21,6 @@ public record Sighting(
         boolean isListed,
         OptionalInt lagTicks,
         double metres,
-        int turns) {}
+        int turns,
+        boolean isLeastCount,
+        boolean isLeastRoute) {}

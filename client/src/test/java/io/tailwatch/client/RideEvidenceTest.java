@@ -34,10 +34,10 @@ class RideEvidenceTest {
 
         assertThat(evidence.longestFirst())
                 .containsExactly(
-                        new Sighting(25, 16, 0, 20, true, OptionalInt.of(25), 0, 0),
-                        new Sighting(1, 15, 0, 14, false, OptionalInt.empty(), 0, 0),
-                        new Sighting(4, 6, 15, 20, true, OptionalInt.of(4), 0, 0),
-                        new Sighting(3, 6, 15, 20, true, OptionalInt.of(3), 0, 0));
+                        new Sighting(25, 16, 0, 20, true, OptionalInt.of(25), 0, 0, false, true),
+                        new Sighting(1, 15, 0, 14, false, OptionalInt.empty(), 0, 0, false, true),
+                        new Sighting(4, 6, 15, 20, true, OptionalInt.of(4), 0, 0, false, true),
+                        new Sighting(3, 6, 15, 20, true, OptionalInt.of(3), 0, 0, false, true));
     }
 
     @Test
@@ -90,8 +90,37 @@ class RideEvidenceTest {
             list(1, Status.EXACT, 1);
         }
         assertThat(evidence.longestFirst())
-                .containsExactly(new Sighting(1, 600, 0, 599, true, OptionalInt.of(1), 0, 0));
+                .containsExactly(new Sighting(1, 600, 0, 599, true, OptionalInt.of(1), 0, 0, false, true));
         assertThatThrownBy(() -> evidence.riderAt(tick, Double.NaN, 0)).hasMessageContaining("latitude");
+    }
+
+    /** Vehicle 2 is first listed just before the tunnel's end, and 3 just after. The faster pace is that of 5 s ticks. */
+    @ParameterizedTest
+    @CsvSource({"25", "-25", "125"})
+    void aTunnelCountsForThoseThatWereListedThroughItAsALeastValue(int metresATick) {
+        while (tick <= 60) {
+            if (tick < 10 || tick >= 35) {
+                riderAt(10, 20, (double) (metresATick * tick), 0);
+            }
+            list(1, Status.EXACT, Arrays.copyOf(new long[] {1, 2, 3}, tick < 34 ? 1 : tick < 35 ? 2 : 3));
+        }
+
+        List<Sighting> seen = evidence.longestFirst();
+        double pace = Math.abs(metresATick);
+        assertThat(seen.get(0).metres()).isCloseTo(60 * pace, withinPercentage(1));
+        assertThat(seen.subList(1, 3))
+                .allSatisfy(later -> assertThat(later.metres()).isCloseTo(25 * pace, withinPercentage(1)));
+        assertThat(seen).map(Sighting::isLeastRoute).containsExactly(true, true, false);
+    }
+
+    @Test
+    void aCountThatAStaleResultMayHaveShortenedIsALeastValue() {
+        list(3, Status.EXACT, 1);
+        list(1, Status.LATE, 1, 2);
+        list(119, Status.EXACT, 1);
+        list(1, Status.EXACT, 1, 2);
+        list(1, Status.EXACT, 1, 2, 3);
+        assertThat(evidence.longestFirst()).map(Sighting::isLeastCount).containsExactly(true, true, false);
     }
 
     private void riderAt(double lat, double lon, double north, double east) {

@@ -25,6 +25,7 @@ final class Pages {
             "evidence.js",
             "odometer.js",
             "lag.js",
+            "unseen.js",
             "incident.js",
             "dom.js",
             "roads.js",

@@ -204,11 +204,55 @@ class MapRecordBrowserTest extends MapInBrowser {
                 Map.of("width", 360, "height", 560, "deviceScaleFactor", 1, "mobile", true));
         try {
             await("the dot is under the banner", () -> isBetween("#banner", "#map [title='Vehicle 5']", "aside"));
+            await("its label is in sight", () -> isBetween("#banner", "#map .path-end", "aside"));
+            screenshot("silent-phone");
             browser.findElement(By.id("show-incident")).click();
             await("the alarm is in its place", () -> isBetween("header", "#alarm", "#incident-view"));
         } finally {
             browser.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
         }
+    }
+
+    @Test
+    void theLabelOfTheLastPlaceIsCentredUnderIt() {
+        watchARide();
+        api.cluster.majority = false;
+        awaitText("#headline", "STALE");
+
+        await("it is centred", () -> (Boolean) browser.executeScript("""
+                const [label, dot] = ['.path-end', '#map .rider-dot'].map((one) => document.querySelector(one).getBoundingClientRect());
+                return Math.abs(label.left + label.right - dot.left - dot.right) < 20"""));
+    }
+
+    @Test
+    void theFieldAndItsComplaintDoNotOutlastTheirRider() {
+        watchARide();
+        type("rider", "8");
+        type("rider", "eight");
+        awaitText("#rider-problem", "not a vehicle id");
+
+        browser.navigate().back();
+
+        awaitText("#rider-name", "Rider 5");
+        assertThat(browser.findElement(By.id("rider")).getDomProperty("value")).isEmpty();
+        assertThat(text("rider-problem")).isEmpty();
+    }
+
+    @Test
+    void oneLostRequestIsNoOutage() {
+        watchARide();
+        browser.executeScript("""
+                const real = fetch;
+                window.puts = 0;
+                window.fetch = (url, options) => options.method === 'PUT' && puts++ === 0 ? Promise.reject(new TypeError()) : real(url, options);
+                window.said = '';
+                const error = document.getElementById('error');
+                new MutationObserver(() => { said += error.textContent; }).observe(error, {childList: true});""");
+
+        type("rider", "8");
+
+        await("it has tried again", () -> (Boolean) browser.executeScript("return puts > 1"));
+        assertThat(browser.executeScript("return said")).isEqualTo("");
     }
 
     private static boolean isBetween(String above, String middle, String below) {

@@ -12,10 +12,14 @@ import io.tailwatch.roads.Point;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.interactions.Actions;
 
@@ -25,6 +29,8 @@ class MapTrailBrowserTest extends MapInBrowser {
     private static final int CORNER_DM = 1000;
 
     private long start;
+    private boolean isSilent;
+    private final NavigableSet<Long> ridersTicks = new ConcurrentSkipListSet<>();
 
     @BeforeEach
     void addATrailQuery() {
@@ -33,6 +39,7 @@ class MapTrailBrowserTest extends MapInBrowser {
         api.cluster.book.addNow(List.of(Query.of(7, 5, 10).by(Measure.TRAIL)));
         api.cluster.publish(tick);
         start = tick;
+        ridersTicks.add(start);
     }
 
     @AfterEach
@@ -65,7 +72,7 @@ class MapTrailBrowserTest extends MapInBrowser {
                 query.id(),
                 at,
                 status,
-                0,
+                (int) (at - ridersTicks.headSet(at, true).last()),
                 listed,
                 new long[lags.length],
                 new int[lags.length],
@@ -73,7 +80,12 @@ class MapTrailBrowserTest extends MapInBrowser {
         for (int i = 0; i < ticks; i++) {
             tick++;
             long[] points = {placeAt(tick), placeAt(tick - 1), placeAt(tick - 1), placeAt(tick - LAG)};
-            api.cluster.save(tick, new long[] {5, 8, 9, FOLLOWER}, points).join();
+            if (!isSilent) {
+                ridersTicks.add(tick);
+            }
+            api.cluster
+                    .save(tick, new long[] {isSilent ? 6 : 5, 8, 9, FOLLOWER}, points)
+                    .join();
             api.cluster.publish(tick);
         }
     }
@@ -141,6 +153,103 @@ class MapTrailBrowserTest extends MapInBrowser {
         show(1, FOLLOWER);
         awaitText("#matches .meter", (seconds + 1) + " s");
         assertThat(browser.findElements(By.cssSelector("#matches tr"))).hasSize(1);
+    }
+
+    @Test
+    void aCountThatBeganInMidRideIsALeastValue() {
+        drive(100, Status.EXACT, FOLLOWER);
+        watchTheQuery();
+        show(2, FOLLOWER);
+        awaitRow("≥ [\\d.]+ km ≥ 0 turns ≥ \\d+ s");
+    }
+
+    @Test
+    void aReloadKeepsTheCountWholeAndLateResultsMakeItALeastValue() {
+        drive(30, Status.EXACT, FOLLOWER);
+        watchTheQuery();
+        show(40, FOLLOWER);
+        leave();
+        drive(5, Status.EXACT, FOLLOWER);
+        watchTheQuery();
+        awaitRow("behind 0.3 km");
+        long counted = tick - start;
+        assertThat(row()).endsWith("km 1 turn " + counted + " s");
+
+        drive(2, Status.LATE, FOLLOWER);
+        show(1, FOLLOWER);
+        awaitText("#matches .meter", "≥ " + (counted + 1) + " s");
+    }
+
+    @Test
+    void aFollowerKeepsItsCountThoughTheRiderFellSilentWhileThePageWasAway() {
+        drive(30, Status.EXACT, FOLLOWER);
+        watchTheQuery();
+        awaitRow("0.3 km");
+        long counted = tick - start;
+        leave();
+        drive(20, Status.EXACT, FOLLOWER);
+        isSilent = true;
+        drive(70, Status.EXACT, FOLLOWER);
+
+        watch("/?query=7");
+
+        awaitText("#headline", "RIDER SILENT");
+        awaitText("#matches .meter", "≥ " + (counted + 1) + " s");
+        assertThat(row()).contains("≥ 0.3 km");
+    }
+
+    @Test
+    void aLagIntoTheRidersSilenceIsARangeAndTheStretchIsDashed() {
+        watchTheQuery();
+        show(3, 8);
+        isSilent = true;
+        drive(20, Status.EXACT, 8);
+        isSilent = false;
+        show(1, 8);
+
+        awaitText("#matches tr", "0 s to 21 s behind");
+        awaitText(".lag-label", "0 s to 21 s behind");
+        assertThat(browser.findElements(By.cssSelector("#map path.unseen"))).hasSize(1);
+        screenshot("silence");
+        show(2, 8);
+        awaitText("#matches tr", "8 1 s behind");
+    }
+
+    /** The ride of the Java client's test of a tunnel. The test's roads are too short for it. */
+    @ParameterizedTest
+    @CsvSource({"25, 0, 1500 true", "125, 0, 7500 true", "25, 34, 625 true", "25, 35, 625 false", "10, 35, 250 false"})
+    void aGapCountsOnlyForAVehicleThatWasListedThroughIt(int metresATick, int firstListed, String route) {
+        open("/");
+        assertThat(browser.executeAsyncScript("""
+                const [pace, first, done] = arguments;
+                import('./odometer.js').then(({ Odometer, newRoute }) => {
+                  const odometer = new Odometer(newRoute());
+                  for (let tick = 0; tick <= 60; tick++) {
+                    if (tick < 10 || tick >= 35) odometer.add({ tick, lat: 1.00001 * pace * tick / 111195, lon: 0 });
+                  }
+                  const { metres, atLeast } = odometer.between(first, 60);
+                  done(`${Math.round(metres)} ${atLeast}`);
+                });""", metresATick, firstListed)).isEqualTo(route);
+    }
+
+    private void leave() {
+        open("/icon.svg");
+        await("the page has left", () -> api.gauge("tailwatch.streams") == 0);
+    }
+
+    /** A route is shown with the first result after the paths have loaded. */
+    private void awaitRow(String pattern) {
+        await("the row has " + pattern, () -> {
+            show(1, FOLLOWER);
+            String end =
+                    "return document.querySelector('.path-end')?.textContent.endsWith(new Date(arguments[0] * 1000).toLocaleTimeString())";
+            await("the paths have loaded", () -> Boolean.TRUE.equals(browser.executeScript(end, tick)));
+            return row().matches(".*" + pattern + ".*");
+        });
+    }
+
+    private static String row() {
+        return text("matches").replaceAll("[\\s\\h]+", " ");
     }
 
     @Test
