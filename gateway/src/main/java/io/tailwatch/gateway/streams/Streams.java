@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** All the result streams of one server, from their opening to their end. Any thread may call. */
@@ -53,6 +54,7 @@ public final class Streams {
     private final EventRoom room;
     private final Dispatcher dispatcher;
     private final List<Subscriber> all = new ArrayList<>();
+    private final AtomicInteger places = new AtomicInteger();
     private Loop.@Nullable Timer sweeps;
     private long sweptNanos;
     private volatile long lastToBeHad = Long.MAX_VALUE;
@@ -111,6 +113,7 @@ public final class Streams {
         }
         var stream =
                 new Subscriber(subscription, sink, wanted.isPresent() ? firstTick : Subscriber.BEFORE_ANY_TICK, now);
+        places.incrementAndGet();
         parts.meters().opened(sink);
         parts.loop().execute(() -> add(stream));
         return Optional.of(() -> parts.loop().execute(() -> end(stream, Ending.LEFT)));
@@ -149,6 +152,11 @@ public final class Streams {
 
     public int openCount() {
         return parts.meters().openCount();
+    }
+
+    /** Also by the streams that the meters leave out. */
+    public int placesTaken() {
+        return places.get();
     }
 
     /** The memory held by events that subscribers have not taken yet. */
@@ -192,6 +200,7 @@ public final class Streams {
         }
         stream.ended = true;
         dispatcher.remove(stream);
+        places.decrementAndGet();
         parts.meters().ended(stream.sink, ending);
         if (outbox.forget(stream)) {
             stream.sink.abort();

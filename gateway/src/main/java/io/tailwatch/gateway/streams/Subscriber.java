@@ -23,6 +23,12 @@ final class Subscriber {
     /** Its subject's last tick, as of its last event. A deletion since is found when its next event is ordered. */
     long lastTick = Query.FOREVER;
 
+    /** The lower, the longer it has waited for the present. */
+    long place;
+
+    /** Whether its batch is one step of catching up, after which it does not queue anew. */
+    boolean keepsPlace;
+
     long lastWriteMillis;
     boolean ended;
 

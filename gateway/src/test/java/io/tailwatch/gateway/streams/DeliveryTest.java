@@ -460,6 +460,22 @@ class DeliveryTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, 45", "200, 3"})
+    void steadyReconnectsStarveNoOlderResume(long writeMillis, int mostMissed) {
+        gateway.add("b", 10, LongStream.range(10, 1010));
+        begin(60);
+        List<Client> older = List.of();
+        for (int i = 0; i < 1500; i++) {
+            gateway.single(10 + i % 1000, START - 1 - i % mostMissed).delayMillis = writeMillis;
+            gateway.pass(2);
+            if (i == 100) {
+                older = List.of(gateway.single(0, START - 50), gateway.feed("b", START - 55));
+            }
+        }
+        assertThat(older).allSatisfy(client -> assertThat(client.ticks()).contains(START - 1));
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {0, 700})
     void aCrowdOfResumesMakesNoLiveStreamStale(long searchMillis) {
         var small = new SteppedGateway(new ResultSpace(1 << 30, Scratch.NONE, _ -> 0));

@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sits on the listening socket. It keeps clients from using up the file descriptors that the log and the other servers
- * need. It also gives the event loops only a few new connections in each of their turns, so that a crowd's handshakes
+ * Sits on the listening socket. It keeps clients from using up the file descriptors and the heap that the log and the
+ * other servers need. It also gives the event loops only a few new connections in each of their turns, so that a crowd's handshakes
  * go as fast as they can and yet hold up no open connection for long.
  */
 public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
@@ -21,6 +21,11 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
 
     /** For libraries, the logs' files and the links to other servers. An idle server of three uses 150. */
     private static final int KEPT_DESCRIPTORS = 512;
+
+    /** An open stream over TLS was measured at 4.4 kB of heap. */
+    private static final int CONNECTION_BYTES = 5 << 10;
+
+    private static final int HEAP_PER_CONNECTION_BYTE = 16;
 
     // Either takes an event loop about 10 ms.
     private static final int HANDSHAKES_IN_A_TURN = 32;
@@ -52,11 +57,17 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : MOST;
+        return affordable(descriptors, Runtime.getRuntime().maxMemory());
+    }
+
+    static int affordable(long descriptors, long heapBytes) {
         if (descriptors < 2 * KEPT_DESCRIPTORS) {
             throw new BadInputException("a server needs at least %d file descriptors, but ulimit -n is %d"
                     .formatted(2 * KEPT_DESCRIPTORS, descriptors));
         }
-        return (int) Math.min(MOST, descriptors - Math.max(KEPT_DESCRIPTORS, descriptors / 5));
+        long byDescriptors = descriptors - Math.max(KEPT_DESCRIPTORS, descriptors / 5);
+        long byHeap = heapBytes / HEAP_PER_CONNECTION_BYTE / CONNECTION_BYTES;
+        return (int) Math.min(MOST, Math.min(byDescriptors, byHeap));
     }
 
     @Override

@@ -148,7 +148,7 @@ public final class StreamRoutes {
         if (parts.isStopping()) {
             throw new Refusal(503, "this server is stopping; try another server");
         }
-        if (parts.streams().openCount() >= maxStreams) {
+        if (parts.streams().placesTaken() >= maxStreams) {
             // Refused subscribers would otherwise hold the connections that are kept for senders.
             closeAfterReply(context);
             throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
@@ -191,8 +191,9 @@ public final class StreamRoutes {
             response.setStatusCode(204).end();
             return;
         }
-        response.closeHandler(_ -> stream.get().left())
-                .setChunked(request.version() != HttpVersion.HTTP_1_0)
+        // Not the response's close handler, which the request's first end handler replaces.
+        context.addEndHandler(_ -> stream.get().left());
+        response.setChunked(request.version() != HttpVersion.HTTP_1_0)
                 .putHeader("Content-Type", subscription.format().mediaType())
                 .putHeader("Cache-Control", Replies.UNBUFFERED)
                 .putHeader("X-Accel-Buffering", "no");

@@ -90,6 +90,13 @@ class CrowdTest {
         assertThat(idle.takeLongestIdle(1)).isEmpty();
     }
 
+    @Test
+    void theScarcerOfHeapAndDescriptorsLimitsConnections() {
+        assertThat(ConnectionLimit.affordable(20_000, 72L << 20)).isEqualTo(921);
+        assertThat(ConnectionLimit.affordable(20_000, 8L << 30)).isEqualTo(16_000);
+        assertThat(ConnectionLimit.affordable(262_144, 8L << 30)).isEqualTo(80_000);
+    }
+
     private static Channel from(String address) {
         return new EmbeddedChannel() {
             @Override

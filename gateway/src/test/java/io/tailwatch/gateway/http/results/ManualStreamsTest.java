@@ -214,6 +214,30 @@ class ManualStreamsTest {
     }
 
     @Test
+    void aSubscriberThatLeavesOverHttp10HoldsNoPlace() throws IOException {
+        try (var socket = new java.net.Socket(
+                java.net.InetAddress.getLoopbackAddress(), api.parts.self().httpPort())) {
+            socket.getOutputStream().write("GET /v1/feeds/a/results HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+            assertThat(socket.getInputStream().readNBytes(12)).asString().endsWith("200");
+            assertThat(api.gauge("tailwatch.streams")).isOne();
+        }
+        TestGateway.await("its place is free", () -> api.gauge("tailwatch.streams") == 0);
+    }
+
+    @Test
+    void streamsThatTheMetersLeaveOutCountTowardsTheLimit() throws IOException {
+        List<EventStream> streams = IntStream.range(0, TestGateway.MAX_CONNECTIONS * 4 / 5)
+                .mapToObj(_ -> api.stream("/v1/feeds/a/results?counted=false"))
+                .toList();
+        try (java.net.Socket refused = api.sendRaw("GET /v1/feeds/a/results", new byte[0], 1)) {
+            assertThat(refused.getInputStream().readNBytes(12)).asString().endsWith("429");
+        }
+        for (EventStream stream : streams) {
+            stream.close();
+        }
+    }
+
+    @Test
     void tooManyStreamsAreRefused() throws IOException {
         int maxStreams = TestGateway.MAX_CONNECTIONS * 4 / 5;
         List<EventStream> streams = IntStream.range(0, maxStreams)
