@@ -471,9 +471,9 @@ class PositionsApiTest {
             long tickMillis, long tick, String name, String right, String wrong) {
         try (TestGateway manual = new TestGateway(new Schedule(true, tickMillis, 500))) {
             String body =
-                    "{'tick':%d,'positions':[{'%s':%s,'vehicle':5,'edge':17,'offset_m':0},{'%2$s':%4$s,'vehicle':6,'edge':17,'offset_m':0}]}";
-            assertThat(manual.send("POST", "/v1/positions", body.formatted(tick, name, right, wrong))
-                            .body())
+                    "{'tick':%d,'positions':[{'%s':%s,'vehicle':5,'edge':17,'offset_m':0},{'%2$s':%4$s,'vehicle':6,'edge':17,'offset_m':0}]}"
+                            .formatted(tick, name, right, wrong);
+            assertThat(manual.send("POST", "/v1/positions", body).body())
                     .contains("\"accepted\":1", "\"index\":1", "its own " + name + " is not in its batch");
         }
     }
