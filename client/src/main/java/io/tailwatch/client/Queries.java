@@ -4,6 +4,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.WireQuery;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** Starts and ends a client's queries. Thread-safe. */
 final class Queries {
     static final String ADDED_VERSION = "added_version";
+
+    private static final Duration LONGEST_LOOK = Duration.ofSeconds(2);
 
     /** What a reply says of one of the queries that have had an id. */
     record Life(long addedVersion, long firstTick, @Nullable Long lastTick) {
@@ -58,6 +61,13 @@ final class Queries {
                         ? change.makeOnce(call)
                         : change.makeAnyNumberOfTimes(call.with(ADDED_VERSION, addedVersion)),
                 Life.class);
+    }
+
+    /** Whether a server promptly says that the id has had no later query. */
+    boolean isNewest(long id, long addedVersion) throws InterruptedException {
+        Reply reply = router.lastReply(
+                Call.of("GET", Call.queryPath(id)), router.newBackoff().atMost(LONGEST_LOOK));
+        return reply.isSuccess() && Json.read(reply.body(), Life.class).addedVersion() == addedVersion;
     }
 
     long endFeed(String feed) throws InterruptedException {

@@ -214,12 +214,20 @@ public final class Subscription implements AutoCloseable {
         return leg;
     }
 
+    boolean knowsItsQuery() {
+        return query != null && query.addedVersion() != null;
+    }
+
     /**
      * A query with its id has been ended through this client. One that has not heard from a server yet must not take the
-     * id's next query for its own.
+     * id's next query for its own, nor an earlier one.
+     *
+     * @param wasNewest whether the id had no later query when it was ended
      */
-    synchronized void endsWith(Queries.Life ended) {
-        if (query != null && (cursor.nextTick() == FROM_NOW || cursor.nextTick() >= ended.firstTick())) {
+    synchronized void endsWith(Queries.Life ended, boolean wasNewest) {
+        long next = cursor.nextTick();
+        boolean hasBegun = next == FROM_NOW || next >= ended.firstTick();
+        if (query != null && hasBegun && (wasNewest || (next != FROM_NOW && next <= ended.last()))) {
             query.identify(ended.addedVersion());
         }
     }

@@ -138,8 +138,10 @@ public final class TailwatchClient implements AutoCloseable {
 
     private long end(long id, @Nullable Long addedVersion) throws InterruptedException {
         List<Subscription> followers = subscriptions.ofQuery(id);
+        boolean wasNewest = addedVersion == null
+                || (!followers.stream().allMatch(Subscription::knowsItsQuery) && queries.isNewest(id, addedVersion));
         Queries.Life ended = queries.end(id, addedVersion);
-        followers.forEach(follower -> follower.endsWith(ended));
+        followers.forEach(follower -> follower.endsWith(ended, wasNewest));
         return ended.last();
     }
 

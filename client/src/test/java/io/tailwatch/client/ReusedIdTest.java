@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Id 7 goes from rider 1 to rider 2. What is done to the cluster directly is another backend's doing. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -69,6 +71,24 @@ class ReusedIdTest {
         client.endQuery(7);
         client.addQuery(SECOND);
         assertEndsWithNothing(subscription);
+    }
+
+    /** After 0 ticks both queries have the same first tick. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void endingAnEarlierQueryAgainLeavesTheSubscriptionToTheNext(int ticks) throws InterruptedException {
+        StandingQuery earlier = client.addQuery(FIRST);
+        cluster.tick = ticks;
+        replace();
+        cluster.holds = exchange -> exchange.getRequestURI().getPath().endsWith("/results");
+        Subscription subscription = client.subscribeToQuery(7, ticks + 1L, heard);
+
+        client.endQuery(earlier);
+
+        cluster.tick = ticks + 1L;
+        cluster.holds = exchange -> false;
+        FakeCluster.await(() -> subscription.done().isDone() || !heard.results.isEmpty());
+        assertThat(heard.results).containsExactly((ticks + 1) + ":2*");
     }
 
     @Test
