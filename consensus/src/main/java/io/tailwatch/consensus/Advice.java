@@ -8,10 +8,11 @@ import java.util.Optional;
 public final class Advice {
     private Advice() {}
 
-    public static String afterTrip(String cause, Path dataDir) {
+    public static String afterTrip(String cause, Path dataDir, Path record) {
         return ("%s. A server never chooses between two histories, and its files are kept. To go on with the other servers'"
-                        + " history, start this one with an empty data folder. To go on with its own, or if they all stop, %s")
-                .formatted(cause, restoreFrom(dataDir.toString()));
+                        + " history, start this one with an empty data folder. To go on with its own, or if they all stop, %s."
+                        + " It does not start while %s is there")
+                .formatted(cause, restoreFrom(dataDir.toString()), record);
     }
 
     /** For a control group without a leader. {@code last} is the end of this server's replica, if it has one. */

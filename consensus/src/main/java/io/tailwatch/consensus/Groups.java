@@ -65,7 +65,7 @@ public interface Groups {
         return of(shard, 0);
     }
 
-    /** The control group and each shard's newest. No other counts for readiness, problems, draining or retiring. */
+    /** The control group and each shard's newest. No other counts for readiness, problems or draining. */
     default IntStream current(int shards) {
         return IntStream.concat(
                 IntStream.of(CONTROL), IntStream.range(0, shards).map(this::newestOf));

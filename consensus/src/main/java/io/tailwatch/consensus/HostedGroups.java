@@ -9,6 +9,8 @@ import java.util.function.IntFunction;
 
 /** The groups, for the server that hosts some of their replicas and has a say in where they are. */
 public interface HostedGroups extends Groups {
+    int HUNG_DISK_MILLIS = 2_000;
+
     /** Returns at once. A machine is made, on any thread, whenever this server opens a replica of a group. */
     void start(IntFunction<Machine> newMachine);
 
@@ -60,6 +62,11 @@ public interface HostedGroups extends Groups {
     /** Whether this server's disk refuses to be written or read. Never waits. */
     boolean diskFails();
 
+    /** Whether this server's disk neither fails nor hangs. Never waits. */
+    default boolean hasWorkingDisk() {
+        return !diskFails() && diskWaitMillis() < HUNG_DISK_MILLIS;
+    }
+
     /** The group's voters as its leader last said, caught up or not. During a change, those before it and after. */
     List<Integer> voters(int group);
 
@@ -68,7 +75,10 @@ public interface HostedGroups extends Groups {
         return false;
     }
 
-    /** False once every current group's leader has said that the server is not one of its voters. */
+    /**
+     * False once every group's leader has said that the server is not one of its voters. A generation that has been succeeded
+     * counts too, unless the server has been down for long.
+     */
     boolean holdsReplicas(int server);
 
     /** While the group has fewer working replicas than it should: the servers that ought to have one, and do not. */

@@ -11,12 +11,6 @@ public interface Machine {
     /** Applies a committed entry, and returns the reply for its proposer. Indexes rise but may skip. */
     byte[] apply(long index, ByteBuffer entry);
 
-    /**
-     * Comes between two entries, and only in the logs of release 0.4.0. The group went on at that time without proof, so
-     * whatever was old enough to expire by then must expire now.
-     */
-    default void expireAsOf(long millis) {}
-
     /** The log up to the checkpoint's index may then be deleted. The index may be well behind the last applied. */
     Optional<Checkpoint> checkpoint();
 

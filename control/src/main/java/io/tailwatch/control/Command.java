@@ -168,8 +168,12 @@ public sealed interface Command {
             boolean last)
             implements Command {}
 
-    /** Stops extending the lease of a shard's newest generation, which has no leader. */
-    record Suspend(int shard, int generation) implements Command {}
+    /**
+     * Stops extending the lease of a shard's newest generation, which has no leader.
+     *
+     * @param unusedTicks at the lease's end, which no leader takes. Releases up to 0.5.0 wrote none
+     */
+    record Suspend(int shard, int generation, int unusedTicks) implements Command {}
 
     record Resume(int shard, int generation) implements Command {}
 

@@ -109,8 +109,8 @@ final class Transition {
             case Command.Rewind(long tick) -> clusterState = clusterState.rewinding(tick);
             case Command.Plan(MapPlan plan, boolean recovery) -> clusterState = clusterState.planning(plan, recovery);
             case Command.SetBackfill _ -> {}
-            case Command.Suspend(int shard, int generation) ->
-                change(shard, line -> line.suspending(generation, clusterState.fixedThrough()));
+            case Command.Suspend(int shard, int generation, int unusedTicks) ->
+                change(shard, line -> line.suspending(generation, clusterState.fixedThrough(), unusedTicks));
             case Command.Resume(int shard, int generation) -> change(shard, line -> line.resuming(generation));
             case Command.Renew(int shard, int generation, var founders) ->
                 change(shard, line -> line.renewing(generation, founders, clusterState.fixedThrough()));

@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.Advice;
 import io.tailwatch.consensus.disk.DataLock;
 import io.tailwatch.consensus.disk.DataStamp;
+import io.tailwatch.consensus.disk.TripRecord;
 import io.tailwatch.consensus.ratis.RatisGroups;
 import io.tailwatch.control.Restorer;
 import io.tailwatch.control.steering.Warmth;
@@ -35,6 +36,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -67,6 +69,7 @@ public final class Server implements AutoCloseable {
         try {
             Identity identity = Identity.read(options);
             server.own(DataLock.forServer(options.data()));
+            TripRecord.requireNone(options.data());
             server.assemble(identity, options);
         } catch (RuntimeException failure) {
             server.close();
@@ -90,7 +93,7 @@ public final class Server implements AutoCloseable {
         // Before the first heartbeat, so that a server which is up can take a region.
         RoadIndex roads = RoadIndexes.open(options.graph(), graph);
         // Only now, so that a graph which proves unreadable does not claim the folder.
-        DataStamp.require(data, config, graph);
+        Optional<DataStamp.Lost> lostStamp = DataStamp.require(data, config, graph);
         int threads =
                 options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
         Platform platform = own(new ThreadPlatform(threads));
@@ -131,7 +134,8 @@ public final class Server implements AutoCloseable {
                 config,
                 data,
                 options.configFile().toAbsolutePath().resolveSibling(".").normalize(),
-                network));
+                network,
+                lostStamp));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         var writeBack = platform.newDiskLoop("scratch-syncs");
         Core parts = new Core(
@@ -189,8 +193,9 @@ public final class Server implements AutoCloseable {
         var _ = tripwire.whenTripped()
                 .thenAcceptAsync(
                         cause -> {
-                            closeInTime();
-                            stopped.complete(Advice.afterTrip(cause, data));
+                            inTime(() -> TripRecord.write(data, cause));
+                            inTime(this::close);
+                            stopped.complete(Advice.afterTrip(cause, data, TripRecord.in(data)));
                         },
                         Thread::startVirtualThread);
     }
@@ -203,11 +208,12 @@ public final class Server implements AutoCloseable {
     /** Gives this server's work to the others, and closes it. Returns in time to exit within 25 s, even if its disk hangs. */
     public void stop() {
         core().leave().completeOnTimeout(null, LEAVE_SECONDS, TimeUnit.SECONDS).join();
-        closeInTime();
+        inTime(this::close);
     }
 
-    private void closeInTime() {
-        CompletableFuture.runAsync(this::close, Thread::startVirtualThread)
+    /** The disk may hang. */
+    private static void inTime(Runnable step) {
+        CompletableFuture.runAsync(step, Thread::startVirtualThread)
                 .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)
                 .join();
     }

@@ -2,8 +2,10 @@ package io.tailwatch.server;
 
 import static io.tailwatch.transport.links.LocalNetworks.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.GraphFolder;
@@ -113,6 +115,10 @@ class UndoneClusterTest {
 
         start(0, 1, 2);
         assertThat(running.get(0).whenStopped().join()).contains("the control group has gone on without changes");
+        stop(0);
+        assertThatThrownBy(() -> start(0))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("the control group has gone on without changes");
     }
 
     private void addQuery(int server, int query) {

@@ -210,6 +210,12 @@ final class SimulatedGroup {
                 log.restartsThrough(replica.held)));
     }
 
+    boolean answersRollCall(int server) {
+        return areInTouch(leader(), server)
+                && statusAt(server).isPresent()
+                && consensus.running(server).hasWorkingDisk();
+    }
+
     long keptUpMillis(int follower) {
         return reign.equals(followedBy(follower)) ? world.millis() - replicas.get(follower).steadySinceMillis : -1;
     }
@@ -402,12 +408,11 @@ final class SimulatedGroup {
         return votes > voters().size() / 2;
     }
 
-    /** A joiner tells of its term, but refuses without a word for the sake of its fence. */
     private boolean meetsLaterTerm() {
         for (int joiner : reign.moves.joining()) {
             SimulatedReplica replica = replicaAt(joiner);
-            if (replica.takesPart() && replica.term > reign.term && areInTouch(leader(), joiner)) {
-                replicas.get(leader()).term = replica.term;
+            if (replica.takesPart() && replica.highestTerm() > reign.term && areInTouch(leader(), joiner)) {
+                replicas.get(leader()).term = replica.highestTerm();
             }
         }
         return highestTermAround(leader()) > reign.term;

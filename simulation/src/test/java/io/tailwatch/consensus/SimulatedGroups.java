@@ -170,7 +170,7 @@ final class SimulatedGroups implements HostedGroups {
 
     @Override
     public boolean holdsReplicas(int server) {
-        return directory.kept().current().stream().anyMatch(group -> directory.involves(group, server));
+        return directory.needs(server, placement);
     }
 
     @Override

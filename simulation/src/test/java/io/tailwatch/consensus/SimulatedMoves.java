@@ -47,6 +47,9 @@ final class SimulatedMoves implements Moves.Leader {
         } else if (now >= fedMillis + STAGING_MILLIS) {
             giveUpFeeding();
         }
+        moves.toCall(this, now).stream()
+                .filter(group::answersRollCall)
+                .forEach(server -> moves.rollCall().noteAnswer(server, now));
         moves.tend(this, now).ifPresent(this::take);
     }
 

@@ -83,8 +83,7 @@ final class SimulatedProof implements OwnReplica {
                 }
                 group.delete(server.id());
             }
-            case Proof.Step.DeleteExpired _, Proof.Step.Stop _ ->
-                fail("is told to " + step + ", though there is one history");
+            case Proof.Step.Stop _ -> fail("is told to " + step + ", though there is one history");
         }
     }
 

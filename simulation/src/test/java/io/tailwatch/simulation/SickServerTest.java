@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a slow, stopping or lost server costs the clients of the others, while it lasts and when it returns. */
 class SickServerTest {
@@ -138,6 +139,21 @@ class SickServerTest {
             assertThat(crew.cluster.consensus.leaderOf(0)).isNotEqualTo(leader);
             crew.world.run(8000);
         }));
+    }
+
+    /** Lost packets stall its connections again and again, each time too briefly for it to be given up. */
+    @Test
+    @ExpectedToFail(value = "journal/bug-lossy-server-keeps-its-work.md", withExceptions = AssertionError.class)
+    void aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks() {
+        assertThat(ticksLost(1, 5, (crew, injector) -> {
+                    crew.world.run(12_000);
+                    harmed.add(2);
+                    for (int stall = 0; stall < 40; stall++) {
+                        injector.inject(Fault.ZONE_CUT, crew.cluster.server(2), 600);
+                        crew.world.run(stall % 4 == 3 ? 6300 : 1300);
+                    }
+                }))
+                .allMatch(tick -> tick < FIRST_TICK + 30);
     }
 
     @Test

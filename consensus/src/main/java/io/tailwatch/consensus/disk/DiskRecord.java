@@ -45,6 +45,7 @@ public final class DiskRecord {
     }
 
     /**
+     * @param version releases up to 0.5.0 wrote none
      * @param birth the identity of the file that this was written to; a copy has another
      * @param founding the founders' disks, or null if this disk has never seen the cluster founded
      * @param foundingId see {@link Founding}; releases up to 0.3.0 wrote none
@@ -52,8 +53,10 @@ public final class DiskRecord {
      * @param seenIn the same by server, and by each group that it then had a replica of
      * @param restarts by group; the first release wrote none
      * @param brokenAtMillis see {@link Groups#brokenAtMillis}
+     * @param bareVotes the groups whose {@link VoteFile} may be from before it had a checksum. Without a version, all are
      */
     private record Page(
+            int version,
             String cluster,
             int server,
             long disk,
@@ -65,7 +68,8 @@ public final class DiskRecord {
             @Nullable Map<Integer, Map<Integer, Long>> seenIn,
             Map<Integer, Mark> marks,
             @Nullable Map<Integer, List<UnprovenRestart>> restarts,
-            long brokenAtMillis) {
+            long brokenAtMillis,
+            @Nullable Set<Integer> bareVotes) {
         /** A disk whose ledger was lost has an empty founding, and takes the id from the others. */
         @Nullable
         String knownFoundingId() {
@@ -79,6 +83,7 @@ public final class DiskRecord {
     static final String FILE = "ledger";
     private static final Logger LOG = LoggerFactory.getLogger(DiskRecord.class);
 
+    private static final int VERSION = 1;
     private static final int RESTARTS_KEPT = 32;
 
     private final Path file;
@@ -95,6 +100,7 @@ public final class DiskRecord {
     private final Map<Integer, Map<Integer, Long>> seenIn = new ConcurrentHashMap<>();
     private final AtomicLong brokenAtMillis = new AtomicLong();
     private final Map<Integer, List<UnprovenRestart>> restarts = new ConcurrentHashMap<>();
+    private final Set<Integer> bareVotes = ConcurrentHashMap.newKeySet();
     private volatile Runnable onUrgent = () -> {};
 
     public DiskRecord(Path folder, String cluster, int server) throws IOException {
@@ -123,6 +129,7 @@ public final class DiskRecord {
             counter = page.counter();
             seen.putAll(page.seen());
             marks.putAll(page.marks());
+            bareVotes.addAll(Objects.requireNonNullElse(page.bareVotes(), marks.keySet()));
             Objects.requireNonNullElse(page.seenIn(), Map.<Integer, Map<Integer, Long>>of())
                     .forEach((other, counters) -> seenIn.put(other, new ConcurrentHashMap<>(counters)));
             restarts.putAll(Objects.requireNonNullElse(page.restarts(), Map.of()));
@@ -140,6 +147,12 @@ public final class DiskRecord {
     public static @Nullable String foundingIdIn(Path folder) throws IOException {
         Page page = read(folder.resolve(FILE));
         return page == null ? null : page.knownFoundingId();
+    }
+
+    /** Whether a release up to 0.3.0 was the last to run on these replicas. */
+    static boolean predatesFoundingIds(Path folder) throws IOException {
+        Page page = read(folder.resolve(FILE));
+        return page != null && page.version() == 0 && page.foundingId() == null && page.knownFoundingId() != null;
     }
 
     /** It is one, and is saved as one, until a replica here has been vouched for. */
@@ -197,6 +210,16 @@ public final class DiskRecord {
     public void forgetGroups(Predicate<Integer> gone) {
         Stream.concat(Stream.of(marks, restarts), seenIn.values().stream())
                 .forEach(byGroup -> byGroup.keySet().removeIf(gone));
+        bareVotes.removeIf(gone);
+    }
+
+    /** Gives an earlier release's vote its checksum, once. From then on a vote without one is damaged. */
+    public void convertVote(int group, Path vote) throws IOException {
+        if (bareVotes.contains(group)) {
+            VoteFile.addChecksum(vote);
+            bareVotes.remove(group);
+            save();
+        }
     }
 
     public void setMark(int group, Mark mark) {
@@ -274,6 +297,7 @@ public final class DiskRecord {
         Files.createFile(temporary);
         var born = Files.readAttributes(temporary, BasicFileAttributes.class).creationTime();
         Page page = new Page(
+                VERSION,
                 cluster,
                 server,
                 disk,
@@ -285,7 +309,8 @@ public final class DiskRecord {
                 seenIn,
                 marks,
                 restarts,
-                brokenAtMillis.get());
+                brokenAtMillis.get(),
+                bareVotes);
         Files.write(temporary, DurableFiles.seal(Json.write(page)));
         // A file system without creation times reports the modification time instead.
         Files.setLastModifiedTime(temporary, born);
@@ -296,7 +321,12 @@ public final class DiskRecord {
     /** Any other failure may pass, and is no reason to give up what the ledger says. */
     private static @Nullable Page read(Path file) throws IOException {
         try {
-            return Json.read(DurableFiles.read(file), Page.class);
+            Page page = Json.read(DurableFiles.read(file), Page.class);
+            if (page.version() > VERSION) {
+                throw new BadInputException(
+                        "%s has version %d, and this release reads up to %d".formatted(file, page.version(), VERSION));
+            }
+            return page;
         } catch (NoSuchFileException | DurableFiles.DamagedException lost) {
             return null;
         }

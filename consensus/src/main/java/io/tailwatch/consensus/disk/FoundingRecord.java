@@ -2,10 +2,12 @@ package io.tailwatch.consensus.disk;
 
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.StreamSupport;
 
@@ -19,8 +21,10 @@ public record FoundingRecord(Path folder, String clusterId) {
     public void write() throws IOException {
         // In place, since the servers of one machine share the folder, and would share a draft too.
         Path file = folder.resolve(FOUNDED);
-        if (!isWritten()) {
-            Files.writeString(file, clusterId + "\n");
+        // The id is there twice, so that damage cannot turn this into another cluster's record.
+        byte[] record = (clusterId + "\n").repeat(2).getBytes(StandardCharsets.UTF_8);
+        if (Files.notExists(file) || !Arrays.equals(Files.readAllBytes(file), record)) {
+            Files.write(file, record);
         }
         DurableFiles.sync(file);
         DurableFiles.sync(folder);
@@ -48,7 +52,7 @@ public record FoundingRecord(Path folder, String clusterId) {
     private boolean isWritten() {
         try {
             String named = Files.readString(folder.resolve(FOUNDED)).strip();
-            return clusterId.startsWith(named);
+            return clusterId.startsWith(named) || named.contains(clusterId);
         } catch (NoSuchFileException none) {
             return false;
         } catch (IOException unreadable) {

@@ -52,6 +52,16 @@ public record KeptGroups(List<Span> spans) {
                 .toList();
     }
 
+    /** The same with the generations before those. */
+    List<Integer> all() {
+        Stream<Integer> ofShards = IntStream.range(0, spans.size())
+                .flatMap(shard -> IntStream.rangeClosed(
+                                spans.get(shard).oldest(), spans.get(shard).newest())
+                        .map(generation -> Groups.of(shard, generation)))
+                .boxed();
+        return Stream.concat(Stream.of(Groups.CONTROL), ofShards).toList();
+    }
+
     public boolean isSucceeded(int group) {
         return group != Groups.CONTROL
                 && Groups.generationOf(group) < spanOf(group).newest();

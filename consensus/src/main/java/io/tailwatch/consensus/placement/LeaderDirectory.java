@@ -182,6 +182,12 @@ public final class LeaderDirectory {
                 .count();
     }
 
+    /** See {@link HostedGroups#holdsReplicas}. */
+    public boolean needs(int server, TargetPlacement placement) {
+        return (placement.isGivenUp(server) ? kept.current() : kept.all())
+                .stream().anyMatch(group -> involves(group, server));
+    }
+
     /** Whether the server is a voter or about to be one. True also while the group has not been heard from. */
     public boolean involves(int group, int server) {
         Heard heard = groups.get(group);

@@ -38,6 +38,7 @@ public final class TargetPlacement {
     private final Map<Integer, Long> heardAt = new HashMap<>();
     private final Map<Integer, Long> deadAt = new HashMap<>();
     private volatile Set<Integer> dead = Set.of();
+    private volatile Set<Integer> givenUp = Set.of();
     private volatile Set<Integer> returning = Set.of();
     private volatile List<Object> placedFor = List.of();
     private volatile Set<Integer> retiring = Set.of();
@@ -116,16 +117,26 @@ public final class TargetPlacement {
         return dead.contains(server) && !liveness.isUp(server);
     }
 
+    /** Whether it has been down for so long that its replicas move. */
+    boolean isGivenUp(int server) {
+        return givenUp.contains(server) && !liveness.isUp(server);
+    }
+
+    /** How long a voter may be silent before it counts as dead. */
+    public long patienceMillis() {
+        return replaceAfter.toMillis() / 3;
+    }
+
     /** Whether the group could take one more voter, and should, without needing more of them for a majority. */
     public boolean hasFreeSeat(int group, List<Integer> voters) {
         return voters.size() % 2 == 0 && voters.size() < of(group).size();
     }
 
     /** The server that is to have that seat at once, since it has just come back. */
-    public Optional<Integer> returningTo(int group, List<Integer> voters) {
+    public Optional<Integer> returningTo(int group, List<Integer> voters, Predicate<Integer> answers) {
         return of(group).stream()
                 .filter(server -> hasFreeSeat(group, voters) && !voters.contains(server))
-                .filter(server -> returning.contains(server) && liveness.isUp(server))
+                .filter(server -> returning.contains(server) && answers.test(server))
                 .findFirst();
     }
 
@@ -144,7 +155,8 @@ public final class TargetPlacement {
             note(upAt, server, up, nowMillis);
             note(heardAt, server, up || liveness.serves(server) || liveness.standsAside(server), nowMillis);
         }
-        long soon = replaceAfter.toMillis() / 3;
+        givenUp = those(members, server -> since(upAt, server, nowMillis) >= replaceAfter.toMillis());
+        long soon = patienceMillis();
         // A silent process may only be cut off, and could vote again with no proof. One that has ended never can.
         dead = those(
                 members, server -> since(heardAt, server, nowMillis) >= (liveness.hasEnded(server) ? soon / 4 : soon));

@@ -72,9 +72,6 @@ public final class Proof {
 
         record Delete() implements Step {}
 
-        /** Delete it, since the entries that the group went on without had expired. */
-        record DeleteExpired() implements Step {}
-
         record Stop() implements Step {}
     }
 
@@ -97,7 +94,7 @@ public final class Proof {
     private long askAllAt;
     private long resumingSince;
     private boolean askedIfItVotes;
-    private boolean namedAsVoter;
+    private boolean mayBeVoter;
     private volatile @Nullable String problem;
     private List<Integer> awaited = List.of();
 
@@ -135,7 +132,7 @@ public final class Proof {
             contentAt = now;
             askAllAt = now + vouchWait.toMillis();
             askedIfItVotes = false;
-            namedAsVoter = false;
+            mayBeVoter = false;
             problem = null;
         }
     }
@@ -154,7 +151,7 @@ public final class Proof {
         // A server that should hold no replica waits before it asks. At the start of a large cluster no leader is
         // known yet, and every server would otherwise ask every other about every group.
         boolean stranger = own.isEmpty()
-                && !namedAsVoter
+                && !mayBeVoter
                 && !placement.of(group).contains(self)
                 && now - contentAt < STRANGER_MILLIS;
         // It may yet be an emptied voter that the group was about to leave, so once it asks those that should hold one.
@@ -187,18 +184,16 @@ public final class Proof {
             return List.of();
         }
         seek();
-        namedAsVoter |=
-                answers.values().stream().anyMatch(other -> other.voters().contains(self));
+        List<Integer> named = answers.values().stream()
+                .flatMap(other -> other.voters().stream())
+                .toList();
+        // Servers that have no replica cannot rule it out.
+        mayBeVoter |= named.contains(self) || (named.isEmpty() && !answers.isEmpty());
         Optional<ReplicaStatus> status = own.status();
-        Optional<UnprovenRestart> undoing = UnprovenRestart.firstToUndo(
-                answers.values().stream()
-                        .flatMap(other -> other.restarts().stream())
-                        .toList(),
-                own.committed());
-        if (undoing.isPresent()) {
-            return undoing.get().followsExpiry()
-                    ? endIn(State.DROPPED, new Step.DeleteExpired())
-                    : endIn(State.UNDONE, new Step.Stop());
+        if (answers.values().stream()
+                .flatMap(other -> other.restarts().stream())
+                .anyMatch(restart -> restart.undid(own.committed()))) {
+            return endIn(State.UNDONE, new Step.Stop());
         }
         if (!own.isEmpty() && !own.hasFence() && worksInEarlierTerms(own.committed(), answers)) {
             return endIn(State.UNDONE, new Step.Stop());

@@ -1,41 +1,26 @@
 package io.tailwatch.consensus.proof;
 
 import io.tailwatch.consensus.LogPlace;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Optional;
 
 /**
  * A place where a group resumed on the word of restarted replicas only, which may all be from one past moment: the first
  * entry of a term that leapt. The leap keeps clear of any term that the disks have forgotten, in which two logs could
- * differ unnoticed. Those may have leapt too, so it goes by the time. From the top, such a term holds Unix milliseconds,
- * one bit for {@link #followsExpiry}, and room for the elections that follow.
+ * differ unnoticed. Those may have leapt too, so it goes by the time. From the top, such a term holds Unix milliseconds
+ * and room for the elections that follow.
  */
 public record UnprovenRestart(long term, long index) {
     /** Releases up to 0.3.0 leapt by just this. */
     public static final int LEAST_LEAP = 1_000;
 
-    private static final int ELECTION_BITS = 19;
+    private static final int ELECTION_BITS = 20;
 
     public static long leap(long highestKnownTerm, long nowMillis) {
-        return Math.max(nowMillis, millisOf(highestKnownTerm) + 2) << (ELECTION_BITS + 1);
+        return Math.max(nowMillis, millisOf(highestKnownTerm) + 2) << ELECTION_BITS;
     }
 
     /** When the group last leapt, as of that term, or 0. */
     public static long millisOf(long term) {
-        return term >> (ELECTION_BITS + 1);
-    }
-
-    /** Only in the logs of release 0.4.0, whose shards went on without proof once all that was in doubt had expired. */
-    public boolean followsExpiry() {
-        return millisOf(term) > 0 && (term >> ELECTION_BITS) % 2 == 1;
-    }
-
-    /** The earliest of these at which the group went on without that entry. */
-    public static Optional<UnprovenRestart> firstToUndo(List<UnprovenRestart> restarts, LogPlace committed) {
-        return restarts.stream()
-                .filter(restart -> restart.undid(committed))
-                .min(Comparator.comparingLong(UnprovenRestart::index));
+        return term >> ELECTION_BITS;
     }
 
     /** Terms never fall along a log, so no later term can begin at or before a committed entry. */

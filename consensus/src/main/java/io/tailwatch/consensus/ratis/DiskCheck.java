@@ -1,6 +1,7 @@
 package io.tailwatch.consensus.ratis;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.disk.DataStamp;
 import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.consensus.disk.Founder;
 import io.tailwatch.consensus.disk.ReplicaFolder;
@@ -40,13 +41,15 @@ final class DiskCheck {
     /**
      * @param seen by group, the highest counter that the asker announced while it had a replica of it
      * @param brokenAtMillis see {@link Groups#brokenAtMillis}
+     * @param knowsGraph it has both a stamp and a replica that has been whole. Only servers of one graph answer each other
      */
     record Hello(
             long disk,
             @Nullable Map<Integer, Long> founding,
             boolean wouldFound,
             Map<Integer, Long> seen,
-            long brokenAtMillis) {}
+            long brokenAtMillis,
+            boolean knowsGraph) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
     private static final String SUBJECT = "disk";
@@ -57,11 +60,13 @@ final class DiskCheck {
     private final Founder founder;
     private final List<ReplicaFolder> folders;
     private final long startedAt = LocalServer.millis();
+    private volatile Optional<DataStamp.Lost> lostStamp;
     private volatile boolean wouldFound;
     private volatile boolean admitted;
     private volatile String waitingFor = "the other servers";
 
-    DiskCheck(LocalServer local, Founder founder, List<ReplicaFolder> folders) {
+    DiskCheck(LocalServer local, Founder founder, List<ReplicaFolder> folders, Optional<DataStamp.Lost> lostStamp) {
+        this.lostStamp = lostStamp;
         this.local = local;
         this.diskRecord = local.diskRecord();
         this.founding = local.founding();
@@ -83,7 +88,11 @@ final class DiskCheck {
         Stream.concat(IntStream.range(0, local.groups()).boxed(), diskRecord.groups().stream())
                 .filter(group -> diskRecord.seen(asker, group) > 0)
                 .forEach(group -> seen.put(group, diskRecord.seen(asker, group)));
-        return new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, seen, diskRecord.brokenAtMillis());
+        boolean knowsGraph = lostStamp.isEmpty()
+                && diskRecord.groups().stream()
+                        .anyMatch(group -> diskRecord.mark(group).doubt() != Doubt.LOST);
+        return new Hello(
+                diskRecord.disk(), diskRecord.founding(), wouldFound, seen, diskRecord.brokenAtMillis(), knowsGraph);
     }
 
     void tryToEnter() throws IOException {
@@ -93,7 +102,7 @@ final class DiskCheck {
         Map<Integer, Hello> hellos = local.messenger()
                 .survey(members, Messenger.Kind.HELLO, 0, Hello.class)
                 .join();
-        hellos.put(local.self(), new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, Map.of(), 0));
+        hellos.put(local.self(), new Hello(diskRecord.disk(), diskRecord.founding(), wouldFound, Map.of(), 0, false));
 
         Optional<Map<Integer, Long>> known = hellos.values().stream()
                 .map(Hello::founding)
@@ -103,6 +112,10 @@ final class DiskCheck {
                 known.isPresent() ? obstacleToJoining(hellos) : obstacleToFounding(hellos, objection);
         if (obstacle.isPresent()) {
             waitingFor = obstacle.get();
+            return;
+        }
+        if (!hasStampOrRestoresIt(hellos)) {
+            waitingFor = "a server that knows the cluster's road graph, since this data folder has lost its stamp";
             return;
         }
         Map<Integer, Long> disks = known.orElseGet(() -> disksOf(hellos));
@@ -120,6 +133,15 @@ final class DiskCheck {
                 .filter(seen -> seen.getValue() > diskRecord.counter())
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
         enter(disks, hellos, ahead);
+    }
+
+    private boolean hasStampOrRestoresIt(Map<Integer, Hello> hellos) throws IOException {
+        if (lostStamp.isPresent() && hellos.values().stream().anyMatch(Hello::knowsGraph)) {
+            LOG.warn("This data folder had lost its stamp, and other servers have confirmed its road graph");
+            lostStamp.get().restore();
+            lostStamp = Optional.empty();
+        }
+        return lostStamp.isEmpty();
     }
 
     /** Raises this disk's counter, and saves it with the others' and with the replicas' progress. */

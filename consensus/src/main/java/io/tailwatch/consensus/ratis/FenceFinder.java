@@ -95,7 +95,6 @@ final class FenceFinder {
             case Proof.Step.SetAside _ -> keeper.setAsideDamaged();
             case Proof.Step.FetchSnapshot fetch -> fetchSnapshot(fetch);
             case Proof.Step.Delete _ -> delete();
-            case Proof.Step.DeleteExpired _ -> keeper.deleteExpired();
             case Proof.Step.Stop _ -> keeper.stopAsUndone();
         }
     }

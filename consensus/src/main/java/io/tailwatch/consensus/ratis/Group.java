@@ -72,7 +72,7 @@ final class Group {
         failures = new RepeatedFailure(Groups.name(number), LocalServer::millis);
         fenceFinder = new FenceFinder(local, number, keeper, directory, placement, this::submit, failures);
         succession = new Succession(local, number, keeper, this::submit, failures, () -> placement.of(number));
-        mover = new ReplicaMover(local, number, placement, directory, feeding);
+        mover = new ReplicaMover(local, number, placement, directory, feeding, this::submit, this::poke);
     }
 
     ReplicaKeeper keeper() {
@@ -221,6 +221,8 @@ final class Group {
                 return CompletableFuture.completedFuture(reply);
             } else if (kind == Messenger.Kind.STATUS) {
                 reply = keeper.status().map(Json::write).orElse(reply);
+            } else if (kind == Messenger.Kind.ROLL_CALL) {
+                reply = keeper.status().isPresent() ? new byte[1] : reply;
             } else if (kind == Messenger.Kind.GIVE_SNAPSHOT) {
                 var in = new ByteReader(request, Messenger.HEADER);
                 keeper.noteProgress();

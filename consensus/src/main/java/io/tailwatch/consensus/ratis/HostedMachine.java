@@ -159,13 +159,7 @@ final class HostedMachine extends BaseStateMachine {
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
         // Every term begins with such an entry.
         if (term - voterChanges.lastEntry().getValue().getTerm() >= UnprovenRestart.LEAST_LEAP) {
-            UnprovenRestart restart = new UnprovenRestart(term, index);
-            onRestart.accept(restart);
-            synchronized (machineLock) {
-                if (machine != null && failure == null && restart.followsExpiry()) {
-                    machine.expireAsOf(UnprovenRestart.millisOf(term));
-                }
-            }
+            onRestart.accept(new UnprovenRestart(term, index));
         }
         var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(voters);
         voterChanges.put(index, entry.build());

@@ -31,7 +31,8 @@ final class Messenger {
         VOTE(Topic.REPLICAS, 1_000),
         CAMPAIGN(Topic.REPLICAS, 1_000),
         GIVE_SNAPSHOT(Topic.REPLICA_SEEDS, 10_000),
-        FETCH_SNAPSHOT(Topic.REPLICA_SEEDS, 10_000);
+        FETCH_SNAPSHOT(Topic.REPLICA_SEEDS, 10_000),
+        ROLL_CALL(Topic.REPLICAS, 1_000);
 
         private final Topic topic;
         private final Duration timeout;

@@ -6,6 +6,7 @@ import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.consensus.Run;
+import io.tailwatch.consensus.disk.DataStamp;
 import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.consensus.disk.Founder;
 import io.tailwatch.consensus.disk.FoundingRecord;
@@ -100,13 +101,31 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
      *
      * @param configFolder where the {@link FoundingRecord} is
      * @param network was started with {@link #foundingIn} the data folder
+     * @param lostStamp from {@link DataStamp#require}
      * @throws BadInputException if the folder belongs to another server or cluster, or has a newer format
      */
-    public RatisGroups(ClusterConfig config, Path dataDir, Path configFolder, Network network) {
-        this(config, dataDir, configFolder, network, network, Tuning.DEFAULT);
+    public RatisGroups(
+            ClusterConfig config,
+            Path dataDir,
+            Path configFolder,
+            Network network,
+            Optional<DataStamp.Lost> lostStamp) {
+        this(config, dataDir, configFolder, network, network, lostStamp, Tuning.DEFAULT);
     }
 
-    RatisGroups(ClusterConfig config, Path dataDir, Path configFolder, Peers peers, Network network, Tuning tuning) {
+    /** For a folder that needs no stamp. */
+    public RatisGroups(ClusterConfig config, Path dataDir, Path configFolder, Network network) {
+        this(config, dataDir, configFolder, network, Optional.empty());
+    }
+
+    RatisGroups(
+            ClusterConfig config,
+            Path dataDir,
+            Path configFolder,
+            Peers peers,
+            Network network,
+            Optional<DataStamp.Lost> lostStamp,
+            Tuning tuning) {
         if (config.shards() > MAX_SHARDS) {
             throw new BadInputException("a cluster has at most " + MAX_SHARDS + " shards, not " + config.shards());
         }
@@ -138,7 +157,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         List<ReplicaFolder> folders =
                 IntStream.range(0, local.groups()).mapToObj(this::folderOf).toList();
         founder = new Founder(new FoundingRecord(configFolder, config.clusterId()), dataDir);
-        diskCheck = new DiskCheck(local, founder, folders);
+        diskCheck = new DiskCheck(local, founder, folders, lostStamp);
         placement = new TargetPlacement(config, liveness, tuning.replaceAfter());
     }
 
@@ -250,7 +269,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public boolean holdsReplicas(int server) {
-        return directory.kept().current().stream().anyMatch(group -> directory.involves(group, server));
+        return directory.needs(server, placement);
     }
 
     /** The entry, of at most 4 MiB, is not copied and must not be changed afterwards. */
@@ -411,7 +430,15 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         });
     }
 
+    /** Until the control group's replica here has been compared with the others, their view may be of another history. */
+    private boolean mayHeedTheView() {
+        return !local.tripwire().isTripped() && !keeper(CONTROL).awaitsProof();
+    }
+
     private void deleteForgotten() throws IOException {
+        if (!mayHeedTheView()) {
+            return;
+        }
         KeptGroups kept = directory.kept();
         for (int group : groups.keySet().stream().filter(kept::isForgotten).toList()) {
             // A replica that fails to close has nothing left to save.
@@ -436,8 +463,10 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         // alone.
         boolean heeded = local.isMember(caller)
                 || (Messenger.kind(request) == Messenger.Kind.STATUS && !local.countsOnlyItself());
+        // An idle replica answers on a disk that cannot be written, but only until the next vote.
+        boolean unfit = Messenger.kind(request) == Messenger.Kind.ROLL_CALL && !hasWorkingDisk();
         Group group = groups.get(Messenger.group(request));
-        return group != null && heeded && takesPart()
+        return group != null && heeded && !unfit && takesPart()
                 ? group.handle(request)
                 : CompletableFuture.completedFuture(Messenger.REFUSED);
     }

@@ -174,8 +174,11 @@ final class ReplicaGate {
         var request = Messenger.parse(AppendEntriesRequestProto.parser(), bytes, Messenger.HEADER);
         Fence now = fence;
         boolean current = request.getLeaderTerm() >= replica.info().getCurrentTerm();
-        if (now == null || (current && !now.admitsLeader(request.getLeaderTerm()))) {
+        if (now == null) {
             return REFUSED;
+        }
+        if (current && !now.admitsLeader(request.getLeaderTerm())) {
+            return CompletableFuture.completedFuture(outdatedBy(now.term()));
         }
         if (request.getLeaderTerm() == replica.info().getCurrentTerm()) {
             followedAt = LocalServer.millis();
@@ -210,6 +213,14 @@ final class ReplicaGate {
             written.complete(null);
             return new AppendReply(caughtUp(replica) ? replica.info().getLastAppliedIndex() : -1, reply).encode();
         });
+    }
+
+    /** The server that was in the fence's term may be gone, and no other would then tell the leader to step down. */
+    private static byte[] outdatedBy(long term) {
+        var reply = AppendEntriesReplyProto.newBuilder()
+                .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                .setTerm(term);
+        return new AppendReply(-1, reply.build()).encode();
     }
 
     private static List<TermIndex> entriesIn(AppendEntriesRequestProto request) {

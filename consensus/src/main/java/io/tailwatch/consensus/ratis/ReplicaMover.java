@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +26,27 @@ final class ReplicaMover {
 
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaMover.class);
 
-    private final int self;
+    private final LocalServer local;
+    private final Executor thread;
+    private final Runnable tendSoon;
     private final int group;
     private final Moves moves;
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
 
-    ReplicaMover(LocalServer local, int group, TargetPlacement placement, LeaderDirectory directory, Feeding feeding) {
-        this.self = local.self();
+    ReplicaMover(
+            LocalServer local,
+            int group,
+            TargetPlacement placement,
+            LeaderDirectory directory,
+            Feeding feeding,
+            Executor thread,
+            Runnable tendSoon) {
+        this.local = local;
+        this.thread = thread;
+        this.tendSoon = tendSoon;
         this.group = group;
         moves = new Moves(
-                self,
+                local.self(),
                 group,
                 local.liveness(),
                 directory,
@@ -58,7 +70,7 @@ final class ReplicaMover {
         return new LeaderDirectory.Claim(
                 group,
                 leader.info().getCurrentTerm(),
-                self,
+                local.self(),
                 voters,
                 moves.ready(leader, voters),
                 moves.joining(),
@@ -73,6 +85,7 @@ final class ReplicaMover {
     }
 
     void tend(Replica replica) throws IOException {
+        moves.toCall(replica, LocalServer.millis()).forEach(this::call);
         Optional<Moves.Step> step = moves.tend(replica, LocalServer.millis());
         if (step.isEmpty()) {
             return;
@@ -83,6 +96,23 @@ final class ReplicaMover {
             case Moves.Step.Drop(List<Integer> voters) -> begin(() -> replica.setVoters(voters));
             case Moves.Step.HandOver(OptionalInt successor) -> begin(() -> replica.handOver(successor));
             case Moves.Step.GiveUpFeeding _ -> replica.giveUpFeeding();
+        }
+    }
+
+    private void call(int server) {
+        Futures.ifSucceeds(local.messenger().send(server, Messenger.Kind.ROLL_CALL, group, new byte[0]), reply -> {
+            if (reply.length > 0) {
+                thread.execute(() -> noteAnswer(server));
+            }
+        });
+    }
+
+    private void noteAnswer(int server) {
+        long now = LocalServer.millis();
+        boolean isBack = !moves.rollCall().answers(server, now);
+        moves.rollCall().noteAnswer(server, now);
+        if (isBack) {
+            tendSoon.run();
         }
     }
 

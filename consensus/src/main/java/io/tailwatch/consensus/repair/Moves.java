@@ -92,6 +92,7 @@ public final class Moves {
     private final Schedule schedule;
     private final Duration steadyAfter;
 
+    private final RollCall rollCall = new RollCall();
     private volatile State state = State.IDLE;
     private volatile List<Integer> joining = List.of();
     private volatile long retryAt;
@@ -136,6 +137,18 @@ public final class Moves {
                 .toList();
     }
 
+    public RollCall rollCall() {
+        return rollCall;
+    }
+
+    /** The servers whose replicas are to be called now, for the {@link #rollCall}. Asked before each {@link #tend}. */
+    public List<Integer> toCall(Leader leader, long now) {
+        Stream<Integer> concerned =
+                leader.leads() ? Stream.concat(leader.voters().stream(), placement.of(group).stream()) : Stream.empty();
+        return rollCall.due(
+                concerned.filter(server -> server != self).distinct().toList(), now);
+    }
+
     /** Called often, whether the replica leads or not. */
     public Optional<Step> tend(Leader leader, long now) {
         if (liveness.hasMajority() || !leader.leads()) {
@@ -154,7 +167,7 @@ public final class Moves {
         List<Integer> wanted = placement.of(group);
         List<Integer> voters = leader.voters();
         List<Integer> ready = ready(leader, voters);
-        Optional<Step> seat = changeSeat(voters, ready);
+        Optional<Step> seat = changeSeat(voters, ready, now);
         if (seat.isEmpty() && joining.stream().anyMatch(server -> roomOn(server) == DiskRoom.SHORT)) {
             return Optional.of(new Step.GiveUpFeeding());
         }
@@ -177,7 +190,7 @@ public final class Moves {
                 return handOver(any);
             }
         }
-        return approach(wanted, voters, ready, successor);
+        return approach(wanted, voters, ready, successor, now);
     }
 
     public void ended(boolean succeeded, long now) {
@@ -198,9 +211,9 @@ public final class Moves {
     }
 
     private Optional<Step> approach(
-            List<Integer> wanted, List<Integer> voters, List<Integer> ready, OptionalInt successor) {
+            List<Integer> wanted, List<Integer> voters, List<Integer> ready, OptionalInt successor, long now) {
         Optional<Integer> missing = wanted.stream()
-                .filter(server -> !voters.contains(server) && liveness.isUp(server))
+                .filter(server -> !voters.contains(server) && liveness.isUp(server) && rollCall.answers(server, now))
                 // Equal disks fill together, and moving replicas between them would use up every reserve.
                 .filter(server -> roomOn(server) == DiskRoom.ENOUGH)
                 // Feeding a sick server is slow, and holds up this server's other groups.
@@ -227,9 +240,9 @@ public final class Moves {
      * Takes a dead voter's seat away, or gives it back, before any other step. Neither changes how many voters are a majority,
      * so every entry is on as many disks as ever, and the one that returns need not catch up first.
      */
-    private Optional<Step> changeSeat(List<Integer> voters, List<Integer> ready) {
-        Optional<Integer> dead = deadWitness(voters, ready);
-        Optional<Integer> back = placement.returningTo(group, voters);
+    private Optional<Step> changeSeat(List<Integer> voters, List<Integer> ready, long now) {
+        Optional<Integer> dead = deadWitness(voters, ready, now);
+        Optional<Integer> back = placement.returningTo(group, voters, server -> rollCall.answers(server, now));
         if ((dead.isEmpty() && back.isEmpty()) || !liveness.hasMajority()) {
             return Optional.empty();
         }
@@ -245,16 +258,22 @@ public final class Moves {
     }
 
     /** Where the living are a bare majority of an odd number, none of them could restart without a dead one's word. */
-    private Optional<Integer> deadWitness(List<Integer> voters, List<Integer> ready) {
+    private Optional<Integer> deadWitness(List<Integer> voters, List<Integer> ready, long now) {
         int majority = voters.size() / 2 + 1;
         List<Integer> living =
-                voters.stream().filter(voter -> !placement.isDead(voter)).toList();
+                voters.stream().filter(voter -> !isDead(voter, now)).toList();
         return voters.size() % 2 == 1
                         && living.size() == majority
                         && living.contains(self)
                         && living.stream().allMatch(voter -> ready.contains(voter) && liveness.isUp(voter))
                 ? voters.stream().filter(voter -> !living.contains(voter)).findFirst()
                 : Optional.empty();
+    }
+
+    /** Heartbeats only shorten the wait, as for a process that has ended or a leader that is new. */
+    private boolean isDead(int voter, long now) {
+        return !rollCall.answers(voter, now)
+                && (placement.isDead(voter) || rollCall.hasWaitedFor(voter, placement.patienceMillis()));
     }
 
     /** The control group fits in a disk's reserve. */

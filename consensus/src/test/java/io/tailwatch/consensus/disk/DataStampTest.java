@@ -22,6 +22,7 @@ class DataStampTest {
         Path data = folder.resolve("data");
         DataStamp.require(data, config(60), "first");
         Files.move(data.resolve("raft/stamp"), data.resolve("stamp"));
+        Files.delete(data.resolve("raft/stamp.spare"));
         assertThatThrownBy(() -> DataStamp.require(data, config(60), "second")).hasMessageContaining("another road");
 
         DataStamp.require(data, config(60), "first");

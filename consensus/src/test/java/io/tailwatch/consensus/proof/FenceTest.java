@@ -92,7 +92,7 @@ class FenceTest {
     }
 
     @Test
-    void aLeapClearsEveryEarlierOneAndIsNoExpiry() {
+    void aLeapClearsEveryEarlierOne() {
         long now = 1_800_000_000_000L;
         long expiry = ((2 * now + 1) << 19) + 100_000;
         long later = UnprovenRestart.leap(3, now + 1);
@@ -100,9 +100,6 @@ class FenceTest {
 
         assertThat(List.of(later, withASlowClock)).allMatch(term -> term > expiry + UnprovenRestart.LEAST_LEAP);
         assertThat(UnprovenRestart.millisOf(expiry)).isEqualTo(now);
-        assertThat(new UnprovenRestart(expiry, 5).followsExpiry()).isTrue();
-        assertThat(new UnprovenRestart(later + 7, 5).followsExpiry()).isFalse();
-        assertThat(new UnprovenRestart(600_003, 5).followsExpiry()).isFalse();
     }
 
     private static ReplicaStatus status(Doubt doubt, long lastIndex, List<List<Integer>> voterSets) {

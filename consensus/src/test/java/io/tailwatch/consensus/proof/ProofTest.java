@@ -170,6 +170,24 @@ class ProofTest {
     }
 
     @Test
+    void itAsksEveryServerIfNoneThatShouldHoldAReplicaHasOneYet() {
+        var placement = new TargetPlacement(CONFIG, liveness, Duration.ofSeconds(25));
+        int self = IntStream.range(0, 5)
+                .filter(id -> !placement.of(1).contains(id))
+                .findFirst()
+                .orElseThrow();
+        var own = new Proof(
+                self, 1, liveness, new LeaderDirectory(CONFIG, liveness), placement, Duration.ofSeconds(1), 0);
+        OwnReplica empty = new Open(ReplicaStatus.ABSENT);
+
+        Proof.Survey first = own.tend(empty, false, 2_000).orElseThrow();
+        assertThat(own.weigh(empty, first, Map.of(placement.of(1).getFirst(), ReplicaStatus.ABSENT), 2_010))
+                .isEmpty();
+
+        assertThat(own.tend(empty, false, 2_050)).map(Proof.Survey::wide).contains(true);
+    }
+
+    @Test
     void onlyALeaderThatKnowsOfLaterVotersDropsIt() {
         assertThat(proof.weigh(restarted, WIDE, Map.of(1, leaderOfOthers(4)), 0))
                 .isEmpty();

@@ -6,7 +6,11 @@ import static io.tailwatch.consensus.ratis.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.LogPlace;
+import io.tailwatch.consensus.proof.Fence;
+import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +64,37 @@ class DeadVoterTest {
                     cluster.awaitWhole(group, 0, 1);
                 }
             }
+        }
+    }
+
+    @Test
+    void aVoterWhoseDiskFailsHoldsUpNoRestartAndIsSeatedWhenItWorksAgain() throws IOException {
+        try (var cluster = started(new TestCluster(folder, 3, 1, QUICK))) {
+            Path probe = cluster.disk(2).resolve("probe-group-" + SHARD + ".draft");
+            Files.createDirectories(probe.resolve("in-the-way"));
+            cluster.get(2).replica(SHARD).machine().fail(new IOException("planted"));
+            awaitVoters(cluster, 0, SHARD, 0, 1);
+
+            cluster.stop(1);
+            cluster.start(1);
+            cluster.commit(SHARD, 2, 10);
+
+            DurableFiles.deleteTree(probe);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    /** As when a candidate that nobody else has heard answers its survey, and then dies. */
+    @Test
+    void aVoterWhoseFenceHasALaterTermThanItsLeaderRejoins() {
+        try (var cluster = started(new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG))) {
+            int leader = cluster.leader(CONTROL);
+            int follower = (leader + 1) % 3;
+            LogPlace last = cluster.get(leader).applied(CONTROL);
+            cluster.get(follower).keeper(CONTROL).gate().setFence(new Fence(last.term() + 5, last));
+
+            cluster.commit(CONTROL, 2, 10);
+            cluster.awaitWhole(CONTROL, follower);
         }
     }
 

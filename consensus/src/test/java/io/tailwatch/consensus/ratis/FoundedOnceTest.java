@@ -15,12 +15,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Founders whose disks are empty, or from before the cluster grew. */
 class FoundedOnceTest {
@@ -164,6 +166,24 @@ class FoundedOnceTest {
             assertItStopsAndIsRefilled(cluster);
             cluster.forgetAfter(SHARD, saved);
             cluster.awaitWhole(SHARD, 0, 1, 2);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "journal/bug-disks-that-go-back-together.md", withExceptions = AssertionError.class)
+    void suchAFounderDoesNotPassForTheClusterUntilItIsCalled() throws IOException {
+        try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            Path snapshot = cluster.snapshot(0);
+            growToThree(cluster);
+            Optional<String> history = cluster.get(1).history();
+            cluster.stop(0, 1, 2);
+            cluster.rollBack(0, snapshot);
+
+            cluster.startUnaware(0);
+            assertThat(cluster.get(cluster.leader(SHARD)).history()).isNotEqualTo(history);
         }
     }
 

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +52,50 @@ class GenerationsTest {
             assertThat(survivor.current(1)).containsExactly(Groups.CONTROL, NEXT);
             assertThat(cluster.tally(old.get(2), SHARD).count()).isEqualTo(3);
             await("all are ready", () -> cluster.all().stream().allMatch(RatisGroups::ready));
+        }
+    }
+
+    @Test
+    void aServerIsNeededWhileAGenerationThatIsKeptHasItAsAVoter() {
+        try (var cluster = new TestCluster(folder, 4, 1, WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 3, 10);
+            int retiring = cluster.get(0).voters(SHARD).getFirst();
+            int[] others = IntStream.range(0, 4).filter(id -> id != retiring).toArray();
+            cluster.lose((_, request) -> Messenger.group(request) == SHARD);
+            List<Run> founders = cluster.runsOf(others);
+            cluster.host(both(founders), 0, 1, 2, 3);
+            cluster.all().forEach(server -> server.place(Set.of(retiring), Set.of()));
+
+            RatisGroups asked = cluster.get(others[0]);
+            await(
+                    "it has left the other groups",
+                    () -> asked.replicas(NEXT).size() == 3
+                            && asked.leader(NEXT).isPresent()
+                            && !asked.voters(Groups.CONTROL).contains(retiring));
+            cluster.commit(NEXT, 1, 10);
+            cluster.awaitWhole(NEXT, others);
+            assertThat(asked.holdsReplicas(retiring)).isTrue();
+
+            cluster.host(Map.of(NEXT, founders), 0, 1, 2, 3);
+            await("it is let go", () -> !asked.holdsReplicas(retiring));
+        }
+    }
+
+    @Test
+    void aViewDeletesNothingUntilTheControlReplicaHasBeenCompared() throws InterruptedException {
+        try (var cluster = new TestCluster(folder, 3, 1, WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 3, 10);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            List<Run> founders = cluster.runsOf(0, 1);
+            cluster.stop(2);
+            cluster.lose((_, request) -> Messenger.kind(request) == Messenger.Kind.STATUS);
+            cluster.start(2);
+            cluster.host(Map.of(NEXT, founders), 2);
+
+            Thread.sleep(2_000);
+            assertThat(cluster.disk(2).resolve("group-" + SHARD)).exists();
         }
     }
 

@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.proof.UnprovenRestart;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -20,7 +22,7 @@ class HungVoterTest {
     @ValueSource(booleans = {false, true})
     @Execution(CONCURRENT)
     void itDoesNotCallUndoneWhatTheOthersDidAfterTheirRestart(boolean leads, @TempDir Path folder)
-            throws InterruptedException {
+            throws InterruptedException, IOException {
         try (var cluster = new TestCluster(folder, 5, 1, TestCluster.WHOLE_LOG).behindRelays()) {
             cluster.startAll();
             cluster.commit(CONTROL, 1, 8);
@@ -29,9 +31,19 @@ class HungVoterTest {
             int[] others = IntStream.range(0, 5).filter(id -> id != hung).toArray();
             LogPlace before = cluster.get(hung).applied(CONTROL);
 
+            var waiting = new CompletableFuture<byte[]>();
+            cluster.lose((to, request) -> to == hung
+                    && Messenger.group(request) == CONTROL
+                    && Messenger.kind(request) == Messenger.Kind.APPEND
+                    && waiting.complete(request));
+            await(
+                    "a heartbeat that waits in its socket",
+                    () -> leads || waiting.isDone() || cluster.get(hung).leads(CONTROL));
+
             // Ratis needs this lock to give up a leader.
             synchronized (
                     Objects.requireNonNull(cluster.get(hung).replica(CONTROL)).division()) {
+                cluster.lose((_, _) -> false);
                 cluster.mute(hung);
                 cluster.cutOff(hung);
                 cluster.stop(others);
@@ -49,6 +61,12 @@ class HungVoterTest {
 
                 assertThat(resumed.term() - before.term()).isGreaterThan(UnprovenRestart.LEAST_LEAP);
                 assertThat(cluster.get(hung).wasUndone(CONTROL, resumed)).isFalse();
+
+                if (waiting.isDone()) {
+                    ReplicaKeeper keeper = cluster.get(hung).keeper(CONTROL);
+                    var _ = keeper.gate().append(Objects.requireNonNull(keeper.replica()), waiting.join());
+                    assertThat(cluster.get(hung).wasUndone(CONTROL, resumed)).isFalse();
+                }
             }
         }
     }

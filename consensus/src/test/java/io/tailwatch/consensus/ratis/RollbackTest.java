@@ -7,10 +7,8 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.LogPlace;
-import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.consensus.proof.Fence;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.runtime.disk.DurableFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -80,22 +78,13 @@ class RollbackTest {
         }
     }
 
-    /** Release 0.4.0 let a shard go on without proof, in a term that says as of when its positions had expired. */
+    /** Release 0.4.0 let a shard go on without proof, in a term that has one more bit set. */
     @Test
     @Execution(CONCURRENT)
-    void anExpiryOfAnEarlierReleaseIsReplayedAndStopsNoServerThatMissedIt() throws Exception {
+    void aLogWithAnExpiryOfAnEarlierReleaseOpensWhole() throws Exception {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             begin(cluster);
             cluster.stop(0, 1, 2);
-            Path[] snapshots = {cluster.snapshot(0), cluster.snapshot(1), cluster.snapshot(2)};
-            cluster.startAll();
-            cluster.commit(SHARD, 10, 8);
-            cluster.awaitWhole(SHARD, 0, 1, 2);
-            cluster.stop(0, 1, 2);
-            Path missedIt = cluster.snapshot(0);
-            for (int server = 0; server < 3; server++) {
-                cluster.rollBack(server, snapshots[server]);
-            }
 
             long expiredAt = System.currentTimeMillis();
             long term = (2 * expiredAt + 1) << 19;
@@ -111,15 +100,10 @@ class RollbackTest {
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
 
-            cluster.stop(0);
-            DurableFiles.deleteTree(missedIt.resolve("group-0"));
-            var ledger = new DiskRecord(missedIt, cluster.config.clusterId(), 0);
-            ledger.setMark(Groups.CONTROL, DiskRecord.Mark.LOST);
-            ledger.save();
-            cluster.rollBack(0, missedIt);
-            cluster.start(0);
+            cluster.stop(0, 1, 2);
+            cluster.startAll();
+            cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
-            assertThat(cluster.tally(0, SHARD).expiredAsOf()).isEqualTo(expiredAt);
         }
     }
 

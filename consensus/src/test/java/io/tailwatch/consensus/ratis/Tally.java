@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Counts entries, each of which must carry the next number, so any loss, repeat or disorder shows. */
 final class Tally implements Machine {
-    private volatile long expiredAsOf;
     private volatile long count;
     private volatile long wrong;
     private volatile boolean restored;
@@ -83,15 +82,6 @@ final class Tally implements Machine {
         count = ByteBuffer.wrap(checkpoint.state()).getLong();
         restored = true;
         onRestore.run();
-    }
-
-    @Override
-    public void expireAsOf(long millis) {
-        expiredAsOf = millis;
-    }
-
-    long expiredAsOf() {
-        return expiredAsOf;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.Run;
+import io.tailwatch.consensus.disk.DataStamp;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.transport.ClusterConfig;
@@ -26,6 +27,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,7 @@ final class TestCluster implements AutoCloseable {
     private final List<String> strayTrips = new CopyOnWriteArrayList<>();
     private final Relays relays = new Relays();
     private boolean relayed;
+    private boolean stamped;
     private volatile Runnable beforeOpening = () -> {};
     private volatile Set<Integer> deaf = Set.of();
     private volatile Map<Integer, CompletableFuture<Void>> delayed = Map.of();
@@ -194,6 +197,11 @@ final class TestCluster implements AutoCloseable {
         return this;
     }
 
+    TestCluster withStamps() {
+        stamped = true;
+        return this;
+    }
+
     void slow(int server, Duration eachWay) {
         relays.slow(server, eachWay);
     }
@@ -240,12 +248,14 @@ final class TestCluster implements AutoCloseable {
     private void start(int server, boolean toldOfMembers) {
         Member member = members.get(server);
         Path data = disk(server).resolveSibling(".").normalize();
+        Optional<DataStamp.Lost> lostStamp = stamped ? DataStamp.require(data, config, "graph") : Optional.empty();
         Network network =
                 networks.start(relayed ? relays.seenBy(server, config) : config, member, RatisGroups.foundingIn(data));
         if (toldOfMembers) {
             network.liveness().setMembers(members.size(), List.copyOf(members));
         }
-        RatisGroups groups = new RatisGroups(config, data, folder, new MutablePeers(network), network, tuning);
+        RatisGroups groups =
+                new RatisGroups(config, data, folder, new MutablePeers(network), network, lostStamp, tuning);
         groups.start(group -> {
             beforeOpening.run();
             Tally tally = new Tally();

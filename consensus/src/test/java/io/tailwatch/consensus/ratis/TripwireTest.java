@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that go back together, which their servers take for a power cut, and then meet one that did not. */
 class TripwireTest {
@@ -65,6 +67,25 @@ class TripwireTest {
             DurableFiles.deleteTree(cluster.disk(4));
             cluster.start(4);
             await("a new replica", () -> cluster.tally(4, group).count() == cluster.acknowledged(group));
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "journal/bug-disks-that-go-back-together.md", withExceptions = AssertionError.class)
+    void disksThatAllGoBackShowThatSomethingWasLost() throws IOException {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            List<Path> snapshots = snapshots(cluster, 3);
+            begin(cluster);
+            Optional<String> history = cluster.get(0).history();
+            cluster.stop(0, 1, 2);
+            rollBack(cluster, snapshots);
+
+            cluster.startAll();
+            await("a leader", () -> cluster.findLeader(SHARD).isPresent());
+            assertThat(cluster.get(0).history()).isNotEqualTo(history);
         }
     }
 

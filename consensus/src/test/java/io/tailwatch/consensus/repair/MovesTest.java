@@ -13,6 +13,7 @@ import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.transport.links.LocalNetworks;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -30,6 +31,8 @@ class MovesTest {
         final SetLiveness liveness;
         final TargetPlacement placement;
         final Moves moves;
+        final Set<Integer> sick = new HashSet<>();
+        final Set<Integer> behind = new HashSet<>();
         List<Integer> voters = List.of(0, 1, 2);
 
         Led(ClusterConfig config) {
@@ -43,6 +46,9 @@ class MovesTest {
 
         Optional<Step> tend(long now) {
             placement.refresh(now);
+            moves.toCall(this, now).stream()
+                    .filter(server -> liveness.isUp(server) && !sick.contains(server))
+                    .forEach(server -> moves.rollCall().noteAnswer(server, now));
             return moves.tend(this, now);
         }
 
@@ -63,7 +69,7 @@ class MovesTest {
 
         @Override
         public long keptUpMillis(int follower) {
-            return follower != 0 && liveness.isUp(follower) ? 0 : -1;
+            return follower != 0 && liveness.isUp(follower) && !behind.contains(follower) ? 0 : -1;
         }
     }
 
@@ -81,6 +87,39 @@ class MovesTest {
         led.moves.ended(false, 9_010);
         assertThat(led.moves.state()).isEqualTo(State.BACKING_OFF);
         assertThat(led.tend(9_020)).contains(new Step.Seat(List.of(0, 1, 2)));
+    }
+
+    @Test
+    void soDoesOneWhoseServerIsUpAndWhoseReplicaDoesNotAnswer() {
+        Led led = new Led(THREE);
+        led.sick.add(2);
+        for (long now = 0; now < 8_000; now += 200) {
+            assertThat(led.tend(now)).isEmpty();
+        }
+        assertThat(led.tend(8_000)).contains(new Step.Drop(List.of(0, 1)));
+        led.voters = List.of(0, 1);
+        led.moves.ended(true, 8_010);
+        assertThat(led.tend(9_000)).isEmpty();
+
+        led.sick.clear();
+        assertThat(led.tend(9_200)).contains(new Step.Seat(List.of(0, 1, 2)));
+    }
+
+    @Test
+    void oneThatAnswersKeepsItsSeatHoweverFarItIsBehind() {
+        Led led = new Led(THREE);
+        led.behind.add(2);
+        for (long now = 0; now < 60_000; now += 200) {
+            assertThat(led.tend(now)).isEmpty();
+        }
+    }
+
+    @Test
+    void aLeadersOwnPauseCountsAgainstNobody() {
+        Led led = new Led(THREE);
+        led.sick.add(2);
+        assertThat(led.tend(0)).isEmpty();
+        assertThat(led.tend(60_000)).isEmpty();
     }
 
     @Test

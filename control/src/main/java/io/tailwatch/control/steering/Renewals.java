@@ -5,8 +5,10 @@ import io.tailwatch.consensus.HostedGroups;
 import io.tailwatch.consensus.Run;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.Command;
+import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.Liveness;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +37,9 @@ final class Renewals {
     /** For the founders to elect a leader before the first positions come. */
     private static final Duration HEAD_START = Duration.ofSeconds(3);
 
+    /** A control group that is away for longer was not just electing, and the shards may be returning with it. */
+    private static final Duration OUTAGE = Duration.ofSeconds(10);
+
     /** @param stuckSince when a replica was last seen to be replaying its log, if that is later */
     private record Silence(int group, long since, long stuckSince) {}
 
@@ -42,6 +48,7 @@ final class Renewals {
     private final Liveness liveness;
     private final HostedGroups groups;
     private final Map<Integer, Silence> silences = new HashMap<>();
+    private long watchedAt;
 
     Renewals(int shards, Schedule schedule, Liveness liveness, HostedGroups groups) {
         this.shards = shards;
@@ -50,9 +57,18 @@ final class Renewals {
         this.groups = groups;
     }
 
-    /** What was seen before this server led the control group says nothing of the time since. */
-    void startOver() {
-        silences.clear();
+    /** Called often on every server, so that one which takes over the lead need not begin the wait again. */
+    void watch(ClusterState state, long nanos) {
+        if (schedule.manual() || !liveness.hasMajority() || !(groups.leads(Groups.CONTROL) || works(Groups.CONTROL))) {
+            return;
+        }
+        if (nanos - watchedAt >= OUTAGE.toNanos()) {
+            silences.clear();
+        }
+        watchedAt = nanos;
+        for (int shard = 0; shard < shards; shard++) {
+            observe(shard, state.generations().newestGroup(shard), nanos);
+        }
     }
 
     /** The commands that are due. The manual clock has no lease, and waits for its shards. */
@@ -67,14 +83,13 @@ final class Renewals {
         ShardLine line = state.generations().of(shard);
         int generation = line.newest().number();
         int group = Groups.of(shard, generation);
-        if (groups.leader(group).stream().anyMatch(liveness::isUp) && groups.hasQuorum(group)) {
-            silences.remove(shard);
+        Silence silence = observe(shard, group, nanos);
+        if (silence == null) {
             return line.isSuspended() ? Optional.of(new Command.Resume(shard, generation)) : Optional.empty();
         }
-        Silence silence = observe(shard, group, nanos);
         if (!line.isSuspended()) {
             boolean isDue = nanos - silence.since >= SUSPEND_AFTER.toNanos() && boundsAllThatWasTaken(state);
-            return isDue ? Optional.of(new Command.Suspend(shard, generation)) : Optional.empty();
+            return isDue ? Optional.of(new Command.Suspend(shard, generation, unusedTicks(state))) : Optional.empty();
         }
         if (nanos - silence.stuckSince < RENEW_AFTER.toNanos() || tickIn(HEAD_START) <= line.leaseEnd()) {
             return Optional.empty();
@@ -92,7 +107,23 @@ final class Renewals {
         return Optional.of(new Command.Renew(shard, generation, founders));
     }
 
-    private Silence observe(int shard, int group, long nanos) {
+    private boolean works(int group) {
+        return groups.leader(group).stream().anyMatch(liveness::isUp) && groups.hasQuorum(group);
+    }
+
+    /** A standby's copies use the whole lease, so every view that let it copy must lie that far back. */
+    private int unusedTicks(ClusterState state) {
+        return state.fixedThrough() - Lease.TICKS >= state.tenure().firstTick()
+                ? Lease.TICKS - TickClock.leasedTicks(schedule)
+                : 0;
+    }
+
+    /** Null while the group works. */
+    private @Nullable Silence observe(int shard, int group, long nanos) {
+        if (works(group)) {
+            silences.remove(shard);
+            return null;
+        }
         Silence known = silences.get(shard);
         Silence silence = known == null || known.group != group
                 ? new Silence(group, nanos, nanos)

@@ -7,6 +7,7 @@ import io.tailwatch.consensus.Run;
 import io.tailwatch.control.Command;
 import io.tailwatch.log.lease.Generation;
 import io.tailwatch.log.lease.ShardLine;
+import io.tailwatch.model.Schedule;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,44 @@ class RenewalsTest {
         assertThat(line().newest().number()).isZero();
         cluster.advance(6000);
         assertThat(line().newest().firstTick()).isEqualTo(1036);
+    }
+
+    @Test
+    void longTicksDoNotPutOffARenewal() {
+        var slow = new SteeredCluster(3, new Schedule(false, 5000, 200));
+        slow.advance(3000);
+        slow.groups.founders = FOUNDERS;
+        slow.groups.leaderless.add(OLD);
+
+        slow.advance(37_000);
+
+        Generation newest = slow.clusterState().generations().of(0).newest();
+        assertThat(newest.number()).isEqualTo(1);
+        assertThat(newest.firstTick() * 5000).isLessThanOrEqualTo(slow.nowMillis());
+    }
+
+    @Test
+    void norDoesAControlLeadThatComesAndGoes() {
+        for (int turn = 0; turn < 4; turn++) {
+            cluster.groups.leads = false;
+            cluster.advance(1000);
+            cluster.groups.leads = true;
+            cluster.advance(7000);
+        }
+        assertThat(line().newest().number()).isEqualTo(1);
+    }
+
+    @Test
+    void aShardGetsItsTimeAgainAfterAnOutageOfTheControlGroup() {
+        cluster.advance(5000);
+        cluster.groups.leaderless.add(Groups.CONTROL);
+        cluster.advance(60_000);
+        cluster.groups.leaderless.remove(Groups.CONTROL);
+
+        cluster.advance(24_000);
+        assertThat(line().newest().number()).isZero();
+        cluster.advance(2000);
+        assertThat(line().newest().number()).isEqualTo(1);
     }
 
     @Test

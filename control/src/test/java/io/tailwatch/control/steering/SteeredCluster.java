@@ -45,15 +45,21 @@ final class SteeredCluster {
     private final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochSecond(1000));
     private final CompletableFuture<Void> released = new CompletableFuture<>();
     private final Control control;
+    private final Schedule schedule;
 
     SteeredCluster(int servers) {
+        this(servers, Schedule.WALL);
+    }
+
+    SteeredCluster(int servers, Schedule schedule) {
+        this.schedule = schedule;
         network = new SteppedNetwork(time, servers);
         SteppedNetwork.End self = network.ends.getFirst();
-        ClusterConfig config = new ClusterConfig(1, "test", network.members, 1, 60, Schedule.WALL, "cost");
+        ClusterConfig config = new ClusterConfig(1, "test", network.members, 1, 60, schedule, "cost");
         control = new Control(time, config, self, self, groups);
         steering = new Steering(new Steering.Parts(
                 time,
-                new TickClock(Schedule.WALL, self),
+                new TickClock(schedule, self),
                 ROADS,
                 new Window(60),
                 config.shards(),
@@ -90,7 +96,7 @@ final class SteeredCluster {
     }
 
     long closedTick() {
-        return Schedule.WALL.lastClosedAt(nowMillis());
+        return schedule.lastClosedAt(nowMillis());
     }
 
     void advance(long millis) {

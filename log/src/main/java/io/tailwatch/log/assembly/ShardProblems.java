@@ -6,6 +6,7 @@ import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.log.shards.Shards;
 import java.time.Instant;
 import java.util.Optional;
@@ -30,7 +31,9 @@ record ShardProblems(Shards shards, int window) {
         Lease lease = shards.clock().lease();
         boolean hasLapsed = !shards.clock().manual()
                 && lease.tenure().role() == Tenure.Role.OWNING
-                && shards.clock().closed() >= lease.fixedThrough() + Lease.TICKS;
+                && shards.clock().closed()
+                        >= lease.fixedThrough()
+                                + TickClock.leasedTicks(shards.clock().schedule());
         return hasLapsed
                 ? Optional.of(
                         "the shards' leases have run out, so positions are refused until the control group is heard from")

@@ -172,7 +172,7 @@ public final class ShardLeader {
         var tooLate = new ArrayList<Offer>();
         for (Offer offer : offered) {
             long tick = offer.batch.tick();
-            if (!parts.clock().manual() && !lease.lets(group, tick)) {
+            if (!parts.clock().manual() && !parts.clock().isLeased(lease, group, tick)) {
                 offer.outcomes.complete(Outcomes.NOT_PROPOSED);
             } else if (tick <= Math.max(sealed, table.sealed()) || (!offer.timely && tick <= closed)) {
                 tooLate.add(offer);
@@ -236,7 +236,7 @@ public final class ShardLeader {
             return closed;
         }
         // Until the first tick is fixed, the lease reaches only the first ticks of 1970.
-        return lease.fixedThrough() < 0 ? -1 : Math.min(closed, lease.lastTick(group));
+        return lease.fixedThrough() < 0 ? -1 : Math.min(closed, parts.clock().lastLeased(lease, group));
     }
 
     /** Past the budget, senders keep the rest and try again. */

@@ -49,8 +49,13 @@ public record ShardLine(List<Generation> generations, long leaseEnd) {
 
     /** Stops extending the lease. No view has yet shown a later end, since the fixed tick never falls. */
     public ShardLine suspending(int generation, long fixedThrough) {
+        return suspending(generation, fixedThrough, 0);
+    }
+
+    /** The same where no leader uses the last so many ticks of its lease. See {@link TickClock#leasedTicks}. */
+    public ShardLine suspending(int generation, long fixedThrough, int unusedTicks) {
         return generation == newest().number() && !isSuspended()
-                ? new ShardLine(generations, fixedThrough + Lease.TICKS)
+                ? new ShardLine(generations, fixedThrough + Lease.TICKS - unusedTicks)
                 : this;
     }
 

@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class TickClock {
     public static final long NEVER = Long.MAX_VALUE;
 
+    private static final long LEASE_MILLIS = 30_000;
+
     private final Schedule schedule;
     private final Liveness liveness;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -70,6 +72,25 @@ public final class TickClock {
     /** By this server's newest view of the control log. */
     public Lease lease() {
         return lease;
+    }
+
+    /** Wall clock: whether the tick is the group's own by that view, and may be taken. */
+    public boolean isLeased(Lease view, int group, long tick) {
+        return view.lets(group, tick) && tick <= lastLeased(view, group);
+    }
+
+    /** Wall clock: the last tick that a shard's group may accept or seal by that view. */
+    public long lastLeased(Lease view, int group) {
+        long ofOwnTicks = view.fixedThrough() + leasedTicks(schedule);
+        return Math.min(view.lastTick(group), Math.max(ofOwnTicks, view.tenure().firstTick() - 1));
+    }
+
+    /**
+     * Wall clock: how much of a {@link Lease} the shards use for the cluster's own ticks. A lost shard is renewed only beyond
+     * that, so long ticks get fewer. It always reaches the ticks for which a position may come early.
+     */
+    public static int leasedTicks(Schedule schedule) {
+        return Math.clamp(Math.ceilDiv(LEASE_MILLIS, schedule.tickMillis()), Schedule.MAX_TICKS_AHEAD + 1, Lease.TICKS);
     }
 
     public void grant(Lease newest) {

@@ -69,7 +69,7 @@ public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int win
                 ? first
                 : clock.schedule().tickAt(parts.liveness().nowMillis()) + Schedule.MAX_TICKS_AHEAD;
         // Past the lease, a generation that this view does not show may have taken positions.
-        if (!clock.manual() && !clock.lease().lets(shards.groupAt(shard, last), last)) {
+        if (!clock.manual() && !clock.isLeased(clock.lease(), shards.groupAt(shard, last), last)) {
             return CompletableFuture.failedFuture(new NotSentException("the vehicle's shard has no lease"));
         }
         return Futures.all(LongStream.rangeClosed(first, last)

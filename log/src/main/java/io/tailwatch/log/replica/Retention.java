@@ -74,14 +74,6 @@ public final class Retention {
         keepFrom = Math.max(keepFrom, Math.min(forResults(published, ticksOfWindows(schedule, window)), forOutcomes));
     }
 
-    /**
-     * Gives up the minute after an outage, when the log may lack some of the positions whose outcomes it would tell. It
-     * goes by the true window, since a saved log may hold a wait that was no longer than that asks.
-     */
-    void expireAsOf(long millis) {
-        keepFrom = Math.max(keepFrom, forResults(schedule.lastClosedAt(millis), 2 * window));
-    }
-
     private static long forResults(long published, int ticksOfWindows) {
         return published - Schedule.KEPT_TICKS - (ticksOfWindows - 1);
     }

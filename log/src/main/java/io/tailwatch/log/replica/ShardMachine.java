@@ -189,12 +189,6 @@ public final class ShardMachine implements Machine {
         }
     }
 
-    @Override
-    public void expireAsOf(long millis) {
-        retention.expireAsOf(millis);
-        dropExpired();
-    }
-
     /** Only what is new to the table is kept. That is charged as part of its open tick, and repeats have no bound. */
     private Outcomes storeStray(long index, PackedPositions batch) {
         Outcomes outcomes = batch.storeIn(table);

@@ -242,19 +242,6 @@ class ShardMachineTest {
     }
 
     @Test
-    void tellsNoOutcomeFromALogThatWaitedOutItsDoubts() {
-        ShardMachine machine = machine(config(Schedule.WALL));
-        save(machine, START - 1, START);
-        long back = START + 2 * WINDOW + Schedule.KEPT_TICKS;
-
-        machine.expireAsOf(Schedule.WALL.closeMillis(back));
-
-        assertThat(machine.table().retainedFrom()).isEqualTo(START + 1);
-        assertThat(save(machine, back, START)).isEqualTo(Outcome.EXPIRED);
-        assertThat(save(machine, back, back + 1)).isEqualTo(Outcome.ACCEPTED);
-    }
-
-    @Test
     void keepsUnpublishedTicksOnTheManualClock() {
         ShardMachine machine = machine(config(Schedule.MANUAL));
         save(machine, -1, 5);

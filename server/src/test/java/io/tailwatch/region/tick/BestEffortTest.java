@@ -88,7 +88,7 @@ class BestEffortTest {
     void aNewGenerationIsReadFromNothingAndIsExactOnceItsWindowsAreWhole() {
         assertExactFor(3);
         long first = cores.gateway.control().view().closed() + Lease.TICKS + 1;
-        var _ = cores.gateway.control().submit(new Command.Suspend(0, 0));
+        var _ = cores.gateway.control().submit(new Command.Suspend(0, 0, 0));
         var _ = cores.gateway.control().submit(new Command.Renew(0, 0, List.of()));
         assertExactFor(1);
         assertThat(cores.gateway

@@ -10,6 +10,7 @@ import io.tailwatch.transport.MemberList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -32,5 +33,21 @@ class MemberFileTest {
         var zoned = new MemberList(4, List.of(new Member(7, "a", 1, 2, "east")));
         file.save(zoned);
         assertThat(file.load()).isEqualTo(zoned);
+    }
+
+    @Test
+    void noFlippedBitMakesAnotherList(@TempDir Path folder) throws IOException {
+        var file = new MemberFile(folder, new ClusterConfig(1, "c", List.of(), 1, 60, Schedule.WALL, "cost"));
+        var saved = new MemberList(4, List.of(new Member(7, "a", 1, 2, "east").withJoining(true)));
+        file.save(saved);
+        Path path = folder.resolve("raft/members.json");
+        byte[] whole = Files.readAllBytes(path);
+
+        for (int bit = 0; bit < 8 * whole.length; bit++) {
+            byte[] flipped = whole.clone();
+            flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+            Files.write(path, flipped, StandardOpenOption.WRITE);
+            assertThat(file.load()).isIn(saved, new MemberList(0, List.of()));
+        }
     }
 }

@@ -1,0 +1,124 @@
+package io.tailwatch.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.simulation.clients.Crew;
+import io.tailwatch.simulation.faults.Fault;
+import io.tailwatch.simulation.faults.Injector;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs, in which healthy servers wait. Each has its file in the journal. */
+class WaitingMajorityTest {
+    private static final int SHARD = Groups.of(0, 0);
+    private static final double UNTIL_CURED = 600_000;
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-pause-then-death-stops-a-majority.md", withExceptions = AssertionError.class)
+    void twoOfThreeGoOnIfOneDiesAsAnotherWakesFromALongPause() {
+        assertThat(holds(3, (crew, injector) -> {
+                    int leader = crew.cluster.consensus.leaderOf(Groups.CONTROL);
+                    Runnable wake = injector.inject(Fault.PAUSE, crew.cluster.server((leader + 1) % 3), UNTIL_CURED);
+                    crew.world.run(12_000);
+                    wake.run();
+                    injector.inject(Fault.CRASH, crew.cluster.server((leader + 2) % 3), UNTIL_CURED);
+                    crew.world.run(45_000);
+                    return works(crew, Groups.CONTROL);
+                }))
+                .isTrue();
+    }
+
+    /** To the first server this looks just like a restart beside a dead server, so the other two must not have gone on. */
+    @Test
+    void butIfThatOneWasOnlyCutOffARolledBackDiskLosesNothing() {
+        assertThat(holds(3, (crew, injector) -> {
+                    Runnable wake = injector.inject(Fault.PAUSE, crew.cluster.server(2), UNTIL_CURED);
+                    crew.world.run(12_000);
+                    int second = crew.cluster.consensus.leaderOf(SHARD);
+                    Runnable rollBack = crew.cluster.consensus.snapshot(second, SHARD);
+                    Runnable mend = injector.inject(Fault.ZONE_CUT, crew.cluster.server(1 - second), UNTIL_CURED);
+                    wake.run();
+                    crew.world.run(8000);
+
+                    injector.inject(Fault.PAUSE, crew.cluster.server(2), UNTIL_CURED);
+                    injector.inject(Fault.CRASH, crew.cluster.server(second), 100);
+                    rollBack.run();
+                    mend.run();
+                    crew.world.run(10_000);
+                    return works(crew, SHARD);
+                }))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-majority-waits-after-a-power-cut.md", withExceptions = AssertionError.class)
+    void twoOfThreeResumeAfterAPowerCut() {
+        assertThat(holds(3, (crew, injector) -> {
+                    cutPowerAndLeaveOneOff(crew, injector);
+                    return works(crew, Groups.CONTROL);
+                }))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-renewal-strands-saved-positions.md", withExceptions = AssertionError.class)
+    void aShardsPositionsCanBeReadAfterAPowerCutThatOneOfFiveDoesNotSurvive() {
+        assertThat(holds(5, (crew, injector) -> {
+                    cutPowerAndLeaveOneOff(crew, injector);
+                    return works(crew, SHARD);
+                }))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-leases-lengthen-outages.md", withExceptions = AssertionError.class)
+    void aShardThatReturnsAfterItsLeaseCostsNoMoreExactResults() {
+        assertThat(holds(3, (crew, injector) -> {
+                    injector.inject(Fault.SILENT_SHARD, 33_000);
+                    crew.world.run(38_000);
+                    return injector.successions().areWhole();
+                }))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-leases-lengthen-outages.md", withExceptions = AssertionError.class)
+    void shardsGoOnSavingThroughALongOutageOfTheControlGroup() {
+        assertThat(holds(3, (crew, injector) -> {
+                    injector.inject(Fault.SILENT_CONTROL, UNTIL_CURED);
+                    crew.world.run(40_000);
+                    return crew.cluster.server(0).running().core().problems().stream()
+                            .noneMatch(line -> line.contains("positions are refused"));
+                }))
+                .isTrue();
+    }
+
+    private static void cutPowerAndLeaveOneOff(Crew crew, Injector injector) {
+        int away = crew.cluster.consensus.votersOf(SHARD).getFirst();
+        crew.cluster
+                .servers()
+                .forEach(server ->
+                        injector.inject(Fault.POWER_CUT, server, server.host.id == away ? UNTIL_CURED : 1000));
+        crew.world.run(60_000);
+    }
+
+    private static boolean works(Crew crew, int group) {
+        return crew.cluster.consensus.workingMillis(group) > 1000;
+    }
+
+    /** What the script says. A broken promise is no {@link AssertionError}, so that it never passes for the expected failure. */
+    private static boolean holds(int servers, BiPredicate<Crew, Injector> script) {
+        var held = new AtomicBoolean();
+        Simulation.Outcome outcome = Simulation.run(new Scenario(1, servers, 1, 12, false, 10, (crew, injector) -> {
+            crew.world.run(8000);
+            held.set(script.test(crew, injector));
+        }));
+        if (!outcome.broken().isEmpty()) {
+            throw new IllegalStateException(outcome.toString());
+        }
+        return held.get();
+    }
+}
