@@ -10,7 +10,7 @@
 
 **Rejected.** Going by the highest term that any server has claimed. A lost history may have claimed one, and its views would then never be told.
 
-**Not covered.** A paused process that wakes may read a heartbeat that has waited in its socket. It then errs until the new leader's first message, and only if it is asked instead of that leader.
+**Not covered.** A paused process that wakes may read a heartbeat that has waited in its socket. [A later fix](bug-woken-voter-called-a-view-undone.md) covers that.
 
 **Cost.** None.
 
