@@ -1,17 +1,18 @@
 package io.tailwatch.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a client's unsettled batches are sent. Only a few requests are under way at once, and batches that have
@@ -35,16 +36,8 @@ final class Outbox {
     private static final int MAX_POSITIONS =
             (int) Math.min(1 << 28, Math.max(1 << 24, Runtime.getRuntime().maxMemory() / 256));
 
-    private static final int MAX_OLD_POSITIONS = MAX_POSITIONS / 3 * 2;
-
-    /** A batch and its futures cost about as much memory as this many positions. */
-    private static final int BATCH_WEIGHT = 16;
-
-    /** And so does a bundle's virtual thread. */
-    private static final int BUNDLE_WEIGHT = 112;
-
-    /** A settled position keeps two bytes of the 22 that an open one takes. */
-    private static final int SETTLED_PER_OPEN = 11;
+    /** An errand's virtual thread costs about as much memory as this many positions. */
+    private static final int ERRAND_WEIGHT = 112;
 
     /** By this age a batch's tick has usually closed. It is repeated only to learn its outcome, which can wait. */
     private static final Duration OLD = Duration.ofMillis(1500);
@@ -52,22 +45,19 @@ final class Outbox {
     /** Each is listed in the reply. More at once would take the client's and the servers' cores from the open ticks. */
     private static final int OLD_POSITIONS_AT_ONCE = 4 * Bundle.MAX_POSITIONS;
 
-    private static final int OLD_REQUESTS_AT_ONCE = 32;
-
     /** As many again as can be under way wait for a permit, so that the newest tick can go first. */
     private static final int MOST_PLATFORM_THREADS = 4 * REQUEST_PERMITS;
 
     private final Router router;
-    private final Lanes young;
-
-    /** An old bundle has a thread only for one attempt and the pause after it. */
-    private final Lanes old;
+    private final Lanes errands;
+    private final Backlog old = new Backlog();
+    private final Consumer<Delivery> forget = old::remove;
 
     /** The newest tick goes first. */
     private final Turnstile permits = new Turnstile(REQUEST_PERMITS);
 
     /** Counted in positions. */
-    private final Semaphore room = new Semaphore(MAX_POSITIONS);
+    private final Semaphore room;
 
     /**
      * An old request holds turns for its positions through an attempt and the pause after it. An outage leaves thousands of them, and
@@ -75,56 +65,74 @@ final class Outbox {
      */
     private final Semaphore turns = new Semaphore(OLD_POSITIONS_AT_ONCE, true);
 
+    /** Batches in a thread's hands cannot give way to new ones, so only one thread waits for turns with some. */
+    private final Lock nextInTurn = new ReentrantLock();
+
     private final Closes closes = new Closes();
-    private final AtomicLong oldPositions = new AtomicLong();
 
     /** The newest tick for which a position has been refused as late. */
     private final AtomicLong closed = new AtomicLong(Long.MIN_VALUE);
 
-    /** By tick, the newest bundle that has yet to leave. */
-    private final Map<Long, Bundle> boarding = new HashMap<>();
+    /** Of each kind, the newest errand that has yet to leave. */
+    private final Map<Cargo.Kind, Errand> boarding = new HashMap<>();
 
     Outbox(Router router) {
+        this(router, MAX_POSITIONS);
+    }
+
+    Outbox(Router router, int mostPositions) {
         this.router = router;
-        young = router.newLanes(NewerJava.mostRequestThreads(MOST_PLATFORM_THREADS));
-        old = router.newLanes(OLD_REQUESTS_AT_ONCE);
+        room = new Semaphore(mostPositions);
+        errands = router.newLanes(NewerJava.mostRequestThreads(MOST_PLATFORM_THREADS));
     }
 
-    /** The future ends on one of the client's own threads. To cancel it ends the repeats. */
+    /** Nobody may change the batch afterwards. To cancel the future ends the repeats. */
     CompletableFuture<Receipt> send(Cargo batch, Consumer<Receipt> soFar) {
-        int lasting = BATCH_WEIGHT + batch.size() / SETTLED_PER_OPEN;
-        if (!room.tryAcquire(BUNDLE_WEIGHT + lasting + batch.size())) {
-            return CompletableFuture.completedFuture(new Delivery(batch).receipt());
+        if (takeRoom(ERRAND_WEIGHT + Delivery.weight(batch.size(), batch.size()), batch.tick())) {
+            Delivery delivery = new Delivery(batch, soFar, room, router.newBackoff(), forget);
+            try {
+                CompletableFuture<Receipt> receipt = delivery.begin();
+                board(delivery, batch.size());
+                return receipt;
+            } catch (RejectedExecutionException | OutOfMemoryError noThread) {
+                room.release(ERRAND_WEIGHT);
+                delivery.finish();
+            }
         }
-        try {
-            CompletableFuture<Receipt> receipt = board(batch, soFar);
-            var unused = receipt.whenComplete((outcomes, failure) -> room.release(lasting));
-            return receipt;
-        } catch (RejectedExecutionException shut) {
-            room.release(BUNDLE_WEIGHT + lasting + batch.size());
-            return CompletableFuture.failedFuture(Router.closed());
-        } catch (OutOfMemoryError noThread) {
-            room.release(BUNDLE_WEIGHT + lasting + batch.size());
-            return CompletableFuture.completedFuture(new Delivery(batch).receipt());
-        }
+        return router.isClosed()
+                ? CompletableFuture.failedFuture(Router.closed())
+                : CompletableFuture.completedFuture(Delivery.unsent(batch));
     }
 
-    private synchronized CompletableFuture<Receipt> board(Cargo batch, Consumer<Receipt> soFar) {
-        Bundle waiting = boarding.get(batch.tick());
-        if (waiting != null && waiting.hasRoomFor(batch)) {
-            room.release(BUNDLE_WEIGHT);
-            return waiting.add(batch, soFar);
+    /** Gives up batches of earlier ticks for it if need be, the oldest first. */
+    private boolean takeRoom(int weight, long tick) {
+        while (!room.tryAcquire(weight)) {
+            Optional<Delivery> oldest = old.oldestBefore(tick);
+            if (oldest.isEmpty()) {
+                return false;
+            }
+            old.remove(oldest.get());
+            oldest.get().finish();
         }
-        Bundle bundle = new Bundle(batch.tick());
-        Errand errand = new Errand(bundle);
-        young.execute(() -> errand.run(errand::whileYoung));
-        boarding.put(batch.tick(), bundle);
-        return bundle.add(batch, soFar);
+        return true;
     }
 
-    /** Nothing can join the bundle after this. */
-    private synchronized void depart(Bundle bundle) {
-        boarding.remove(bundle.tick(), bundle);
+    private synchronized void board(Delivery batch, int size) {
+        Errand errand = boarding.get(batch.kind);
+        if (errand == null || errand.size + size > Bundle.MAX_POSITIONS) {
+            errand = new Errand(batch.kind);
+            errands.execute(errand::run);
+            boarding.put(batch.kind, errand);
+        } else {
+            room.release(ERRAND_WEIGHT);
+        }
+        errand.batches.add(batch);
+        errand.size += size;
+    }
+
+    /** Nothing can join the errand after this. */
+    private synchronized void depart(Errand errand) {
+        boarding.remove(errand.kind, errand);
     }
 
     /** Never just before the close, when the wait would make the positions late. */
@@ -138,155 +146,116 @@ final class Outbox {
     }
 
     private interface Stage {
-        /** Returns whether to try again, as an old request. */
-        boolean run() throws InterruptedException;
+        void run() throws InterruptedException;
     }
 
-    /** One bundle on its way to an outcome, which it gets whatever is thrown. One thread has it at a time. */
+    /** A thread that sends some batches while they are young, and then works on the old ones if too few others do. */
     private final class Errand {
-        private final Bundle bundle;
-        private final Backoff backoff = router.newBackoff();
-        private @Nullable Delivery delivery;
+        private final Cargo.Kind kind;
+        private final Backoff youth = new Backoff(OLD);
 
-        /** What it has added to the count of old positions. */
-        private int counted;
+        /** Those in its hands. Until it departs, the outbox's lock guards them. */
+        private List<Delivery> batches = new ArrayList<>();
 
-        Errand(Bundle bundle) {
-            this.bundle = bundle;
+        private int size;
+
+        Errand(Cargo.Kind kind) {
+            this.kind = kind;
         }
 
-        void run(Stage stage) {
-            try {
-                if (router.isClosed()) {
-                    throw new InterruptedException();
+        void run() {
+            carry(this::whileYoung);
+            room.release(ERRAND_WEIGHT);
+            for (boolean hasWork = old.hire(); hasWork; ) {
+                int weight = takeOldBatches();
+                hasWork = !batches.isEmpty();
+                if (hasWork) {
+                    carry(this::inTurn);
                 }
-                if (stage.run() && isWanted() && hasRoomAsOld()) {
-                    awaitTurn();
-                } else {
-                    finish(null);
-                }
-            } catch (InterruptedException | RejectedExecutionException stopped) {
-                finish(delivery == null ? Router.closed() : Router.closed().afterAnEffect());
-            } catch (RuntimeException | Error e) {
-                finish(e);
-            }
-        }
-
-        private Delivery delivery() {
-            if (delivery == null) {
-                depart(bundle);
-                delivery = new Delivery(bundle.takePositions());
-            }
-            return delivery;
-        }
-
-        boolean whileYoung() throws InterruptedException {
-            if (shouldLinger(bundle.tick())) {
-                Thread.sleep(LINGER.toMillis());
-            }
-            boolean hasPermit = (router.hasLongHadNoReply() && permits.overdraw(REQUEST_PERMITS)) || takePermit();
-            for (; hasPermit; hasPermit = takePermit()) {
-                if (bundle.tick() <= closed.get()) {
-                    permits.leave();
-                    return true;
-                }
-                boolean again = attempt();
-                if (!again || backoff.spent().compareTo(OLD) >= 0) {
-                    return again;
-                }
-            }
-            return false;
-        }
-
-        /** An attempt that had no time at all would only hide that nothing was saved. */
-        private boolean takePermit() throws InterruptedException {
-            return !backoff.leftForAttempt().isNegative() && permits.enter(bundle.tick(), backoff.left());
-        }
-
-        private boolean isWanted() {
-            depart(bundle);
-            return bundle.isWanted();
-        }
-
-        /** It gives up if old requests would leave too little room for new ones. */
-        private boolean hasRoomAsOld() {
-            if (counted > 0) {
-                return true;
-            }
-            counted = delivery().unsettled();
-            return oldPositions.addAndGet(counted) <= MAX_OLD_POSITIONS;
-        }
-
-        private void awaitTurn() {
-            AtomicBoolean taken = new AtomicBoolean();
-            Future<?> expiry = Background.after(backoff.leftForAttempt(), () -> {
-                if (!taken.getAndSet(true)) {
-                    finish(null);
-                }
-            });
-            try {
-                old.execute(() -> {
-                    if (!taken.getAndSet(true)) {
-                        expiry.cancel(false);
-                        run(this::inTurn);
-                    }
-                });
-            } catch (RejectedExecutionException | OutOfMemoryError noThread) {
-                if (!taken.getAndSet(true)) {
-                    throw noThread;
-                }
-            }
-        }
-
-        private boolean inTurn() throws InterruptedException {
-            int weight = Math.min(counted, OLD_POSITIONS_AT_ONCE);
-            if (!turns.tryAcquire(weight, TimeUnit.NANOSECONDS.convert(backoff.left()), TimeUnit.NANOSECONDS)) {
-                return false;
-            }
-            try {
-                return takePermit() && attempt();
-            } finally {
                 turns.release(weight);
             }
         }
 
-        /** Uses and gives back the permit that it has taken. Returns whether to try again, having paused if so. */
-        private boolean attempt() throws InterruptedException {
-            Reply reply;
+        /** Returns the turns that it has taken for them. */
+        private int takeOldBatches() {
+            batches.clear();
+            nextInTurn.lock();
             try {
-                Delivery open = delivery();
-                int unsettled = open.unsettled();
-                long sentNanos = System.nanoTime();
-                reply = router.ask(open.call(router.options.json()), backoff);
-                reply.closesInMillis()
-                        .ifPresent(millis -> closes.learn(open.tick(), sentNanos, Duration.ofMillis(millis)));
-                open.learn(reply);
-                room.release(unsettled - open.unsettled());
-                if (open.unsettled() > 0 && open.unsettled() < unsettled) {
-                    bundle.tellSoFar(open.receipt());
+                batches = old.take();
+                int weight =
+                        Math.min(batches.stream().mapToInt(Delivery::unsettled).sum(), OLD_POSITIONS_AT_ONCE);
+                turns.acquireUninterruptibly(weight);
+                return weight;
+            } finally {
+                nextInTurn.unlock();
+            }
+        }
+
+        /** Whatever is thrown, each batch afterwards has ended or is among the old. */
+        private void carry(Stage stage) {
+            try {
+                try {
+                    if (router.isClosed()) {
+                        throw Router.closed();
+                    }
+                    stage.run();
+                } finally {
+                    depart(this);
                 }
-                if (open.foundLate()) {
-                    closed.accumulateAndGet(open.tick(), Math::max);
+                batches.forEach(old::add);
+            } catch (InterruptedException stopped) {
+                batches.forEach(batch -> batch.fail(Router.closed()));
+            } catch (RuntimeException | Error e) {
+                batches.forEach(batch -> batch.fail(e));
+            }
+        }
+
+        private void whileYoung() throws InterruptedException {
+            long tick = kind.tick();
+            if (shouldLinger(tick)) {
+                Thread.sleep(LINGER.toMillis());
+            }
+            boolean hasPermit = (router.hasLongHadNoReply() && permits.overdraw(REQUEST_PERMITS))
+                    || permits.enter(tick, youth.left());
+            while (hasPermit) {
+                if (tick <= closed.get()) {
+                    permits.leave();
+                    return;
+                }
+                depart(this);
+                hasPermit = attempt(tick) && !youth.left().isNegative() && permits.enter(tick, youth.left());
+            }
+        }
+
+        private void inTurn() throws InterruptedException {
+            long tick = batches.get(0).kind.tick();
+            if (permits.enter(tick, OLD)) {
+                attempt(tick);
+            }
+        }
+
+        /** Uses and gives back the permit that it has taken. Returns whether to try again, having paused if so. */
+        private boolean attempt(long tick) throws InterruptedException {
+            Reply reply;
+            Backoff backoff;
+            try {
+                Bundle bundle = new Bundle(batches);
+                if (bundle.isEmpty()) {
+                    return false;
+                }
+                backoff = bundle.backoff();
+                long sentNanos = System.nanoTime();
+                reply = router.ask(bundle.call(router.options.json()), backoff);
+                reply.closesInMillis().ifPresent(millis -> closes.learn(tick, sentNanos, Duration.ofMillis(millis)));
+                bundle.learn(reply);
+                if (bundle.foundLate()) {
+                    closed.accumulateAndGet(tick, Math::max);
                 }
             } finally {
                 permits.leave();
             }
-            return delivery().unsettled() > 0 && backoff.pauseAfter(reply);
-        }
-
-        private void finish(@Nullable Throwable failure) {
-            depart(bundle);
-            oldPositions.addAndGet(-counted);
-            room.release(BUNDLE_WEIGHT + (delivery == null ? bundle.size() : delivery.unsettled()));
-            try {
-                if (failure == null) {
-                    bundle.complete(delivery().receipt());
-                } else {
-                    bundle.fail(failure);
-                }
-            } catch (RuntimeException | Error e) {
-                bundle.fail(e);
-            }
+            batches.removeIf(Delivery::hasEnded);
+            return !batches.isEmpty() && backoff.pauseAfter(reply);
         }
     }
 }

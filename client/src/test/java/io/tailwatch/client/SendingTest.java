@@ -12,6 +12,7 @@ import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,10 @@ class SendingTest {
 
     private static PositionBatch batchIn(HttpExchange exchange) throws IOException {
         return PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes());
+    }
+
+    private static Cargo ofZeros(long tick, int size) {
+        return new Cargo.OnEdges(new PositionBatch(tick, new long[size], new int[size], new int[size]));
     }
 
     /** Refuses every third vehicle, and other ones in each tick. */
@@ -106,7 +111,9 @@ class SendingTest {
         try (FakeServer server =
                         new FakeServer((number, exchange) -> FakeServer.reply(exchange, 200, "{'outcomes':'4444'}"));
                 TailwatchClient client = new TailwatchClient(options(server))) {
-            client.send(FOUR, soFar -> {}).cancel(false);
+            CompletableFuture<Receipt> receipt = client.send(FOUR, soFar -> {});
+            FakeCluster.await(() -> server.requests() > 0);
+            receipt.cancel(false);
             // Otherwise it is repeated several times a second, until the test's time is up.
             int requests;
             do {
@@ -341,6 +348,41 @@ class SendingTest {
             recovered.countDown();
             receipts.forEach(CompletableFuture::join);
             assertThat(client.send(large).join().count(Outcome.ACCEPTED)).isEqualTo(size);
+        }
+    }
+
+    @Test
+    void smallOldBatchesGiveWayToThePresent() throws IOException, InterruptedException {
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    PositionBatch batch = batchIn(exchange);
+                    Outcome outcome = batch.tick() < 1000
+                            ? Outcome.UNAVAILABLE
+                            : batch.tick() == 1000 ? Outcome.LATE : Outcome.ACCEPTED;
+                    reply(
+                            exchange,
+                            200,
+                            "{'outcomes':'" + Byte.toString(outcome.code()).repeat(batch.size()) + "'}");
+                });
+                Router router = new Router(options(server))) {
+            int room = 300 * Delivery.weight(1, 1);
+            Outbox outbox = new Outbox(router, room);
+            outbox.send(ofZeros(1000, 1), soFar -> {}).join();
+            List<CompletableFuture<Receipt>> old = new ArrayList<>();
+            while (old.size() < 250) {
+                CompletableFuture<Receipt> receipt = outbox.send(ofZeros(999 - old.size(), 1), soFar -> {});
+                if (!receipt.isDone()) {
+                    old.add(receipt);
+                }
+            }
+
+            // They count as young for a moment.
+            FakeCluster.await(() ->
+                    outbox.send(ofZeros(1001, room / 2), soFar -> {}).join().outcome(0) == Outcome.ACCEPTED);
+
+            FakeCluster.await(() -> old.stream().anyMatch(CompletableFuture::isDone));
+            assertThat(old)
+                    .filteredOn(CompletableFuture::isDone)
+                    .allMatch(receipt -> receipt.join().outcome(0) == Outcome.UNAVAILABLE);
         }
     }
 
