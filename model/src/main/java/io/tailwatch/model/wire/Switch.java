@@ -89,7 +89,7 @@ public final class Switch {
             @Nullable Long through,
             boolean enlists) {}
 
-    /** @param objection why the owner is not bound by that enlistment; null if it is, or has been released */
+    /** Why the owner is not bound by that enlistment. Null if it is, or has been released. */
     public record Answer(@Nullable String objection) {}
 
     /**
