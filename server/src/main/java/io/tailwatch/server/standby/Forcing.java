@@ -120,7 +120,7 @@ record Forcing(Follower.Parts parts) {
     static BadInputException notAllowed(String trouble) {
         return new BadInputException(
                 trouble + ". It cannot be forced, since switch --allow-force has not enlisted it and"
-                        + " the other cluster may still be serving. If that one is gone for good, keep its servers stopped, run"
-                        + " backup with this cluster's folder, and found a cluster with init --restore");
+                        + " the other cluster may still be serving. If that one is gone for good, stop the servers of both, run"
+                        + " backup --data with this one's data folders, and found a cluster with init --restore");
     }
 }
