@@ -69,9 +69,7 @@ final class Http implements AutoCloseable {
             HttpResponse<byte[]> response = client.send(request, head -> new TimedBody(time.left()));
             String notOwner =
                     response.headers().firstValue(ApiNames.NOT_OWNER_HEADER).orElse("");
-            String tenure =
-                    response.headers().firstValue(ApiNames.TENURE_HEADER).orElse("");
-            return Reply.of(server, response.statusCode(), response.body(), notOwner, tenure)
+            return Reply.of(server, response.statusCode(), response.body(), notOwner)
                     .closingIn(response.headers().firstValueAsLong(PositionBatchCodec.CLOSES_IN_HEADER));
         } catch (IOException e) {
             return Reply.failed(server, e);

@@ -52,12 +52,25 @@ public final class TickClock {
 
     /** The Unix time that is so long after the tick's close, or {@link #NEVER}. */
     public long afterClose(long tick, long millis) {
-        return manual() ? NEVER : schedule.closeMillis(tick) + millis;
+        return manual() ? NEVER : closeMillis(tick) + millis;
     }
 
     /** 0 on the manual clock. */
     public long millisSinceClose(long tick) {
-        return manual() ? 0 : liveness.nowMillis() - schedule.closeMillis(tick);
+        return manual() ? 0 : liveness.nowMillis() - closeMillis(tick);
+    }
+
+    /** The newest closed tick whose time for searching has begun. No earlier one is worth beginning. */
+    public long due() {
+        long tick = closed();
+        while (!manual() && lease.tenure().copy() != null && millisSinceClose(tick) < 0) {
+            tick--;
+        }
+        return tick;
+    }
+
+    private long closeMillis(long tick) {
+        return lease.tenure().searchableMillis(schedule, tick);
     }
 
     /** Takes the control group's news, which only the manual clock needs. */
@@ -123,7 +136,9 @@ public final class TickClock {
     }
 
     public long millisUntilCloseOf(long tick) {
-        return manual() || tick > lease.tenure().lastToClose() ? NEVER : -millisSinceClose(tick);
+        return manual() || tick > lease.tenure().lastToClose()
+                ? NEVER
+                : schedule.closeMillis(tick) - liveness.nowMillis();
     }
 
     /** Whether the tick is further ahead than the wall clock would allow, whose current tick is up to two after the closed one. */
