@@ -11,8 +11,10 @@ Status: fixed.
 **Fix.** It gathers every query that the tick could mean, and refuses if they have several riders. That also refuses `from` at the tick after an earlier rider's last, and `from` within the newest query, which an earlier rider's app gives when it asks for the present.
 A stream with no tick, and a request for a token, are refused for any id with several queries. `Last-Event-ID` still needs no version, unless no query had that tick.
 
+**What the first fix missed.** It still served a query's own first tick, if no other began or had just ended there. A second independent check had an earlier rider's app wait for that very tick.
+
 **Wrong turn.** The fault test's subscribers first gave the version only after a 409. Its checker rightly calls a 409 unexpected, so they now give it until they have an event to name, and the checker is unchanged.
 
 **Cost.** A program that uses ids again must give `added_version` to open a stream.
 
-**Tests.** `ManualStreamsTest.norDoesItWhenTheNextRideHasTheSameFirstTick` and `aReusedIdNeverPassesOneRidersSubscriberToAnotherUntold`, and `QueryTokenTest.neverReachesAnotherQueryWithItsId`.
+**Tests.** `ManualStreamsTest.norDoesItWhenTheNextRideHasTheSameFirstTick`, `norDoesOneThatWaitedForALaterTickThanItsFirst` and `aReusedIdNeverPassesOneRidersSubscriberToAnotherUntold`, and `QueryTokenTest.neverReachesAnotherQueryWithItsId`.

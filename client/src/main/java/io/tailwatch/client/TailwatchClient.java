@@ -116,8 +116,8 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     /**
-     * Ends a query that was added, and starts another with its id at the next tick. It never ends a later query with
-     * that id.
+     * Ends a query that was added, and starts another with its id at the next tick. It fails with 409 if the first has
+     * ended.
      */
     public StandingQuery replaceQuery(StandingQuery standing, Query next) throws InterruptedException {
         return queries.replace(standing, next);

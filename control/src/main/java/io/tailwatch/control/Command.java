@@ -78,7 +78,7 @@ public sealed interface Command {
             @Nullable Long afterTick)
             implements Command {}
 
-    /** Adds one query. If the one with that added version has its id, that one ends just before, so no tick lacks both. */
+    /** Adds one query in place of the standing one with that added version, so that no tick lacks both. */
     record ReplaceQuery(long addedVersion, AddQueries next) implements Command {}
 
     /** Stands for a large addition that was refused without reaching the log, so that no copy of it succeeds later. */

@@ -72,7 +72,7 @@ public interface QueryBook {
     /** Adds all of the queries or none. One that already stands with the same body is returned as it is. */
     CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince);
 
-    /** Adds a query, in place of the one with that added version if that still has the id. No tick lies between the two. */
+    /** Adds a query in place of the one with that added version, which must stand. No tick lies between the two. */
     CompletableFuture<List<StandingQuery>> replace(long addedVersion, Query next, long unchangedSince);
 
     /**

@@ -335,13 +335,26 @@ final class Transition {
     private CommandReply replace(long addedVersion, Command.AddQueries command) {
         Query next = QueryCodec.decode(command.queries()).getFirst();
         StoredQuery old = queries.newest(next.id());
+        long earliestTick = earliestTick(command);
         if (old == null
                 || old.deleted()
+                || old.lastTick() < earliestTick
                 || old.addedVersion() != addedVersion
                 || old.query().equals(next)) {
+            if (!admit(command, List.of(next)).isEmpty()) {
+                throw new ChangeException(
+                        Kind.CONFLICT,
+                        "no query %d with added_version %d stands, so none is replaced"
+                                .formatted(next.id(), addedVersion));
+            }
             return add(command);
         }
         requireOwnership(command.nowTick());
+        if (old.firstTick() < earliestTick && next.fromTick() > earliestTick) {
+            throw new ChangeException(
+                    Kind.CONFLICT,
+                    "query %d is running, so its replacement cannot have a later from_tick".formatted(next.id()));
+        }
         fix(command.nowTick());
         QueryTable before = queries;
         queries = queries.deleting(old, tickBefore(command.afterTick()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplacementTest {
@@ -43,5 +44,23 @@ class ReplacementTest {
         log.add(101, FIRST);
         assertThat(log.apply(replacing).refusal()).isEqualTo(Kind.OVERTAKEN);
         assertThat(log.at(120)).containsExactly(FIRST);
+    }
+
+    @Test
+    void aQueryThatHasEndedIsNotReplaced() {
+        log.end(102, 7);
+        assertThat(replaceNow(SECOND).refusal()).isEqualTo(Kind.CONFLICT);
+        assertThat(log.at(120)).isEmpty();
+    }
+
+    @Test
+    void norIsARunningOneByOneThatStartsLater() {
+        Query later = new Query(7, 1, 3, Query.DEFAULT_FEED, List.of(), 130, Query.FOREVER);
+        assertThat(replaceNow(later).refusal()).isEqualTo(Kind.CONFLICT);
+        assertThat(log.at(120)).containsExactly(FIRST);
+    }
+
+    private CommandReply replaceNow(Query next) {
+        return log.apply(new Command.ReplaceQuery(added, (Command.AddQueries) log.adding(105, next)));
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The query that a request is about. An added version names exactly one. Without it, the id and a tick must do, and a
@@ -54,18 +55,24 @@ public record NamedQuery(long id, OptionalLong addedVersion) {
         List<StandingQuery> near = lives.stream()
                 .filter(life -> life.firstTick() == tick || life.covers(tick - 1))
                 .toList();
-        // A subscriber of any earlier query may ask for the present.
-        List<StandingQuery> meant = near.isEmpty() || lives.getFirst().covers(tick - 1) ? lives : near;
-        if (meant.stream().map(life -> life.query().rider()).distinct().count() > 1) {
+        StandingQuery found = first(near, life -> life.covers(tick))
+                .or(() -> first(near, life -> life.firstTick() == tick))
+                .or(() -> near.stream().findFirst())
+                .orElse(lives.getFirst());
+        // A subscriber of any earlier query may ask for the present, or may have waited for this tick.
+        boolean resumesAnEndedOne = !found.equals(lives.getFirst()) && found.covers(tick - 1);
+        List<StandingQuery> earlier = resumesAnEndedOne ? List.of() : lives.subList(lives.indexOf(found), lives.size());
+        if (Stream.concat(near.stream(), earlier.stream())
+                        .map(life -> life.query().rider())
+                        .distinct()
+                        .count()
+                > 1) {
             throw new Refusal(
                     409,
                     "several riders' queries have had the id %d, and tick %d does not tell which is meant; give %s"
                             .formatted(id, tick, PARAMETER));
         }
-        return first(near, life -> life.covers(tick))
-                .or(() -> first(near, life -> life.firstTick() == tick))
-                .or(() -> near.stream().findFirst())
-                .orElse(lives.getFirst());
+        return found;
     }
 
     /** The query whose event of that tick a subscriber has had, or else as {@link #from} the next tick. */

@@ -160,6 +160,17 @@ class ManualStreamsTest {
     }
 
     @Test
+    void norDoesOneThatWaitedForALaterTickThanItsFirst() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':0}");
+        close(4);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6,'from_tick':9,'until_tick':9}");
+        close(9);
+
+        api.get("/v1/queries/7/results?from=9").assertRefused(409, "added_version");
+    }
+
+    @Test
     void aFeedSaysWhichTicksMayLackQueriesThatAreForgotten() throws IOException {
         close(6);
         api.cluster.book.forgottenThrough = 4;
