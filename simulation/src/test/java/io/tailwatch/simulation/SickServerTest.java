@@ -141,16 +141,16 @@ class SickServerTest {
         }));
     }
 
-    /** Lost packets stall its connections again and again, each time too briefly for it to be given up. */
+    /** Lost packets stall its connections again and again. */
     @Test
     @ExpectedToFail(value = "journal/bug-lossy-server-keeps-its-work.md", withExceptions = AssertionError.class)
     void aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks() {
         assertThat(ticksLost(1, 5, (crew, injector) -> {
                     crew.world.run(12_000);
                     harmed.add(2);
-                    for (int stall = 0; stall < 40; stall++) {
-                        injector.inject(Fault.ZONE_CUT, crew.cluster.server(2), 600);
-                        crew.world.run(stall % 4 == 3 ? 6300 : 1300);
+                    for (int stall = 0; stall < 20; stall++) {
+                        injector.inject(Fault.ZONE_CUT, crew.cluster.server(2), 900);
+                        crew.world.run(3_300);
                     }
                 }))
                 .allMatch(tick -> tick < FIRST_TICK + 30);

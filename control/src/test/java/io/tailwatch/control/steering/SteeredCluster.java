@@ -36,6 +36,7 @@ final class SteeredCluster {
     final List<Command> proposed = new ArrayList<>();
     final SteppedNetwork network;
     final Steering steering;
+    final TickClock clock;
 
     /** Such commands are not committed until {@link #release}. */
     Predicate<Command> stalls = _ -> false;
@@ -57,9 +58,10 @@ final class SteeredCluster {
         SteppedNetwork.End self = network.ends.getFirst();
         ClusterConfig config = new ClusterConfig(1, "test", network.members, 1, 60, schedule, "cost");
         control = new Control(time, config, self, self, groups);
+        clock = new TickClock(schedule, self);
         steering = new Steering(new Steering.Parts(
                 time,
-                new TickClock(schedule, self),
+                clock,
                 ROADS,
                 new Window(60),
                 config.shards(),

@@ -1,5 +1,8 @@
 package io.tailwatch.control.steering;
 
+import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.Generations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
@@ -132,6 +135,18 @@ class SteeringTest {
         five.network.down.remove(3);
         five.advance(120_000);
         assertThat(five.clusterState().membership().has(2)).isFalse();
+    }
+
+    @Test
+    void aServerRetiresThoughNoTickClosesAfterAHandover() {
+        cluster.advance(3000);
+        long last = cluster.closedTick();
+        cluster.clock.grant(new Lease(last, Generations.FIRST, Tenure.FOUNDER.yielding(last + 1, "new", List.of())));
+
+        cluster.submit(new Command.RetireMember(2));
+        cluster.advance(15_000);
+
+        assertThat(cluster.clusterState().membership().has(2)).isFalse();
     }
 
     @Test

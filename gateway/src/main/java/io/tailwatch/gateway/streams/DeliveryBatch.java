@@ -43,7 +43,7 @@ final class DeliveryBatch {
 
     /** @param lost whether no server has any result for these ticks, so that none is asked */
     void start(List<Subscriber> streams, int mostTicks, boolean lost, Admission admission) {
-        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost, parts.platform()::nanos), order -> {
+        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost, parts.platform()::threadCpuNanos), order -> {
             if (!admission.admits(order)) {
                 order.shares().forEach(DeliveryBatch::tellStreams);
                 stepEnded();

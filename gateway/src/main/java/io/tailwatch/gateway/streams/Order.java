@@ -29,7 +29,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
 
     private static final int EVENT_WEIGHT = 4;
 
-    /** Other streams that are behind wait for the worker meanwhile. */
+    /** Of CPU time, since smaller batches would only wait for a core more often. Other streams that are behind wait meanwhile. */
     private static final long LONGEST_NANOS = Duration.ofMillis(5).toNanos();
 
     /**

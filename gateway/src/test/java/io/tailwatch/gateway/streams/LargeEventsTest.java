@@ -99,4 +99,21 @@ class LargeEventsTest {
                         .ticks())
                 .isBetween(1, 10);
     }
+
+    @Test
+    void waitingForACoreDoesNotCutABacklogIntoSmallBatches() {
+        var gateway = new SteppedGateway(ON_HEAP);
+        gateway.add("a", 2, LongStream.range(0, 50));
+        gateway.begin(1);
+        gateway.run(START + 160, START + 160);
+        AtomicLong batches = new AtomicLong();
+        gateway.cluster.book.onFeedLookup = batches::incrementAndGet;
+        gateway.coreWaitNanos = 1_000_000;
+
+        SteppedGateway.Client feed = gateway.feed("a", START + 1);
+        gateway.pass(500);
+
+        assertThat(feed.ticks()).hasSize(160);
+        assertThat(batches).hasValueLessThanOrEqualTo(4);
+    }
 }

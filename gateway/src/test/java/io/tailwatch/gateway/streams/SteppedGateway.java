@@ -82,6 +82,9 @@ final class SteppedGateway {
     /** How much longer than the simulation's the monotonic clock has run, as after a pause. */
     long pausedNanos;
 
+    /** What passes between any two readings of that clock, as on busy cores. */
+    long coreWaitNanos;
+
     long cpuNanos;
     long published = -1;
     long replyMillis = 1;
@@ -99,7 +102,10 @@ final class SteppedGateway {
                     return delayed(loop);
                 }
                 return switch (method.getName()) {
-                    case "nanos" -> (Long) real + pausedNanos;
+                    case "nanos" -> {
+                        pausedNanos += coreWaitNanos;
+                        yield (Long) real + pausedNanos;
+                    }
                     case "threadCpuNanos" -> cpuNanos;
                     default -> real;
                 };

@@ -14,6 +14,7 @@ public final class TickClock {
     public static final long NEVER = Long.MAX_VALUE;
 
     private static final long LEASE_MILLIS = 30_000;
+    private static final long STANDSTILL_MILLIS = 10_000;
 
     private final Schedule schedule;
     private final Liveness liveness;
@@ -43,6 +44,11 @@ public final class TickClock {
                 : Math.min(
                         schedule.lastClosedAt(liveness.nowMillis()),
                         lease.tenure().lastToClose());
+    }
+
+    /** Whether the next tick may never close, as after a handover or on a standby whose source is gone. */
+    public boolean mayStandStill() {
+        return manual() || millisSinceClose(closed() + 1) >= STANDSTILL_MILLIS;
     }
 
     /** The newest tick whose results may have gone out, or -1. The log keeps what later and resumable results need. */

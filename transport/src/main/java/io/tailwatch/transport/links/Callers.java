@@ -1,5 +1,7 @@
 package io.tailwatch.transport.links;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Handlers;
 import io.tailwatch.transport.NotSentException;
@@ -15,18 +17,23 @@ import java.util.Objects;
 
 /** The connections that other servers have opened to this one, and the answers sent on them. Network thread only. */
 final class Callers implements Connection.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Callers.class);
+
     private final Context thread;
+    private final Links links;
     private final Hello hello;
     private final Founding founding;
     private final FailureDetector detector;
     private final Tripwire tripwire;
     private final Handlers handlers;
     private final Map<Connection, Hello> open = new HashMap<>();
+    private long lastRefused;
 
     Callers(Context thread, Hello hello, Links links, Handlers handlers) {
         this.handlers = handlers;
         this.thread = thread;
         this.hello = hello;
+        this.links = links;
         founding = links.founding;
         detector = links.detector;
         tripwire = links.tripwire;
@@ -54,13 +61,20 @@ final class Callers implements Connection.Listener {
             }
             return false;
         }
-        Hello caller = theirs.from(null).missing(null);
+        if (links.isReplaced(theirs)) {
+            if (lastRefused != theirs.incarnation()) {
+                lastRefused = theirs.incarnation();
+                LOG.warn("Refusing a caller as server {}, since another process has answered at that server's address", theirs.server());
+            }
+            return false;
+        }
         // A connection abandoned during a partition is never seen to close from this side.
-        open.keySet().stream()
-                .filter(old -> caller.equals(open.get(old)))
+        open.entrySet().stream()
+                .filter(old -> old.getValue().server() == theirs.server() && old.getValue().bulk() == theirs.bulk())
+                .map(Map.Entry::getKey)
                 .findAny()
                 .ifPresent(Connection::close);
-        open.put(connection, caller);
+        open.put(connection, theirs);
         return true;
     }
 
@@ -71,7 +85,12 @@ final class Callers implements Connection.Listener {
 
     @Override
     public void receive(Connection from, Frame frame) {
-        int caller = Objects.requireNonNull(open.get(from)).server();
+        Hello theirs = Objects.requireNonNull(open.get(from));
+        if (links.isReplaced(theirs)) {
+            from.close();
+            return;
+        }
+        int caller = theirs.server();
         if (frame.kind() != Frame.Kind.REQUEST) {
             detector.receive(caller, frame.body());
             return;

@@ -46,6 +46,7 @@ final class Connection {
     private @Nullable Frame partial;
     private int filled;
     private boolean trusted;
+    private boolean refused;
     private boolean closed;
 
     /** Greets the other side, and closes unless its greeting is accepted in time. */
@@ -120,7 +121,7 @@ final class Connection {
 
     private void read(ByteBuf in) {
         try {
-            while (in.isReadable() && !closed) {
+            while (in.isReadable() && !closed && !refused) {
                 if (partial == null) {
                     readHeader(in);
                 }
@@ -160,6 +161,7 @@ final class Connection {
         partial = null;
         if (!trusted) {
             trusted = listener.greeted(this, Json.read(frame.body(), Hello.class)) && greeting.cancel();
+            refused = !trusted;
         } else if (frame.kind() != Frame.Kind.HELLO) {
             listener.receive(this, frame);
         } else if (founding.objectionTo(Json.read(frame.body(), Hello.class)).isPresent()) {

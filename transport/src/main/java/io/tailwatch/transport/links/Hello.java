@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The first message each way on a connection. Both sides compare it with their own.
  *
  * @param settings the parts of the configuration that would give different answers if they differed
+ * @param incarnation see {@link Incarnations}
  * @param founding see {@link Founding}; a server that had none greets again before it sends anything more
  * @param misses the server that is being dialled, if the caller has a majority and counts that server as one of its own
  */
@@ -17,6 +18,7 @@ record Hello(
         String graph,
         String settings,
         int server,
+        long incarnation,
         boolean bulk,
         @Nullable String founding,
         @Nullable Integer misses) {
@@ -26,19 +28,19 @@ record Hello(
 
     static Hello of(ClusterConfig config, String graph, int server) {
         String settings = config.shards() + " shards, window " + config.window() + ", " + config.schedule();
-        return new Hello(PROTOCOL, config.clusterId(), graph, settings, server, false, null, null);
+        return new Hello(PROTOCOL, config.clusterId(), graph, settings, server, Incarnations.draw(), false, null, null);
     }
 
     Hello onLink(boolean isBulk) {
-        return new Hello(protocol, clusterId, graph, settings, server, isBulk, founding, misses);
+        return new Hello(protocol, clusterId, graph, settings, server, incarnation, isBulk, founding, misses);
     }
 
     Hello from(@Nullable String foundingId) {
-        return new Hello(protocol, clusterId, graph, settings, server, bulk, foundingId, misses);
+        return new Hello(protocol, clusterId, graph, settings, server, incarnation, bulk, foundingId, misses);
     }
 
     Hello missing(@Nullable Integer dialled) {
-        return new Hello(protocol, clusterId, graph, settings, server, bulk, founding, dialled);
+        return new Hello(protocol, clusterId, graph, settings, server, incarnation, bulk, founding, dialled);
     }
 
     /** Why this server must not work with the other. */

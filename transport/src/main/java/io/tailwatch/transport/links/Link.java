@@ -43,6 +43,7 @@ final class Link implements Connection.Listener {
     /** Only once it has been greeted. */
     private @Nullable Connection connection;
 
+    private long incarnation;
     private boolean dialling;
     private boolean refused;
     private boolean retired;
@@ -64,6 +65,10 @@ final class Link implements Connection.Listener {
 
     boolean isOpen() {
         return connection != null;
+    }
+
+    boolean leadsToAnotherThan(long caller) {
+        return isOpen() && incarnation != caller;
     }
 
     boolean isQuietFor(long nanos) {
@@ -161,6 +166,8 @@ final class Link implements Connection.Listener {
         Optional<String> objection = hello.objectionTo(theirs)
                 .or(() -> Optional.of("server " + theirs.server() + " answers at its address")
                         .filter(_ -> theirs.server() != peer.id()))
+                .or(() -> Optional.of("a process that has been replaced answers at its address. Stop that one")
+                        .filter(_ -> links.incarnations.isReplaced(theirs.incarnation())))
                 .or(() -> links.founding.objectionTo(theirs));
         objection.ifPresent(this::complain);
         refused = objection.isPresent();
@@ -168,6 +175,8 @@ final class Link implements Connection.Listener {
             fresh.close();
             return false;
         }
+        incarnation = theirs.incarnation();
+        links.incarnations.noteReached(peer.id(), incarnation);
         links.detector.connected(peer.id());
         connection = fresh;
         dialling = false;
@@ -200,6 +209,10 @@ final class Link implements Connection.Listener {
 
     @Override
     public void receive(Connection from, Frame frame) {
+        if (links.incarnations.isReplaced(incarnation)) {
+            from.close();
+            return;
+        }
         repliedNanos = links.nanos();
         links.detector.answered(peer.id());
         Call call = calls.get(frame.call());

@@ -22,6 +22,7 @@ import java.util.function.LongSupplier;
 final class Links implements NoteLinks {
     final FailureDetector detector;
     final Founding founding;
+    final Incarnations incarnations;
     final Tripwire tripwire = new Tripwire();
 
     private final Vertx vertx;
@@ -50,6 +51,7 @@ final class Links implements NoteLinks {
         this.relocations = relocations;
         hadHistory = founding.id() != null;
         detector = newDetector.apply(this);
+        incarnations = new Incarnations(detector);
     }
 
     @Override
@@ -101,6 +103,13 @@ final class Links implements NoteLinks {
     /** Whether this server has a majority of members among which that one is counted. */
     boolean counts(int server) {
         return detector.hasMajority() && detector.counted().stream().anyMatch(member -> member.id() == server);
+    }
+
+    /** Whether the caller is not the process that its server now is. */
+    boolean isReplaced(Hello caller) {
+        Route route = byServer.get(caller.server());
+        return incarnations.isReplaced(caller.incarnation())
+                || (route != null && route.urgent.leadsToAnotherThan(caller.incarnation()));
     }
 
     /** On any thread. It wakes none, since callers repeat it many times a tick. */

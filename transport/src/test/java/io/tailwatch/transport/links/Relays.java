@@ -20,6 +20,7 @@ public final class Relays implements AutoCloseable {
 
     private final Set<Direction> cut = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Duration> delays = new ConcurrentHashMap<>();
+    private final Map<Integer, Member> redirected = new ConcurrentHashMap<>();
     private final List<AutoCloseable> sockets = new CopyOnWriteArrayList<>();
 
     /** The configuration for one server, in which every other is behind a relay. */
@@ -39,6 +40,11 @@ public final class Relays implements AutoCloseable {
 
     public void cut(int from, int to) {
         cut.add(new Direction(from, to));
+    }
+
+    /** New connections to that server go to this address. */
+    public void redirect(Member server) {
+        redirected.put(server.id(), server);
     }
 
     /** Everything to and from that server takes at least this long each way. */
@@ -79,7 +85,8 @@ public final class Relays implements AutoCloseable {
             Thread.startVirtualThread(() -> {
                 try (near;
                         far) {
-                    far.connect(new java.net.InetSocketAddress(InetAddress.getLoopbackAddress(), target.peerPort()));
+                    int port = redirected.getOrDefault(target.id(), target).peerPort();
+                    far.connect(new java.net.InetSocketAddress(InetAddress.getLoopbackAddress(), port));
                     Thread.startVirtualThread(() -> pump(far, near, new Direction(target.id(), caller)));
                     pump(near, far, new Direction(caller, target.id()));
                 } catch (IOException _) {

@@ -1,0 +1,80 @@
+package io.tailwatch.transport.links;
+
+import static io.tailwatch.transport.links.LocalNetworks.await;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.io.TempDir;
+import io.tailwatch.transport.ClusterConfig;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import io.tailwatch.transport.Member;
+import io.tailwatch.model.Schedule;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Server 2 runs twice, on two machines. The others reach it through a name that leads to one of them. */
+class ReplacedMachineTest {
+    private static final String SUBJECT = "machine";
+
+    private final ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.MANUAL);
+    private final Member oldMachine = config.members().get(2);
+    private final Member newMachine = LocalNetworks.member(2);
+    private final Relays names = new Relays();
+    private final Relays fromOld = new Relays();
+    private final LocalNetworks networks;
+    private final LocalNetworks elsewhere;
+    private final Network old;
+
+    ReplacedMachineTest(@TempDir Path folder) {
+        networks = new LocalNetworks(folder.resolve("cluster"));
+        elsewhere = new LocalNetworks(folder.resolve("old"));
+        old = elsewhere.start(fromOld.seenBy(2, config), oldMachine);
+    }
+
+    @BeforeEach
+    void replaceAMachineThatHangs() {
+        List.of(0, 1).forEach(id -> networks.start(names.seenBy(id, config), config.members().get(id)));
+        await("the old machine", () -> hasUp(0, 2) && hasUp(1, 2));
+        for (int other : List.of(0, 1)) {
+            names.cut(other, 2);
+            fromOld.cut(2, other);
+        }
+        await("its loss", () -> !hasUp(0, 2) && !hasUp(1, 2) && !old.liveness().hasMajority());
+        old.liveness().announce(SUBJECT, new byte[1]);
+        names.redirect(newMachine);
+        names.heal();
+        networks.start(config, newMachine);
+        networks.awaitAllUp();
+    }
+
+    @AfterEach
+    void stop() {
+        networks.close();
+        elsewhere.close();
+        names.close();
+        fromOld.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOldMachineIsNotHeardWhenItWakes(boolean nameLeadsBack) throws InterruptedException {
+        var heard = new AtomicBoolean();
+        networks.get(0).liveness().onAnnouncement(SUBJECT, () -> heard.set(true));
+        if (nameLeadsBack) {
+            names.redirect(oldMachine);
+            networks.stop(2);
+        }
+
+        fromOld.heal();
+        Thread.sleep(4_000);
+
+        assertThat(heard).isFalse();
+        assertThat(old.liveness().hasMajority()).isFalse();
+    }
+
+    private boolean hasUp(int server, int other) {
+        return networks.get(server).liveness().isUp(other);
+    }
+}
