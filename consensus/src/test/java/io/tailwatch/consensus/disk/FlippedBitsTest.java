@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flips each bit of each small file that a server trusts. */
 class FlippedBitsTest {
@@ -126,6 +127,16 @@ class FlippedBitsTest {
 
         assertThat(DataStamp.require(data, ALONE, "first")).isEmpty();
         assertThat(DataStamp.in(data).graph()).isEqualTo("first");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-lost-stamp-admitted-any-graph.md", withExceptions = AssertionError.class)
+    void butNotUnderAnotherGraph() throws IOException {
+        Files.delete(raft.resolve("stamp"));
+        Files.delete(raft.resolve("stamp.spare"));
+        writeLedgerWithout("version", "bare_votes", "founding_id");
+
+        assertThatThrownBy(() -> DataStamp.require(data, ALONE, "second")).isInstanceOf(BadInputException.class);
     }
 
     /** The first is as Ratis's own writer left it. */

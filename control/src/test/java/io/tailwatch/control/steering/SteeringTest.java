@@ -1,12 +1,12 @@
 package io.tailwatch.control.steering;
 
-import io.tailwatch.log.lease.Tenure;
-import io.tailwatch.log.lease.Lease;
-import io.tailwatch.log.lease.Generations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.control.Command;
 import io.tailwatch.control.MapPlan;
+import io.tailwatch.log.lease.Generations;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.map.Cut;

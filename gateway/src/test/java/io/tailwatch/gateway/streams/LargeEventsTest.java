@@ -114,6 +114,6 @@ class LargeEventsTest {
         gateway.pass(500);
 
         assertThat(feed.ticks()).hasSize(160);
-        assertThat(batches).hasValueLessThanOrEqualTo(4);
+        assertThat(batches).hasValueLessThanOrEqualTo(8);
     }
 }

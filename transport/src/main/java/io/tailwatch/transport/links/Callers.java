@@ -1,7 +1,5 @@
 package io.tailwatch.transport.links;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Handlers;
 import io.tailwatch.transport.NotSentException;
@@ -14,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The connections that other servers have opened to this one, and the answers sent on them. Network thread only. */
 final class Callers implements Connection.Listener {
@@ -64,13 +64,16 @@ final class Callers implements Connection.Listener {
         if (links.isReplaced(theirs)) {
             if (lastRefused != theirs.incarnation()) {
                 lastRefused = theirs.incarnation();
-                LOG.warn("Refusing a caller as server {}, since another process has answered at that server's address", theirs.server());
+                LOG.warn(
+                        "Refusing a caller as server {}, since another process has answered at that server's address",
+                        theirs.server());
             }
             return false;
         }
         // A connection abandoned during a partition is never seen to close from this side.
         open.entrySet().stream()
-                .filter(old -> old.getValue().server() == theirs.server() && old.getValue().bulk() == theirs.bulk())
+                .filter(old -> old.getValue().server() == theirs.server()
+                        && old.getValue().bulk() == theirs.bulk())
                 .map(Map.Entry::getKey)
                 .findAny()
                 .ifPresent(Connection::close);

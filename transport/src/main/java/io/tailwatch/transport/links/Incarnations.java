@@ -1,16 +1,16 @@
 package io.tailwatch.transport.links;
 
 import io.tailwatch.model.wire.ByteReader;
-import java.util.HashSet;
-import java.util.TreeMap;
-import io.tailwatch.transport.Liveness;
-import java.security.SecureRandom;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.Set;
-import io.tailwatch.transport.Member;
-import java.util.List;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Member;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Tells the processes of one server apart. A machine that hung and was replaced may wake, with all the votes that it had, and

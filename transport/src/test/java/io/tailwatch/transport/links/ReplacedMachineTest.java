@@ -1,18 +1,19 @@
 package io.tailwatch.transport.links;
 
 import static io.tailwatch.transport.links.LocalNetworks.await;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.io.TempDir;
-import io.tailwatch.transport.ClusterConfig;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import io.tailwatch.transport.Member;
-import io.tailwatch.model.Schedule;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 2 runs twice, on two machines. The others reach it through a name that leads to one of them. */
 class ReplacedMachineTest {
@@ -35,7 +36,9 @@ class ReplacedMachineTest {
 
     @BeforeEach
     void replaceAMachineThatHangs() {
-        List.of(0, 1).forEach(id -> networks.start(names.seenBy(id, config), config.members().get(id)));
+        List.of(0, 1)
+                .forEach(id -> networks.start(
+                        names.seenBy(id, config), config.members().get(id)));
         await("the old machine", () -> hasUp(0, 2) && hasUp(1, 2));
         for (int other : List.of(0, 1)) {
             names.cut(other, 2);
