@@ -32,13 +32,15 @@ final class OpenHistories {
     /** Of each one's cluster, and of each successor that has none of its own yet. */
     List<List<URI>> addresses() throws IOException {
         Collection<Origin> all = origins().values();
+        List<Origin> withAddresses = all.stream().filter(origin -> origin.addresses() != null).toList();
         List<List<URI>> addresses = new ArrayList<>();
         for (Origin origin : all) {
             if (origin.addresses() != null) {
                 addresses.add(origin.addresses());
             }
-            if (!origin.isClosed()) {
-                unfoundSuccessor(origin, all).ifPresent(handover -> addresses.add(handover.urls()));
+            // A successor's folder of format 4 has no addresses.
+            if (!origin.isClosed() || unfoundSuccessor(origin, all).isEmpty()) {
+                unfoundSuccessor(origin, withAddresses).ifPresent(handover -> addresses.add(handover.urls()));
             }
         }
         return addresses;
@@ -103,8 +105,7 @@ final class OpenHistories {
         return Optional.ofNullable(origin.handover())
                 .filter(handover -> all.stream()
                         .noneMatch(other -> other.clusterId().equals(handover.successor())
-                                && other.firstTick() == handover.tick()
-                                && other.addresses() != null));
+                                && other.firstTick() == handover.tick()));
     }
 
     private Map<ArchiveFolder, Origin> origins() throws IOException {

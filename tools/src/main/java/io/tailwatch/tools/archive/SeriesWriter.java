@@ -41,6 +41,9 @@ final class SeriesWriter implements Closeable {
                 || fromTick / Series.TICKS_A_FILE != firstTick / Series.TICKS_A_FILE;
         if (out == null || begins) {
             out = startFile(fromTick);
+        } else {
+            // One that a crash left without a whole frame would hide the rest of this file.
+            Files.deleteIfExists(folder.file(series, fromTick));
         }
         Frame made = frame.apply(begins);
         long bytes = made.writeTo(out);

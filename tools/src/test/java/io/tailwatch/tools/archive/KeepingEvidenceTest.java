@@ -1,5 +1,7 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.model.wire.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -261,5 +263,45 @@ class KeepingEvidenceTest extends ArchiverFixture {
         awaitSaying("Got ticks");
 
         assertRight(10, 100);
+    }
+
+    @Test
+    void anArchiveOfFormat4StillFindsItsSuccessor() throws Exception {
+        MockCluster second = successor(town, WINDOW, 50, 0);
+        first.closed = 49;
+        first.handOver(second, 50, serve(() -> second));
+        start();
+        closeAndAwait(second, 2, 70);
+        awaitArchived(1, 49);
+        stop();
+        atAddress = null;
+        for (ArchiveFolder history : archive.folders().values()) {
+            Path file = history.path().resolve("archive.json");
+            ObjectNode fields = Json.read(Files.readAllBytes(file), ObjectNode.class).put("format", 4);
+            Files.write(file, Json.write(fields.remove(List.of("last_served", "addresses", "checksum"))));
+        }
+        assertRight(10, 70);
+
+        start();
+        second.awaitRound();
+        second.closed = 400;
+        await(() -> archive.first().origin().isClosed());
+        awaitArchived(2, 400);
+
+        assertRight(10, 400);
+        assertThat(said).noneMatch(line -> line.contains("Missed"));
+    }
+
+    @Test
+    void anEmptyFileThatAFullDiskLeftHidesNoTicks() throws Exception {
+        start();
+        closeAndAwait(first, 1, 40);
+        stop();
+        Files.createFile(archive.first().file(Series.ofShard(1), 60));
+
+        start();
+        closeAndAwait(first, 1, 100);
+
+        assertRight(80, 100);
     }
 }

@@ -309,7 +309,7 @@ class AuditLogTest {
         String[] asBackend = {"Authorization", "Bearer " + secretFor(tokens, Right.QUERY)};
         try (TestGateway api =
                 new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder())) {
-api.cluster.now = START.toEpochMilli();
+            api.cluster.now = START.toEpochMilli();
             api.send("PUT", "/v1/queries/7", "{'rider':5}", asBackend);
             JsonNode phone =
                     api.send("POST", "/v1/queries/7/token", "", asBackend).json();
