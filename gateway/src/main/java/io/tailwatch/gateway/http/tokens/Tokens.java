@@ -167,12 +167,12 @@ public record Tokens(
                 : token;
     }
 
-    /** The secret of the first token that has the most rights. */
-    public String broadestSecret() {
+    /** The secret of the token that has this right and the fewest others. */
+    public Optional<String> secretWith(Right right) {
         return tokens.stream()
-                .max(Comparator.comparingInt(token -> token.rights.size()))
-                .orElseThrow(() -> new BadInputException("the tokens file has no token"))
-                .secret;
+                .filter(token -> token.rights.contains(right))
+                .min(Comparator.comparingInt(token -> token.rights.size()))
+                .map(Token::secret);
     }
 
     /** Compares with every token, in a time that depends only on the length of what was presented. */
