@@ -1,5 +1,6 @@
 package io.tailwatch.cli;
 
+import io.tailwatch.model.IsoTimes;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.runtime.disk.DurableFiles;
@@ -12,12 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +30,6 @@ import picocli.CommandLine.Option;
         defaultValueProvider = Environment.class,
         footer = {"  tailwatch found --cluster marrow", "  tailwatch found --cluster marrow --at 2027-01-15T08:00Z"})
 final class FoundCommand implements Callable<Integer> {
-    private static final DateTimeFormatter TIME = new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-            .appendPattern("[XXX][X]")
-            .toFormatter(Locale.ROOT);
-
     @Option(
             names = "--cluster",
             paramLabel = "DIR",
@@ -100,11 +90,9 @@ final class FoundCommand implements Callable<Integer> {
     }
 
     private static Instant parse(String time) {
-        try {
-            return OffsetDateTime.parse(time, TIME).toInstant();
-        } catch (DateTimeParseException e) {
-            throw new BadInputException("--at must be like 2027-01-15T08:00Z, not " + BadInputException.quote(time), e);
-        }
+        return IsoTimes.parse(time)
+                .orElseThrow(() -> new BadInputException(
+                        "--at must be like 2027-01-15T08:00Z, not " + BadInputException.quote(time)));
     }
 
     /** Only a person may mean the present, since a job would mean it again after the disks were lost. */

@@ -1,14 +1,15 @@
 package io.tailwatch.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.attribute.PosixFilePermissions;
 
 class LauncherTest {
     @TempDir
@@ -17,7 +18,8 @@ class LauncherTest {
     private Path write(String name, String text) throws IOException {
         Path file = release.resolve(name);
         Files.createDirectories(file.getParent());
-        return Files.setPosixFilePermissions(Files.writeString(file, text), PosixFilePermissions.fromString("rwx------"));
+        return Files.setPosixFilePermissions(
+                Files.writeString(file, text), PosixFilePermissions.fromString("rwx------"));
     }
 
     @Test
@@ -26,10 +28,23 @@ class LauncherTest {
         write("conf/server-jvm.options", "-Xss1m\n");
         write("jdk/release", "JAVA_VERSION=\"25\"\n");
         write("jdk/bin/java", "#!/bin/sh\necho \"$@\"\n");
-        var launcher = new ProcessBuilder("bash", write("bin/tailwatch", Files.readString(Path.of("../tailwatch"))).toString(), "server");
-        launcher.environment().putAll(Map.of(
-                "TAILWATCH_JAVA_HOME", release + "/jdk\n", "TAILWATCH_CACHE", "off\n", "TAILWATCH_JAVA_OPTS", "-Da=*\r\n  -Xmx600m\n"));
+        var launcher = new ProcessBuilder(
+                "bash",
+                write("bin/tailwatch", Files.readString(Path.of("../tailwatch")))
+                        .toString(),
+                "server");
+        launcher.environment()
+                .putAll(Map.of(
+                        "TAILWATCH_JAVA_HOME",
+                        release + "/jdk\n",
+                        "TAILWATCH_CACHE",
+                        "off\n",
+                        "TAILWATCH_JAVA_OPTS",
+                        "-Da=*\r\n  -Xmx600m\n"));
 
-        assertThat(launcher.redirectErrorStream(true).start().getInputStream()).asString(UTF_8).startsWith("-Xss1m").contains(" -Da=* -Xmx600m -cp ");
+        assertThat(launcher.redirectErrorStream(true).start().getInputStream())
+                .asString(UTF_8)
+                .startsWith("-Xss1m")
+                .contains(" -Da=* -Xmx600m -cp ");
     }
 }

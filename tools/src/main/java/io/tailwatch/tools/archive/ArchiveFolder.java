@@ -100,6 +100,16 @@ record ArchiveFolder(Path path) {
         return Math.max(files.get(Series.WHOLE_TICKS).lastTick(true).orElse(-1), expiredThrough());
     }
 
+    /** The newest tick that its queries and all its shards have reached. */
+    long reached(Listing files) throws IOException {
+        long tick = files.get(Series.QUERIES).lastTick(false).orElse(-1);
+        for (int shard = origin().shards() - 1; shard >= 0; shard--) {
+            tick = Math.min(
+                    tick, files.get(Series.ofShard(shard)).lastTick(true).orElse(-1));
+        }
+        return Math.max(tick, heldThrough(files));
+    }
+
     /** Deletes expired files. Where that leaves a series none, it first notes how far that had got. */
     void delete(List<Path> expired) throws IOException {
         Set<Path> going = Set.copyOf(expired);

@@ -32,7 +32,8 @@ final class OpenHistories {
     /** Of each one's cluster, and of each successor that has none of its own yet. */
     List<List<URI>> addresses() throws IOException {
         Collection<Origin> all = origins().values();
-        List<Origin> withAddresses = all.stream().filter(origin -> origin.addresses() != null).toList();
+        List<Origin> withAddresses =
+                all.stream().filter(origin -> origin.addresses() != null).toList();
         List<List<URI>> addresses = new ArrayList<>();
         for (Origin origin : all) {
             if (origin.addresses() != null) {
@@ -83,18 +84,20 @@ final class OpenHistories {
 
     private void reportMissed(ArchiveFolder folder, Origin origin, TickRanges unreported) throws IOException {
         ArchiveFolder.Listing files = folder.list();
-        long heldThrough = folder.heldThrough(files);
-        long whole = files.get(Series.QUERIES).lastTick(false).orElse(-1);
+        long whole = folder.reached(files);
         TickRanges missed = new TickRanges();
         for (int shard = 0; shard < origin.shards(); shard++) {
             Series series = files.get(Series.ofShard(shard));
-            whole = Math.min(whole, series.lastTick(true).orElse(-1));
             new Awaited(folder, shard, series, whole - PATIENCE_TICKS)
                     .runs()
                     .forEach(run -> missed.add(run.first(), run.last()));
         }
-        missed.add(Math.max(whole, heldThrough) + 1, origin.lastTick());
-        for (Run run : missed.within(unreported).runs()) {
+        missed.add(whole + 1, origin.lastTick());
+        TickRanges copied = new TickRanges();
+        for (Origin other : origins().values()) {
+            copied.add(archive.answersFrom(other), other.firstTick() - 1);
+        }
+        for (Run run : missed.within(unreported).without(copied).runs()) {
             boolean isEndless = origin.handover() == null && run.last() == origin.lastTick();
             report.say("Missed %s of cluster %s, which gives no more"
                     .formatted(isEndless ? "any ticks from " + run.first() : run, origin.clusterId()));

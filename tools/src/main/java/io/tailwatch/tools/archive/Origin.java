@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param graph its fingerprint
  * @param history tells two foundings with one id apart; null in format 1
- * @param servedFrom its ticks before this one lead up to it, but subscribers may have had them from another history
+ * @param servedFrom its ticks before this one lead up to it, but subscribers may have had them from another history. It is before
+ *     the first tick if the archive has taken the predecessor's last ticks from this cluster's copy.
  * @param clockWentBack whether it may have served those ticks a second time, as an earlier release's restore could
  * @param wallClock whether its ticks are times
  * @param firstTick where its tenure began
@@ -91,6 +92,11 @@ record Origin(
                 handover,
                 lastServed,
                 found);
+    }
+
+    /** The first tick whose results its folder is to give. */
+    long keptFrom() {
+        return Math.min(firstTick, servedFrom);
     }
 
     boolean isClosed() {

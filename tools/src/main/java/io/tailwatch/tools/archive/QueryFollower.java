@@ -47,7 +47,7 @@ final class QueryFollower {
         writer = new QueryWriter(folder);
         through = Math.max(
                 files.get(Series.QUERIES).lastTick(false).orElse(-1),
-                Math.max(heldThrough, folder.origin().firstTick() - 1));
+                Math.max(heldThrough, folder.origin().keptFrom() - 1));
     }
 
     SeriesWriter writer() {

@@ -26,12 +26,15 @@ record Ride(Query query, List<Leg> legs) {
     record Leg(ArchiveFolder folder, Run ticks, Evidence evidence) {}
 
     /** A history, and those of the asked ticks that it is known to have served. */
-    private record Served(int number, ArchiveFolder folder, Origin origin, QueryRecord queries, TickRanges ticks) {
-        static Served read(int number, ArchiveFolder folder, long id, Run asked, boolean isNamed) throws IOException {
+    private record Served(
+            int number, ArchiveFolder folder, Origin origin, QueryRecord queries, long from, TickRanges ticks) {
+        static Served read(Archive archive, int number, ArchiveFolder folder, long id, Run asked, boolean isNamed)
+                throws IOException {
             Origin origin = folder.origin();
             QueryRecord queries = QueryRecord.read(folder, id, asked.first(), asked.last());
-            long from = isNamed ? origin.firstTick() : origin.servedFrom();
-            return new Served(number, folder, origin, queries, queries.covered().within(from, asked.last()));
+            long from = isNamed ? origin.keptFrom() : archive.answersFrom(origin);
+            return new Served(
+                    number, folder, origin, queries, from, queries.covered().within(from, asked.last()));
         }
 
         /** Format 4 did not note how far a cluster served beyond a forced switch, but its files show it. */
@@ -107,7 +110,7 @@ record Ride(Query query, List<Leg> legs) {
         if (folder == null) {
             throw new BadInputException(archive.path() + " has no history " + number);
         }
-        return Served.read(number, folder, id, asked, true);
+        return Served.read(archive, number, folder, id, asked, true);
     }
 
     private static List<Served> serving(Archive archive, OptionalInt history, long id, Run asked) throws IOException {
@@ -124,7 +127,7 @@ record Ride(Query query, List<Leg> legs) {
         TickRanges taken = new TickRanges();
         boolean isInDoubt = false;
         for (Map.Entry<Integer, ArchiveFolder> history : archive.folders().entrySet()) {
-            Served served = Served.read(history.getKey(), history.getValue(), id, asked, false);
+            Served served = Served.read(archive, history.getKey(), history.getValue(), id, asked, false);
             Origin origin = served.origin();
             boolean leadsUp = asked.first() < origin.servedFrom() && origin.firstTick() < origin.servedFrom();
             for (Run both :
@@ -134,7 +137,9 @@ record Ride(Query query, List<Leg> legs) {
             }
             if (!served.ticks().isEmpty()) {
                 Run span = served.ticks().span();
-                isInDoubt |= leadsUp || !taken.within(span.first(), span.last()).isEmpty();
+                isInDoubt |= leadsUp
+                        || !taken.within(Math.max(span.first(), origin.firstTick()), span.last())
+                                .isEmpty();
                 taken.add(span.first(), span.last());
                 serving.add(served);
                 held.add("history %d served %s".formatted(served.number(), span));
@@ -164,14 +169,14 @@ record Ride(Query query, List<Leg> legs) {
         for (int i = 0; i < serving.size() && first <= ticks.last(); i++) {
             Served served = serving.get(i);
             long last = Math.min(
-                    ticks.last(),
-                    i + 1 < serving.size() ? serving.get(i + 1).origin().servedFrom() - 1 : Long.MAX_VALUE);
+                    ticks.last(), i + 1 < serving.size() ? serving.get(i + 1).from() - 1 : Long.MAX_VALUE);
             if (first > last) {
                 continue;
             }
             Run leg = new Run(first, last);
             List<Run> others = TickRanges.of(first, last)
-                    .without(TickRanges.of(served.origin().firstTick(), served.lastTick()))
+                    .without(TickRanges.of(
+                            Math.min(served.from(), served.origin().firstTick()), served.lastTick()))
                     .runs();
             if (!others.isEmpty()) {
                 throw new BadInputException("%s is missing %s, which history %d did not serve"

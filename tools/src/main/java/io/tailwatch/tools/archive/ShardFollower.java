@@ -49,7 +49,7 @@ final class ShardFollower {
         last = awaited.runs().stream().mapToLong(Run::last).reduce(last, Math::max);
         Origin origin = folder.origin();
         next = Math.max(
-                last + 1, Math.max(origin.knownFrom(), origin.oldestNeededBy(origin.firstTick(), Measure.TRAIL)));
+                last + 1, Math.max(origin.knownFrom(), origin.oldestNeededBy(origin.keptFrom(), Measure.TRAIL)));
         hasBegun = last >= 0 || shared.succeedsAnother();
     }
 

@@ -1,13 +1,14 @@
 package io.tailwatch.tools.archive;
 
-import io.tailwatch.model.wire.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -21,6 +22,8 @@ import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive has every tick or says which it lacks, deletes none on one clock's word, and hides no doubt. */
 class KeepingEvidenceTest extends ArchiverFixture {
@@ -52,7 +55,7 @@ class KeepingEvidenceTest extends ArchiverFixture {
         awaitArchived(1, 49);
         atAddress = null;
         MockCluster third = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
-        third.takeOver(second, 80, 0);
+        third.takeOver(second, 80, 80);
         third.queries = first.queries;
         second.givesShards = false;
         second.closed = 79;
@@ -277,7 +280,8 @@ class KeepingEvidenceTest extends ArchiverFixture {
         atAddress = null;
         for (ArchiveFolder history : archive.folders().values()) {
             Path file = history.path().resolve("archive.json");
-            ObjectNode fields = Json.read(Files.readAllBytes(file), ObjectNode.class).put("format", 4);
+            ObjectNode fields =
+                    Json.read(Files.readAllBytes(file), ObjectNode.class).put("format", 4);
             Files.write(file, Json.write(fields.remove(List.of("last_served", "addresses", "checksum"))));
         }
         assertRight(10, 70);
@@ -303,5 +307,30 @@ class KeepingEvidenceTest extends ArchiverFixture {
         closeAndAwait(first, 1, 100);
 
         assertRight(80, 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {WINDOW, 5})
+    void takesTheTicksOfAClusterThatWasRemovedFromItsSuccessorsCopy(int window) throws Exception {
+        start();
+        closeAndAwait(first, 1, 40);
+        stop();
+        MockCluster next = successor(town, window, 100, 0);
+        next.queries = List.of(query(5, 10, 60L), query(6, 70, 80L), query(5, 90, null));
+        atAddress = next;
+
+        start();
+        closeAndAwait(next, 2, 110);
+
+        if (window == WINDOW) {
+            assertRight(10, 60);
+            assertRight(90, 110);
+        } else {
+            assertRefused(30, 60, "missing ticks 41 to 60");
+            assertRefused(90, 110, "missing ticks 90 to 99");
+        }
+        assertThat(incident(OptionalInt.of(2), 70, 80).results())
+                .map(Result::toString)
+                .isEqualTo(town.results(window, Town::traffic, 6, 70, 80));
     }
 }
