@@ -1,8 +1,8 @@
 package io.tailwatch.cli;
 
-import io.tailwatch.model.IsoTimes;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.IsoTimes;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Founders;
