@@ -35,6 +35,9 @@ public final class Subscription implements AutoCloseable {
     /** How long a server has to agree to a successor, which is in no hurry. */
     private static final Duration SUCCESSOR_PATIENCE = Duration.ofSeconds(2);
 
+    /** Only a second request tells a query's end from a fault, so a stream that has worked gets time for one. */
+    private static final Duration LEAST_TIME_TO_RESUME = Duration.ofSeconds(1);
+
     private final Executor threads;
     private final String path;
     private final @Nullable FollowedQuery query;
@@ -56,6 +59,7 @@ public final class Subscription implements AutoCloseable {
     private long overdueAtMillis = Long.MAX_VALUE;
     private Backoff backoff;
     private @Nullable Reply lastFailure;
+    private boolean hasBeenAgreedTo;
 
     /** No more events are delivered. The supervisor completes the future, once the listener has returned. */
     private volatile boolean over;
@@ -307,6 +311,10 @@ public final class Subscription implements AutoCloseable {
     }
 
     private synchronized Reply agreed(Leg leg, Reply reply) {
+        if (!hasBeenAgreedTo) {
+            hasBeenAgreedTo = true;
+            renewBackoff();
+        }
         if (leg.equals(successor) && !isOver()) {
             if (leg.request.lastEventId().isEmpty() && cursor.lastDelivered().isPresent()) {
                 // One that starts from now may begin anywhere.
@@ -400,7 +408,13 @@ public final class Subscription implements AutoCloseable {
 
     synchronized void keptAlive(Leg leg) {
         leg.heardMillis = router.options.clock().millis();
-        backoff = new Backoff(router.options.giveUpAfter());
+        renewBackoff();
+    }
+
+    private void renewBackoff() {
+        Duration limit = router.options.giveUpAfter();
+        Duration least = LEAST_TIME_TO_RESUME.plusMillis(keepAliveMillis);
+        backoff = new Backoff(limit.compareTo(least) > 0 ? limit : least);
     }
 
     synchronized void ended(Leg leg, Reply why) {

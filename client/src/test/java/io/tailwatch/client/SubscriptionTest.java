@@ -267,6 +267,20 @@ class SubscriptionTest {
     }
 
     @Test
+    void aQuerysEndIsNoFailureEvenWithNoTimeForRepeats() throws IOException, InterruptedException {
+        try (FakeCluster cluster = new FakeCluster(0);
+                TailwatchClient client = new TailwatchClient(
+                        cluster.options().withGiveUpAfter(Duration.ZERO).withPatience(Duration.ofSeconds(20)))) {
+            Heard heard = new Heard();
+            Subscription subscription = client.subscribeToQuery(cluster.add(Query.of(7, 1, 1)), heard);
+            cluster.tick = 1;
+            heard.await(1);
+            cluster.end(7);
+            assertThatCode(subscription.done()::join).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
     void hangsUpAfterItsLastTickAndDeliversNothingBeyond() throws IOException, InterruptedException {
         CountDownLatch hungUp = new CountDownLatch(1);
         List<Long> ticks = new CopyOnWriteArrayList<>();
