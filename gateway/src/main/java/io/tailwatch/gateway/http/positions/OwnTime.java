@@ -141,6 +141,14 @@ record OwnTime(Form form, double value) {
                 : null;
     }
 
+    /** For a whole batch's time, which may be when it was sent: it is wrong only if no batch of the tick is sent so early. */
+    boolean isTooEarlyFor(long tick, Schedule schedule) {
+        double earliest =
+                (double) (tick - Schedule.MAX_TICKS_AHEAD) * (double) schedule.tickMillis() / 1000 - SLACK_SECONDS;
+        boolean isEarlier = form == Form.NUMBER ? isInSomeUnit(FIRST_DATE_SECONDS, earliest) : value < earliest;
+        return isDate(earliest) && isEarlier && !liesIn(earliest, earliest + FURTHEST_ZONE_SECONDS);
+    }
+
     private boolean liesIn(double from, double until) {
         return switch (form) {
             case UNREADABLE -> false;

@@ -67,6 +67,7 @@ final class PositionsJson {
     private final LongArrayList ownTicks = new LongArrayList();
 
     private final List<StatedTime> ownTimes = new ArrayList<>();
+    private final Map<String, OwnTime> batchTimes = new HashMap<>();
 
     /** The positions that have coordinates. They are snapped together at the end, which is twice as quick. */
     private final List<Fix> fixes = new ArrayList<>();
@@ -116,6 +117,11 @@ final class PositionsJson {
             } else if (name.equals("positions")) {
                 list();
                 listed = true;
+            } else if (OwnTime.naming(name) == OwnTime.Naming.SURELY && batchTimes.size() < MOST_TIMES_A_POSITION) {
+                OwnTime time = OwnTime.read(in);
+                if (time != null) {
+                    batchTimes.put(name, time);
+                }
             }
             in.skipChildren();
         }
@@ -129,6 +135,12 @@ final class PositionsJson {
     }
 
     private PositionBatch bodyAt(long tick) {
+        batchTimes.forEach((name, time) -> {
+            if (time.isTooEarlyFor(tick, schedule)) {
+                throw new Refusal(
+                        400, "the batch's " + name + " is before its tick, " + tick + "; send it with its own tick");
+            }
+        });
         for (int i = 0; i < ownTicks.size(); i += 2) {
             long own = ownTicks.getLong(i + 1);
             if (own != tick) {
@@ -263,7 +275,7 @@ final class PositionsJson {
             return "tick is given twice";
         }
         try {
-            if (!in.hasToken(JsonToken.VALUE_NULL)) {
+            if (!in.hasToken(JsonToken.VALUE_NULL) && !in.getText().isBlank()) {
                 long own = Numbers.tick("tick", Ticks.timeToDigits(in.getText()));
                 ownTicks.add(index);
                 ownTicks.add(own);

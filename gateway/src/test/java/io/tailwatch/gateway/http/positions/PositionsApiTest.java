@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PositionsApiTest {
     private static final String GOOD = "{'vehicle':5,'edge':17,'offset_m':12.3}";
@@ -415,6 +416,7 @@ class PositionsApiTest {
             'vehicle':5,'edge':'','offset_m':'','lat':10.001,'lon':20.002    |
             'vehicle':0,'vehicle_text':'5','edge':17,'offset_m':0            | vehicle_text is 5
             'vehicle':5,'vehicle_text':'','edge':17,'offset_m':0             |
+            'vehicle':5,'tick':'','edge':17,'offset_m':0                     |
             'vehicle_text':'5','edge':17,'offset_m':0                        |
             """)
     void twoFormsMustAgreeAndAnEmptyOneIsAbsent(String fields, String cause) {
@@ -487,6 +489,23 @@ class PositionsApiTest {
             assertThat(manual.send("POST", "/v1/positions", body.replace("TIME", time))
                             .body())
                     .contains("\"accepted\":1", "\"index\":1", "its own ts cannot be read as a time");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("It reads the same as a current fix from a zone that is an hour behind")
+    void aFixWithoutAZoneThatIsJustAnHourOldIsRefused() {
+        aPositionsOwnTimeMustBeInItsTickUnderAnyName(1_800_000_000, "'time':'2027-01-15T07:00:00'", true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1799740800, true", "1799999990000, true", "1799999998, false", "1800000090, false", "1484035218, false"
+    })
+    void aBatchsOwnTimeMayBeWhenItWasSentButNoEarlier(long time, boolean refused) {
+        try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
+            String body = "{'timestamp':" + time + ",'tick':1800000000,'positions':[" + GOOD + "]}";
+            assertThat(manual.send("POST", "/v1/positions", body).body())
+                    .contains(refused ? "timestamp is before its tick" : "\"accepted\":1");
         }
     }
 
