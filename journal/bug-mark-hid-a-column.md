@@ -1,0 +1,13 @@
+# A byte-order mark after `sep=` hid a column
+
+Status: fixed.
+
+Found by an independent check by a model that wrote none of the product. With `bearing` as its first column, a recording was replayed without bearings, and the follower came second.
+
+**Cause.** The mark was dropped only at the file's start.
+
+**Fix.** A column's name loses whatever is invisible around it, and the quotes that such a character kept from being read.
+
+**Cost.** None.
+
+**Test.** `CsvTableTest.readsEveryDialectAlike`.
