@@ -5,8 +5,7 @@ info:
   description: >
     The k vehicle paths most like a rider's, for every tick. Any server takes any request. After a 400, 413, 429
     or 503 the request saved nothing. A 504 hides the outcome, so repeat the request. If the cluster has tokens, each
-    operation needs one with the right that it names. A cluster that took over by force has Tailwatch-Tenure in every
-    reply, as from- and its first tick.
+    operation needs one with the right that it names.
 security: [{}, token: []]
 paths:
   /v1/positions:
@@ -429,8 +428,11 @@ paths:
               required: [cluster]
               properties:
                 cluster: {type: string, description: This cluster's id.}
-                force: {type: boolean, description: Take over at once if the other cluster does not answer.}
+                force: {type: boolean, description: 'Take over from a cluster that does not answer, once its lease has run out.'}
                 only_follow: {type: boolean, description: Stop at being a standby.}
+                allow_force: {type: boolean, description: Stop at being a standby that may be forced. Its owner then needs its lease.}
+                release: {type: boolean, description: 'Only end that. An owner does so for a silent standby, and only with force.'}
+                drop_off_map: {type: boolean, description: Do without the positions on roads that this graph lacks.}
       responses:
         '200':
           description: How far it is.
@@ -440,15 +442,15 @@ paths:
                 type: object
                 required: [stage, detail]
                 properties:
-                  stage: {type: string, enum: [stuck, starting, following, handing_over, forced, done]}
+                  stage: {type: string, enum: [stuck, starting, following, handing_over, forced, done, enlisted, released]}
                   tick: {type: [integer, 'null'], format: int64, description: The first that is to be this cluster's.}
                   detail: {type: string}
-                  notice: {type: [object, 'null'], description: 'After a takeover by force: the old servers'' `urls`, and the `claim` that makes them stand down.'}
         default: {$ref: '#/components/responses/Error'}
   /v1/log/successor:
     post:
       operationId: claimSuccession
       summary: A standby asks for a limit, and confirms it shortly before its tick. A limit that is not confirmed is dropped.
+      description: With TLS no token will do. It takes only the signed pass of a server with this cluster's authority, which also reads /v1/log.
       security: [{}, token: [admin]]
       requestBody:
         required: true
@@ -462,12 +464,35 @@ paths:
                 successor: {type: string, description: The standby's id.}
                 urls: {type: array, items: {type: string}, description: The standby's servers.}
                 confirms: {type: [integer, 'null'], format: int64, description: The limit's tick.}
-                forced: {type: [integer, 'null'], format: int64, description: The tick at which the standby has taken over by force. This cluster then stands down for good.}
-                only_follows: {type: boolean, description: 'Sets no limit. It makes the standby known, so that a server which restarts asks it before it serves. It gets 503 until most servers have saved that.'}
       responses:
         '200':
           description: The first tick that is to be the standby's.
           content: {application/json: {schema: {type: object, required: [tick], properties: {tick: {type: integer, format: int64}}}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/log/lease:
+    post:
+      operationId: grantLease
+      summary: A standby that may be forced gives its word that it forces no tick up to a bound. This cluster takes no later one.
+      description: With TLS it takes only a server's pass.
+      security: [{}, token: [admin]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [cluster, standby, urls, number]
+              properties:
+                cluster: {type: string, description: This cluster's id.}
+                standby: {type: string}
+                urls: {type: array, items: {type: string}, description: The standby's servers.}
+                number: {type: integer, format: int64, description: Of the enlistment.}
+                through: {type: [integer, 'null'], format: int64, description: 'The bound, or null to end the enlistment.'}
+                enlists: {type: boolean, description: Begin the enlistment.}
+      responses:
+        '200':
+          description: Why this cluster is not bound by that enlistment, if it is not.
+          content: {application/json: {schema: {type: object, properties: {objection: {type: [string, 'null']}}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
@@ -808,6 +833,14 @@ components:
             tick: {type: integer, format: int64}
             successor: {type: string}
             urls: {type: array, items: {type: string}}
+        forcible:
+          type: [object, 'null']
+          description: The standby that may be forced after that tick, where its owner's lease ends.
+          additionalProperties: true
+          properties:
+            standby: {type: string}
+            after_tick: {type: integer, format: int64}
+        copying: {type: boolean, description: Whether some of its predecessor's ticks are still to come.}
     Status:
       description: Later releases add fields, here and in its parts.
       type: object
