@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Query;
 import io.tailwatch.server.Server;
 import io.tailwatch.server.ServerOptions;
 import io.tailwatch.tools.ClusterFolder;
@@ -185,5 +186,23 @@ class MembersTest {
         while (!client.status(url).at(field).toString().contains(text)) {
             Thread.sleep(50);
         }
+    }
+
+    @Test
+    void aYoungClusterThatHasAddedAServerIsBackedUpFromItsFolders() throws IOException, InterruptedException {
+        ClusterFolder cluster = startThree();
+        Run.succeeding(folder, "add-server --cluster @/c --host " + host(3));
+        Run.succeeding(folder, "retire-server --cluster @/c --id 3");
+        long version;
+        try (var client = new TailwatchClient(Credentials.clientOptions(cluster))) {
+            client.setZones(Map.of(0, "a", 1, "b", 2, "c"));
+            version = client.addQuery(Query.of(7, 5, 3)).addedVersion();
+        }
+        stopAll();
+        servers.clear();
+
+        Run.succeeding(folder, "backup --data @/data-0 @/data-1 @/data-2 --out @/backup");
+
+        assertThat(folder.resolve("backup")).content().contains("\"added_version\":" + version);
     }
 }

@@ -2,8 +2,10 @@ package io.tailwatch.control;
 
 import io.tailwatch.consensus.disk.DataStamp;
 import io.tailwatch.consensus.disk.StoppedControlLog;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Origin;
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a stopped server's control log adds up to. */
 public final class StoppedControl {
+    /** The log does not name the founders. No query depends on them, but a change of members needs one. */
+    private static final Member STAND_IN = new Member(0, "founder.invalid", 1, 2);
+
     private final StoppedControlLog log;
     private ControlState state;
 
@@ -45,7 +50,7 @@ public final class StoppedControl {
         return ControlState.founding(new ClusterConfig(
                 ClusterConfig.FORMAT,
                 log.cluster(),
-                List.of(),
+                List.of(STAND_IN),
                 stamp.shards(),
                 stamp.window(),
                 stamp.schedule(),
@@ -60,7 +65,8 @@ public final class StoppedControl {
 
     private void apply(byte[] command) {
         if (ifSuccessor != null && Json.read(command, Command.class) instanceof Command.CopyQueries) {
-            state = ifSuccessor;
+            // A founder copies too, once it has handed over and follows its successor.
+            state = state.clusterState().tenure().role() == Tenure.Role.FOLLOWING ? state : ifSuccessor;
             ifSuccessor = null;
         }
         state = Transition.apply(state, command).state();
