@@ -234,7 +234,8 @@ public final class ResultStore {
     static Set<Integer> missedServers(Liveness liveness) {
         return liveness.members().stream()
                 .map(Member::id)
-                .filter(server -> !liveness.isUp(server))
+                // One that has asked for a longer silence keeps its work, but holds up no stream.
+                .filter(server -> !liveness.isUp(server) || liveness.isQuiet(server))
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
