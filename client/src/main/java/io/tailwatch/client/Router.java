@@ -53,6 +53,7 @@ final class Router implements AutoCloseable {
     private final AtomicLong usualReplyNanos = new AtomicLong();
     private final ExecutorService threads = NewerJava.requestThreads();
     private final LongSupplier nanos;
+    private final TokenRefusals tokenRefusals = new TokenRefusals();
     private volatile long lastReplyNanos;
     private volatile boolean hasTrustedOne;
 
@@ -172,7 +173,7 @@ final class Router implements AutoCloseable {
             } else if (reply.status() == ClientException.NO_REPLY && !reply.hidesOutcome()) {
                 endpoint.wasUnreachable = true;
             }
-            return reply;
+            return tokenRefusals.judge(endpoint, reply, endpoints);
         }
         endpoint.untrusted = true;
         return endpoints.stream().anyMatch(other -> !other.untrusted && (hasTrustedOne || !other.wasUnreachable))

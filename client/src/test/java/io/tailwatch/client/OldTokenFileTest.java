@@ -1,0 +1,64 @@
+package io.tailwatch.client;
+
+import static io.tailwatch.client.FakeServer.options;
+import static io.tailwatch.client.FakeServer.reply;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** One server was away when the token was added. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OldTokenFileTest {
+    @AutoClose
+    private final FakeServer behind = refusing();
+
+    OldTokenFileTest() throws IOException {}
+
+    private static FakeServer refusing() throws IOException {
+        return new FakeServer((number, exchange) -> reply(exchange, 401, "{}")).ready(true);
+    }
+
+    @Test
+    void positionsGoToTheOthers() throws IOException {
+        try (FakeServer current = new FakeServer((number, exchange) -> reply(exchange, 200, "{'rejected':[]}"));
+                TailwatchClient client = new TailwatchClient(options(behind, current))) {
+            for (int tick = 0; tick < 4; tick++) {
+                PositionBatch batch = new PositionBatch(tick, new long[1], new int[1], new int[1]);
+                assertThat(client.send(batch).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+            }
+            assertThat(behind.requests()).isPositive();
+        }
+    }
+
+    @Test
+    void andSoDoStreams() throws IOException {
+        try (FakeCluster current = new FakeCluster(0);
+                TailwatchClient client = new TailwatchClient(options(behind, current.server))) {
+            current.add(Query.of(7, 1, 1));
+            current.tick = 2;
+            Heard heard = new Heard();
+            client.subscribeToQuery(7, 1, 2, heard).done().join();
+            assertThat(heard.results).containsExactly("1:1*", "2:1");
+            assertThat(behind.requests()).isPositive();
+        }
+    }
+
+    @Test
+    void aTokenThatEveryLivingServerRefusesIsStillRefused() throws IOException {
+        FakeServer dead = refusing();
+        try (FakeServer other = refusing();
+                TailwatchClient client = new TailwatchClient(options(behind, dead, other))) {
+            dead.close();
+            assertThatThrownBy(client::status)
+                    .isInstanceOfSatisfying(
+                            ClientException.class, e -> assertThat(e.status()).isEqualTo(401));
+        }
+    }
+}
