@@ -141,6 +141,11 @@ final class Kafka implements AutoCloseable {
                 .get();
     }
 
+    void deleteTopic(String name) throws Exception {
+        admin.deleteTopics(List.of(name)).all().get();
+        await("the deletion", () -> !admin.listTopics().names().get().contains(name));
+    }
+
     /** Starts a connector with the settings of one of the example's, but for these. */
     void connect(String example, List<URI> servers, Map<String, String> changes) throws Exception {
         Properties settings = new Properties();

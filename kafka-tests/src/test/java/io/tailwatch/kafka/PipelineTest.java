@@ -13,6 +13,7 @@ import io.tailwatch.tools.standby.Switching;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,7 +75,14 @@ final class PipelineTest {
         results = kafka.read("results");
         changes = kafka.read("changes");
         refused = kafka.read("positions-refused");
-        kafka.connect("positions", servers, Map.of());
+        kafka.connect(
+                "positions",
+                servers,
+                Map.of(
+                        "value.converter",
+                        "org.apache.kafka.connect.json.JsonConverter",
+                        "value.converter.schemas.enable",
+                        "false"));
         kafka.connect(
                 "positions",
                 servers,
@@ -190,6 +198,38 @@ final class PipelineTest {
         assertThat(result.findValuesAsText("score_m")).containsExactly("30.0", "450.0", "600.0");
         assertThat(result.findValues("lag_ticks")).allMatch(JsonNode::isNull);
         assertThat(result.get("positions").asInt()).isBetween(1, 4);
+    }
+
+    @Test
+    void theExamplesSettingsKeepEveryDigitOfANumericId() throws Exception {
+        kafka.write("rides", "{'ride':89014103211118510720,'event':'start','rider':'%s','k':1}".formatted(RIDER));
+        assertThat(awaitPresent("89014103211118510720", 1).get("ride").asText()).isEqualTo("89014103211118510720");
+    }
+
+    @Test
+    void aStateTopicThatHasLostItsEndIsNoticedAndReadAgain() throws Exception {
+        Settings settings = new Settings(
+                Settings.definition(),
+                Map.of(
+                        Settings.SERVERS,
+                        client.servers().getFirst().toString(),
+                        Settings.BROKERS,
+                        kafka.address,
+                        Settings.STATE_TOPIC,
+                        "cut"));
+        List<Entry> read = new ArrayList<>();
+        try (State first = new StateTopic(settings);
+                State second = new StateTopic(settings)) {
+            Stream.of("a", "b", "c").forEach(device -> first.add(Entry.ofDevice(device)));
+            kafka.await("three entries", () -> first.write(State.PATIENCE) && first.catchUp(read::add));
+            assertThat(first.hasLostEntries()).isFalse();
+
+            kafka.deleteTopic("cut");
+            second.add(Entry.ofDevice("d"));
+            kafka.await("the new topic", () -> second.write(State.PATIENCE) && first.catchUp(read::add));
+            assertThat(read).contains(Entry.ofDevice("d"));
+            kafka.await("the loss", first::hasLostEntries);
+        }
     }
 
     @Test

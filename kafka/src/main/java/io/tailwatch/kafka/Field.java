@@ -1,11 +1,14 @@
 package io.tailwatch.kafka;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.IsoTimes;
 import io.tailwatch.model.Metres;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Date;
@@ -18,15 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a record has one value, and that value in the forms that producers write. A bad one is a {@link BadInputException}. */
 final class Field {
+    private static final ObjectReader ONE_VALUE =
+            Json.MAPPER.readerFor(Object.class).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
     /** A record, with its value as a map or a struct. */
     record Source(SinkRecord record, Object value) {
         static Source of(SinkRecord record) {
             Object value = record.value();
             try {
                 if (value instanceof byte[] json) {
-                    value = Json.MAPPER.readValue(json, Object.class);
+                    value = ONE_VALUE.readValue(json);
                 } else if (value instanceof String json) {
-                    value = Json.MAPPER.readValue(json, Object.class);
+                    value = ONE_VALUE.readValue(json);
                 }
             } catch (IOException e) {
                 throw new BadInputException("the value is not JSON", e);
@@ -101,6 +107,9 @@ final class Field {
         if (value instanceof byte[] bytes) {
             String decoded = new String(bytes, StandardCharsets.UTF_8);
             text = Arrays.equals(bytes, decoded.getBytes(StandardCharsets.UTF_8)) ? decoded : "";
+        } else if (value instanceof BigDecimal decimal) {
+            // A column's scale is no part of the id.
+            text = decimal.toString().replaceFirst("\\.0+$", "");
         } else if (value instanceof String
                 || (value instanceof Number && !(value instanceof Double || value instanceof Float))) {
             text = value.toString();

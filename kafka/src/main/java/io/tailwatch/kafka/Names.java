@@ -23,6 +23,10 @@ final class Names {
         }
     }
 
+    boolean lacks(long id) {
+        return Ids.mayBeHashed(id) && !byId.containsKey(id);
+    }
+
     /** An id that came by another way than the sinks is its digits. */
     String of(long id) {
         Name name = byId.get(id);

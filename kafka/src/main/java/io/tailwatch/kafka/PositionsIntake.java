@@ -9,10 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -23,7 +21,6 @@ import org.apache.kafka.connect.sink.SinkTaskContext;
 /** Takes each record of positions to a final outcome, and knows up to which offsets that is done. Not thread-safe. */
 final class PositionsIntake implements Intake {
     private static final Duration LINGER = Duration.ofMillis(20);
-    private static final Duration NAME_AGAIN_AFTER = Duration.ofDays(1);
 
     private final Flow flow;
     private final Position.Reader reader;
@@ -37,17 +34,17 @@ final class PositionsIntake implements Intake {
     private final Carrier carrier;
     private final Ends ends = new Ends();
     private final Backlog backlog;
-    private final Set<Long> named = new HashSet<>();
+    private final Naming naming;
 
     /** Records wait here only until a server has first answered. */
     private final List<SinkRecord> unread = new ArrayList<>();
 
-    private long namedSinceNanos = System.nanoTime();
     private long sentNanos = System.nanoTime();
     private boolean broken;
 
     PositionsIntake(Settings settings, SinkTaskContext context, State state, Ends.Source brokers) {
         this.state = state;
+        naming = new Naming(state);
         flow = new Flow(context);
         reader = new Position.Reader(settings);
         carryMillis = settings.getLong(PositionsSink.CARRY_MS);
@@ -88,9 +85,12 @@ final class PositionsIntake implements Intake {
             }
             Duration ofUse = Duration.ofMillis(now - oldestOfUse(schedule, now));
             newest.forEach(last -> backlog.leapIfBehind(last, nanos, ofUse, Duration.ofMillis(schedule.tickMillis())));
-            arrears.steer(schedule, reading.nowMillis(), shipments.behindCount() + tally.unreportedCount());
+            arrears.steer(
+                    schedule,
+                    reading.nowMillis(),
+                    shipments.behindCount() + naming.heldCount() + tally.unreportedCount());
         }
-        flow.callAgainWithin(LINGER.dividedBy(2), reading != null && !shipments.isFull());
+        flow.callAgainWithin(LINGER.dividedBy(2), reading != null && !shipments.isFull() && !naming.isFull());
         broken = false;
     }
 
@@ -125,28 +125,26 @@ final class PositionsIntake implements Intake {
             tally.refuse(record, Outcome.INVALID.reason(), String.valueOf(e.getMessage()));
             return;
         }
-        if (Ids.mayBeHashed(position.vehicle()) && named.add(position.vehicle())) {
-            state.add(Entry.ofDevice(position.device()));
+        if (!naming.holds(position, origin)) {
+            ship(position, origin, schedule, now);
         }
+    }
+
+    private void ship(Position position, Origin origin, Schedule schedule, long now) {
         carrier.see(position, schedule, now);
         shipments.add(schedule.tickAt(position.millis()), position, origin);
     }
 
     private void send(Schedule schedule, long now) throws InterruptedException {
-        // The names first, so that no result has a vehicle whose name cannot be found.
-        if (state.write()) {
-            shipments.send(schedule, now);
-        }
+        naming.release((position, origin) -> ship(position, origin, schedule, now));
+        naming.letGo(oldestOfUse(schedule, now), arrears::owe);
+        shipments.send(schedule, now);
         shipments.settle(now, schedule.lastClosedAt(now), position -> carrier.takes(position, now));
         shipments.giveUpOnTheFarFuture(schedule, now);
         shipments.letGo(schedule.lastClosedAt(now), arrears::owe);
         tally.report(LINGER.dividedBy(4));
         tally.logIfDue();
         sentNanos = System.nanoTime();
-        if (sentNanos - namedSinceNanos > NAME_AGAIN_AFTER.toNanos()) {
-            named.clear();
-            namedSinceNanos = sentNanos;
-        }
     }
 
     /** Names every partition, since Connect would commit a seek's offset for one that is left out. */
@@ -159,6 +157,7 @@ final class PositionsIntake implements Intake {
                 read,
                 List.of(
                         unread.stream(),
+                        naming.held().map(Position::record),
                         Stream.concat(shipments.unsettled(), carrier.held().stream())
                                 .map(Position::record),
                         tally.unreported()));
@@ -170,6 +169,7 @@ final class PositionsIntake implements Intake {
     public void forget(Collection<TopicPartition> partitions) {
         Predicate<SinkRecord> isGone = Offsets.isIn(partitions);
         unread.removeIf(isGone);
+        naming.forget(isGone);
         shipments.forget(isGone);
         carrier.forget(isGone);
         tally.forget(isGone);

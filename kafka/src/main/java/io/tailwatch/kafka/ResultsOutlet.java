@@ -15,6 +15,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -55,6 +56,7 @@ final class ResultsOutlet implements AutoCloseable {
     /** After which a restart would begin, once Connect has kept the last record's offset. */
     private long keptTick;
 
+    private boolean placeStored;
     private boolean wasPartial;
 
     /** One subscription, whose ticks have that schedule's length. */
@@ -77,7 +79,8 @@ final class ResultsOutlet implements AutoCloseable {
         if (reading != null && records == null && state.catchUp(this::learn)) {
             records = new ResultRecords(settings, names, findPlace(reading));
         }
-        if (reading == null || records == null || !state.write()) {
+        placeStored = placeStored || (records != null && state.write(State.PATIENCE));
+        if (reading == null || records == null || !placeStored) {
             Thread.sleep(POLL.toMillis());
             return List.of();
         }
@@ -92,8 +95,23 @@ final class ResultsOutlet implements AutoCloseable {
             following = subscribe(place, reading.schedule());
         }
         gather(following);
-        // A sink writes a name before the cluster hears of its id.
-        return !arrived.isEmpty() && state.catchUp(this::learn) ? write(records, reading) : List.of();
+        state.readOn(this::learn);
+        return !arrived.isEmpty() && learnAllAboutArrived() ? write(records, reading) : List.of();
+    }
+
+    /** A sink writes a name before the cluster hears of its id. Results whose names are known wait for no broker. */
+    private boolean learnAllAboutArrived() throws InterruptedException {
+        long[] nameless = arrived.stream()
+                .flatMap(event -> event.results().stream())
+                .flatMapToLong(
+                        result -> LongStream.concat(LongStream.of(result.query()), LongStream.of(result.vehicles())))
+                .filter(names::lacks)
+                .toArray();
+        if ((nameless.length > 0 || arrived.stream().anyMatch(FeedEvent::partial)) && !state.catchUp(this::learn)) {
+            return false;
+        }
+        LongStream.of(nameless).filter(names::lacks).forEach(id -> names.note(Long.toString(id)));
+        return true;
     }
 
     private Bookmark findPlace(ClusterTime.Reading reading) {
@@ -183,8 +201,8 @@ final class ResultsOutlet implements AutoCloseable {
         arrived.clear();
         if (maker.passed().tick() - keptTick >= (leftResultsOut ? 1 : LULL_TICKS)) {
             noteLull(maker.passed());
-            state.write();
         }
+        state.write(State.A_MOMENT);
         return written;
     }
 
@@ -227,6 +245,10 @@ final class ResultsOutlet implements AutoCloseable {
     public void close() {
         time.close();
         client.close();
-        state.close();
+        try (state) {
+            state.write(State.PATIENCE);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

@@ -56,7 +56,7 @@ public final class ResultsSource extends SourceConnector {
         try (State state = new StateTopic(settings)) {
             state.add(Entry.of(new Entry.Reset(settings.connector())));
             for (int attempt = 0; attempt < RESET_ATTEMPTS; attempt++) {
-                if (state.write()) {
+                if (state.write(State.PATIENCE)) {
                     return true;
                 }
             }

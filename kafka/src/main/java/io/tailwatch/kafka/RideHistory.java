@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Gives each record of a ride its rank, once. That is its time, raised just above the records that it is known to follow:
@@ -94,6 +95,10 @@ final class RideHistory {
                 .filter(mark -> mark.rankMillis() > ended)
                 .mapToLong(RideMark::millis)
                 .min();
+    }
+
+    Stream<RideMark> marks() {
+        return byRide.values().stream().flatMap(List::stream);
     }
 
     void forgetBefore(long millis) {

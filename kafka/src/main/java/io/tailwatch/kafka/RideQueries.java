@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class RideQueries implements AutoCloseable {
     static final int AT_ONCE = 32;
 
+    /** A like start is only a repeat within this part of a ride's longest life. A later one prolongs the ride. */
+    private static final int REPEAT_WITHIN_ONE_IN = 24;
+
     enum Kind {
         STARTED,
         ENDED,
@@ -107,7 +110,8 @@ final class RideQueries implements AutoCloseable {
         }
         boolean hasEnded = restartedMillis.isPresent()
                 && running.lastTick() < schedule.tickAt(restartedMillis.getAsLong() + maxMillis);
-        if (!hasEnded && ride.isServedBy(running.query(), feed)) {
+        boolean prolongs = running.lastTick() < schedule.tickAt(untilMillis - maxMillis / REPEAT_WITHIN_ONE_IN);
+        if (!hasEnded && !prolongs && ride.isServedBy(running.query(), feed)) {
             // It changes nothing, but turns away any earlier change that is still on its way.
             return put(path, running.query());
         }

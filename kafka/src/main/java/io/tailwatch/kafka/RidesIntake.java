@@ -72,7 +72,7 @@ final class RidesIntake implements Intake {
     private long nextRoundNanos = System.nanoTime();
     private long roomLikelyNanos = System.nanoTime();
     private long prunedAtMillis;
-    private boolean spansStored = true;
+    private boolean entriesStored = true;
     private boolean broken;
 
     RidesIntake(Settings settings, SinkTaskContext context, State state) {
@@ -93,8 +93,12 @@ final class RidesIntake implements Intake {
         // The cluster that comes back from an outage may have been restored with other ticks.
         if (time != null && time.isFresh()) {
             hearAnswers(time.schedule());
-            spansStored = spansStored || state.write();
-            if (spansStored) {
+            if (state.hasLostEntries()) {
+                history.marks().forEach(mark -> state.add(Entry.of(mark)));
+                entriesStored = false;
+            }
+            entriesStored = entriesStored || state.write(State.PATIENCE);
+            if (entriesStored) {
                 goOnWithRound(time);
             }
             prune(time.nowMillis());
@@ -147,7 +151,7 @@ final class RidesIntake implements Intake {
         }
         unranked.forEach(record -> rank(record, nowMillis));
         unranked.clear();
-        if (!state.write()) {
+        if (!state.write(State.PATIENCE)) {
             return false;
         }
         unstored.forEach(this::admit);
@@ -218,7 +222,7 @@ final class RidesIntake implements Intake {
             RideQueries.Answer answer = attempt.answer.get();
             if (answer.query() != null) {
                 state.add(Entry.of(Entry.Span.of(answer.query(), schedule)));
-                spansStored = false;
+                entriesStored = false;
             }
             switch (answer.kind()) {
                 case STARTED -> tally.count("started", 1);
@@ -260,7 +264,7 @@ final class RidesIntake implements Intake {
 
     @Override
     public Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read) {
-        if (broken || !spansStored) {
+        if (broken || !entriesStored) {
             return Map.of();
         }
         return Offsets.before(

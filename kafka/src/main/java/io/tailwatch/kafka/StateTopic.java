@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -35,12 +34,10 @@ final class StateTopic implements State {
     /** Longer than any ride, and than a sink goes without naming a device again. */
     static final Duration RETENTION = Duration.ofDays(7);
 
+    private static final int MOST_REPLICAS = 3;
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    /** Connect gives a task five seconds to stop. */
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
-
-    private record Sent(Entry entry, Future<RecordMetadata> answer) {}
+    private record Sent(Entry entry, Future<RecordMetadata> answer, long nanos) {}
 
     private final Settings settings;
     private final TopicPartition partition;
@@ -48,16 +45,19 @@ final class StateTopic implements State {
     private final Outage outage;
     private final Deque<Entry> unsent = new ArrayDeque<>();
     private final Deque<Sent> sent = new ArrayDeque<>();
+    private final LastWrite lastWrite;
     private boolean exists;
     private @Nullable Admin admin;
     private @Nullable KafkaProducer<byte[], byte[]> producer;
     private @Nullable KafkaConsumer<byte[], byte[]> consumer;
+    private @Nullable KafkaConsumer<byte[], byte[]> checker;
 
     StateTopic(Settings settings) {
         this.settings = settings;
         partition = new TopicPartition(settings.getString(Settings.STATE_TOPIC), 0);
         name = "the topic %s at %s".formatted(partition.topic(), settings.getList(Settings.BROKERS));
         outage = new Outage(name);
+        lastWrite = new LastWrite(partition);
     }
 
     private interface Step {
@@ -105,11 +105,18 @@ final class StateTopic implements State {
         if (admin == null) {
             admin = Admin.create(settings.kafka());
         }
-        NewTopic topic = new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
-                .configs(Map.of(
-                        "cleanup.policy", "compact,delete", "retention.ms", Long.toString(RETENTION.toMillis())));
         try {
-            if (!await(admin.listTopics().names(), untilNanos).contains(topic.name())) {
+            if (!await(admin.listTopics().names(), untilNanos).contains(partition.topic())) {
+                // The brokers' own default is one.
+                int replicas = Math.min(
+                        MOST_REPLICAS,
+                        await(admin.describeCluster().nodes(), untilNanos).size());
+                NewTopic topic = new NewTopic(partition.topic(), 1, (short) Math.max(1, replicas))
+                        .configs(Map.of(
+                                "cleanup.policy",
+                                "compact,delete",
+                                "retention.ms",
+                                Long.toString(RETENTION.toMillis())));
                 await(admin.createTopics(List.of(topic)).all(), untilNanos);
             }
         } catch (ExecutionException e) {
@@ -128,21 +135,28 @@ final class StateTopic implements State {
     }
 
     @Override
-    public boolean write() throws InterruptedException {
-        return (unsent.isEmpty() && sent.isEmpty()) || attempt(this::write);
+    public boolean write(Duration patience) throws InterruptedException {
+        return (unsent.isEmpty() && sent.isEmpty()) || attempt(untilNanos -> write(untilNanos, patience));
     }
 
-    private boolean write(long untilNanos) throws ExecutionException, InterruptedException, TimeoutException {
+    private boolean write(long untilNanos, Duration patience)
+            throws ExecutionException, InterruptedException, TimeoutException {
         KafkaProducer<byte[], byte[]> open = producer();
         while (!unsent.isEmpty() && System.nanoTime() - untilNanos < 0) {
             byte[] key = Json.write(unsent.element());
             Future<RecordMetadata> answer = open.send(new ProducerRecord<>(partition.topic(), 0, key, new byte[0]));
-            sent.add(new Sent(unsent.remove(), answer));
+            sent.add(new Sent(unsent.remove(), answer, System.nanoTime()));
         }
+        long answeredByNanos = Math.min(untilNanos, System.nanoTime() + patience.toNanos());
         try {
             for (; !sent.isEmpty(); sent.remove()) {
-                await(sent.element().answer, untilNanos);
+                lastWrite.note(await(sent.element().answer, answeredByNanos));
             }
+        } catch (TimeoutException e) {
+            if (System.nanoTime() - sent.element().nanos >= PATIENCE.toNanos()) {
+                throw e;
+            }
+            return false;
         } catch (ExecutionException e) {
             while (!sent.isEmpty()) {
                 unsent.addFirst(sent.removeLast().entry);
@@ -153,11 +167,33 @@ final class StateTopic implements State {
     }
 
     @Override
+    public boolean hasLostEntries() {
+        try {
+            return lastWrite.isLost(this::checker);
+        } catch (KafkaException e) {
+            outage.note("its last entry cannot be read back: " + e);
+            return false;
+        }
+    }
+
+    @Override
+    public void readOn(Consumer<Entry> reader) throws InterruptedException {
+        attempt(untilNanos -> {
+            consumer().poll(Duration.ZERO).forEach(record -> reader.accept(read(record)));
+            return true;
+        });
+    }
+
+    @Override
     public boolean catchUp(Consumer<Entry> reader) throws InterruptedException {
         return attempt(untilNanos -> {
             KafkaConsumer<byte[], byte[]> open = consumer();
             long end = Objects.requireNonNull(
                     open.endOffsets(List.of(partition), PATIENCE).get(partition));
+            if (open.position(partition, PATIENCE) > end) {
+                // The topic was cut short or made anew.
+                open.seekToBeginning(List.of(partition));
+            }
             while (open.position(partition, PATIENCE) < end) {
                 if (System.nanoTime() - untilNanos >= 0) {
                     outage.note("it has not been read to its end, offset " + end);
@@ -197,15 +233,28 @@ final class StateTopic implements State {
 
     private KafkaConsumer<byte[], byte[]> consumer() {
         if (consumer == null) {
-            Map<String, Object> config = settings.kafka();
-            config.put("auto.offset.reset", "earliest");
-            config.put("enable.auto.commit", false);
-            // The next catching up waits behind the fetch that the last one left open.
-            config.put("fetch.max.wait.ms", 10);
-            consumer = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-            consumer.assign(List.of(partition));
+            consumer = newConsumer("earliest");
         }
         return consumer;
+    }
+
+    private KafkaConsumer<byte[], byte[]> checker() {
+        if (checker == null) {
+            checker = newConsumer("none");
+        }
+        return checker;
+    }
+
+    private KafkaConsumer<byte[], byte[]> newConsumer(String offsetReset) {
+        Map<String, Object> config = settings.kafka();
+        config.put("auto.offset.reset", offsetReset);
+        config.put("enable.auto.commit", false);
+        config.putIfAbsent("max.poll.records", 10_000);
+        // The next catching up waits behind the fetch that the last one left open.
+        config.put("fetch.max.wait.ms", 10);
+        var opened = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        opened.assign(List.of(partition));
+        return opened;
     }
 
     @Override
@@ -220,6 +269,10 @@ final class StateTopic implements State {
         if (consumer != null) {
             consumer.close(Duration.ZERO);
         }
+        if (checker != null) {
+            checker.close(Duration.ZERO);
+        }
+        checker = null;
         admin = null;
         producer = null;
         consumer = null;

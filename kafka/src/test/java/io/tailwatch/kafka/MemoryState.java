@@ -3,6 +3,7 @@ package io.tailwatch.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailwatch.model.wire.Json;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,6 +12,12 @@ import java.util.function.Consumer;
 final class MemoryState {
     final List<String> keys = new ArrayList<>();
     boolean down;
+    private boolean lost;
+
+    void loseAll() {
+        keys.clear();
+        lost = true;
+    }
 
     /** One task's view of it. */
     State open() {
@@ -24,13 +31,23 @@ final class MemoryState {
             }
 
             @Override
-            public boolean write() {
+            public boolean write(Duration patience) {
                 if (!down) {
                     unwritten.forEach(entry -> keys.add(new String(Json.write(entry), UTF_8)));
                     unwritten.clear();
                 }
                 return unwritten.isEmpty();
             }
+
+            @Override
+            public boolean hasLostEntries() {
+                boolean was = lost;
+                lost = false;
+                return was;
+            }
+
+            @Override
+            public void readOn(Consumer<Entry> reader) {}
 
             @Override
             public boolean catchUp(Consumer<Entry> reader) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.client.CoordinateBatch;
 import io.tailwatch.model.BadInputException;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Date;
 import java.util.Map;
@@ -74,6 +75,22 @@ class PositionTest {
                 .isEqualTo(new CoordinateBatch.Fix(1, 1, 2));
         assertThat(read(start + "'edge':3,'offset_m':9,'lat':1}", Map.of()).coordinates())
                 .isNull();
+    }
+
+    @Test
+    void aNumericIdKeepsItsDigitsAndLosesItsScale() {
+        assertThat(read("{'device':18446744073709551623,'time':1,'lat':1,'lon':2}", Map.of())
+                        .device())
+                .isEqualTo("18446744073709551623");
+        assertThat(read(Map.of("device", new BigDecimal("1200.00"), "time", 1, "lat", 1, "lon", 2), Map.of())
+                        .vehicle())
+                .isEqualTo(1200);
+    }
+
+    @Test
+    void aValueWithTwoObjectsIsRefused() {
+        assertThatThrownBy(() -> read("{'device':1,'time':1,'lat':1,'lon':2}".repeat(2), Map.of()))
+                .isInstanceOf(BadInputException.class);
     }
 
     @Test

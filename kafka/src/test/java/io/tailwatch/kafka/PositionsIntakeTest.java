@@ -65,6 +65,37 @@ class PositionsIntakeTest {
     }
 
     @Test
+    void onlyANewDeviceWaitsForTheStateTopic() throws InterruptedException {
+        try (StubWorker worker = worker(Map.of())) {
+            write(worker, "known", OLDEST_OPEN);
+            worker.drain();
+            state.down = true;
+            write(worker, "new", OLDEST_OPEN + 1);
+            write(worker, "known", OLDEST_OPEN + 1);
+            worker.runUntil(() -> cluster.saved.size() > 1);
+            assertThat(cluster.saved).allMatch(position -> position.get(0) == Ids.of("known"));
+            assertThat(worker.committed(0)).isEqualTo(1);
+            state.down = false;
+            worker.drain();
+            assertThat(cluster.saved).hasSize(3);
+        }
+    }
+
+    @Test
+    void aNameThatKafkaHasLostIsWrittenAgain() throws InterruptedException {
+        try (StubWorker worker = worker(Map.of())) {
+            write(worker, "ana", OLDEST_OPEN);
+            worker.drain();
+            state.loseAll();
+            for (int tick = 1; tick <= 2; tick++) {
+                write(worker, "ana", OLDEST_OPEN + tick);
+                worker.drain();
+            }
+            assertThat(state.keys).containsExactly("{\"format\":1,\"device\":\"ana\"}");
+        }
+    }
+
+    @Test
     void aPartitionThatWasPausedThroughARebalanceIsResumed() throws InterruptedException {
         cluster.majority = false;
         try (StubWorker worker = worker(Map.of())) {

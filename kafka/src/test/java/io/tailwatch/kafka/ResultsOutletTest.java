@@ -142,6 +142,15 @@ class ResultsOutletTest {
     }
 
     @Test
+    void resultsWhoseNamesAreKnownDoNotWaitForTheStateTopic() throws InterruptedException {
+        try (ResultsOutlet outlet = start()) {
+            readThrough(outlet, TICK - 90);
+            state.down = true;
+            assertThat(readThrough(outlet, TICK - 89)).containsExactly(TICK - 89);
+        }
+    }
+
+    @Test
     void aRestartIsNoChange() throws InterruptedException {
         onlyChanges = true;
         try (ResultsOutlet outlet = start()) {

@@ -82,8 +82,18 @@ class RidesIntakeTest {
     }
 
     @Test
+    void aMuchLaterStartProlongsARide() throws InterruptedException {
+        write(1, "start", now - 3_700_000, "");
+        worker.drain();
+        write(1, "start", now, "");
+        worker.drain();
+        assertThat(query(1).lastTick()).isEqualTo(now / 1000 + 86_400);
+        assertThat(cluster.queries.ends()).isZero();
+    }
+
+    @Test
     void anEndThatTheNextStartSupersedesStillCounts() throws InterruptedException {
-        write(1, "start", now - 80_000_000, "");
+        write(1, "start", now - 80_000, "");
         worker.drain();
         write(1, "end", now - 9000, "");
         write(1, "start", now - 9000, "");

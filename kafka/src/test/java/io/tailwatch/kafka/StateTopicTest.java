@@ -16,7 +16,7 @@ class StateTopicTest {
                 StateTopic state = new StateTopic(Records.settings(
                         Settings.definition(), Map.of(Settings.BROKERS, "127.0.0.1:" + silent.getLocalPort())))) {
             state.add(Entry.ofDevice("ana"));
-            assertThat(state.write()).isFalse();
+            assertThat(state.write(State.PATIENCE)).isFalse();
             assertThat(state.catchUp(entry -> {})).isFalse();
         }
     }

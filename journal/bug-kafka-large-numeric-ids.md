@@ -1,0 +1,15 @@
+# With the example's Kafka settings, a large numeric id became another
+
+Status: fixed. Found by a model that wrote none of the product, testing the real system.
+
+**How it showed.** Device 2^64+7 was listed as device 7, and a SIM number as a negative one.
+
+**Cause.** Connect's `JsonConverter` cuts a whole number to 64 bits before a sink sees it.
+
+**Fix.** The example's sinks take bytes, and read the JSON themselves. A decimal's scale is no longer part of an id, and a value with two JSON objects is refused.
+
+A user's own `JsonConverter` still cuts such ids, and no sink can tell 2^64+7 from 7 afterwards. Refusing negative numbers would catch only half, and would stop every fleet with signed ids.
+
+**Cost.** Not measured.
+
+**Test.** `PipelineTest.theExamplesSettingsKeepEveryDigitOfANumericId`, and `PositionTest.aNumericIdKeepsItsDigitsAndLosesItsScale` and `aValueWithTwoObjectsIsRefused`
