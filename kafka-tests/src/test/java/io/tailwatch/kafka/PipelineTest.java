@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
@@ -262,7 +264,6 @@ final class PipelineTest {
         long now = System.currentTimeMillis();
         Map<String, String> byRefusal = Map.of(
                 "late: ", "{'device':'a','time':%d,'edge':3,'offset_m':1}".formatted(now - 10_000),
-                "expired: ", "{'device':'a','time':1000000000,'edge':3,'offset_m':1}",
                 "early: ", "{'device':'a','time':%d,'edge':3,'offset_m':1}".formatted(now + 3_600_000),
                 "invalid: no road", "{'device':'a','time':%d,'lat':11,'lon':20}".formatted(now),
                 "invalid: the graph", "{'device':'a','time':%d,'edge':99,'offset_m':1}".formatted(now),
@@ -277,6 +278,26 @@ final class PipelineTest {
             kafka.await(refusal, () -> !refused.refusalsOf(refusal).isEmpty());
             assertThat(refused.refusalsOf(refusal)).singleElement().asString().startsWith(refusal);
         }
+    }
+
+    /** It is expired, or late while the log is so young that no tick has left it. */
+    @Test
+    void anAncientPositionIsADeadLetterWithTheClustersOwnReason() throws Exception {
+        PositionBatch direct = new PositionBatch(2_000_000_000L, new long[] {9}, new int[] {3}, new int[] {10});
+        Outcome before = client.send(direct).get().outcome(0);
+        kafka.send(
+                        "positions",
+                        System.currentTimeMillis(),
+                        "ancient",
+                        "{'device':9,'time':1000000000,'edge':3,'offset_m':1}")
+                .get();
+        kafka.await("its dead letter", () -> !refused.refusalsOf("ancient").isEmpty());
+        Outcome after = client.send(direct).get().outcome(0);
+        assertThat(List.of(before, after)).isSubsetOf(Outcome.LATE, Outcome.EXPIRED);
+        assertThat(refused.refusalsOf("ancient"))
+                .singleElement()
+                .asString()
+                .matches("(%s|%s): .*".formatted(before.reason(), after.reason()));
     }
 
     @Test
@@ -446,7 +467,8 @@ final class PipelineTest {
         kafka.broker.start();
         awaitPresent("long", 3);
 
-        new Switching(standby.folder().config().clusterId(), standby.clientOptions(), note -> {}).takeOver(false);
+        new Switching(standby.folder().config().clusterId(), standby.clientOptions(), note -> {})
+                .takeOver(false, false);
         awaitPresent("long", 3);
 
         awaitCommit("rides", endRide("long", ""));
