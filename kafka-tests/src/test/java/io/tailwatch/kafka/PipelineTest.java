@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
@@ -13,6 +15,7 @@ import io.tailwatch.tools.standby.Switching;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,7 +77,14 @@ final class PipelineTest {
         results = kafka.read("results");
         changes = kafka.read("changes");
         refused = kafka.read("positions-refused");
-        kafka.connect("positions", servers, Map.of());
+        kafka.connect(
+                "positions",
+                servers,
+                Map.of(
+                        "value.converter",
+                        "org.apache.kafka.connect.json.JsonConverter",
+                        "value.converter.schemas.enable",
+                        "false"));
         kafka.connect(
                 "positions",
                 servers,
@@ -193,6 +203,38 @@ final class PipelineTest {
     }
 
     @Test
+    void theExamplesSettingsKeepEveryDigitOfANumericId() throws Exception {
+        kafka.write("rides", "{'ride':89014103211118510720,'event':'start','rider':'%s','k':1}".formatted(RIDER));
+        assertThat(awaitPresent("89014103211118510720", 1).get("ride").asText()).isEqualTo("89014103211118510720");
+    }
+
+    @Test
+    void aStateTopicThatHasLostItsEndIsNoticedAndReadAgain() throws Exception {
+        Settings settings = new Settings(
+                Settings.definition(),
+                Map.of(
+                        Settings.SERVERS,
+                        client.servers().getFirst().toString(),
+                        Settings.BROKERS,
+                        kafka.address,
+                        Settings.STATE_TOPIC,
+                        "cut"));
+        List<Entry> read = new ArrayList<>();
+        try (State first = new StateTopic(settings);
+                State second = new StateTopic(settings)) {
+            Stream.of("a", "b", "c").forEach(device -> first.add(Entry.ofDevice(device)));
+            kafka.await("three entries", () -> first.write(State.PATIENCE) && first.catchUp(read::add));
+            assertThat(first.hasLostEntries()).isFalse();
+
+            kafka.deleteTopic("cut");
+            second.add(Entry.ofDevice("d"));
+            kafka.await("the new topic", () -> second.write(State.PATIENCE) && first.catchUp(read::add));
+            assertThat(read).contains(Entry.ofDevice("d"));
+            kafka.await("the loss", first::hasLostEntries);
+        }
+    }
+
+    @Test
     void aRideMayAskForItsTrail() throws Exception {
         startRide("misspelt", ",'measure':'trial'");
         startRide("trail", ",'measure':'trail'");
@@ -222,7 +264,6 @@ final class PipelineTest {
         long now = System.currentTimeMillis();
         Map<String, String> byRefusal = Map.of(
                 "late: ", "{'device':'a','time':%d,'edge':3,'offset_m':1}".formatted(now - 10_000),
-                "expired: ", "{'device':'a','time':1000000000,'edge':3,'offset_m':1}",
                 "early: ", "{'device':'a','time':%d,'edge':3,'offset_m':1}".formatted(now + 3_600_000),
                 "invalid: no road", "{'device':'a','time':%d,'lat':11,'lon':20}".formatted(now),
                 "invalid: the graph", "{'device':'a','time':%d,'edge':99,'offset_m':1}".formatted(now),
@@ -237,6 +278,26 @@ final class PipelineTest {
             kafka.await(refusal, () -> !refused.refusalsOf(refusal).isEmpty());
             assertThat(refused.refusalsOf(refusal)).singleElement().asString().startsWith(refusal);
         }
+    }
+
+    /** It is expired, or late while the log is so young that no tick has left it. */
+    @Test
+    void anAncientPositionIsADeadLetterWithTheClustersOwnReason() throws Exception {
+        PositionBatch direct = new PositionBatch(2_000_000_000L, new long[] {9}, new int[] {3}, new int[] {10});
+        Outcome before = client.send(direct).get().outcome(0);
+        kafka.send(
+                        "positions",
+                        System.currentTimeMillis(),
+                        "ancient",
+                        "{'device':9,'time':1000000000,'edge':3,'offset_m':1}")
+                .get();
+        kafka.await("its dead letter", () -> !refused.refusalsOf("ancient").isEmpty());
+        Outcome after = client.send(direct).get().outcome(0);
+        assertThat(List.of(before, after)).isSubsetOf(Outcome.LATE, Outcome.EXPIRED);
+        assertThat(refused.refusalsOf("ancient"))
+                .singleElement()
+                .asString()
+                .matches("(%s|%s): .*".formatted(before.reason(), after.reason()));
     }
 
     @Test
@@ -406,7 +467,8 @@ final class PipelineTest {
         kafka.broker.start();
         awaitPresent("long", 3);
 
-        new Switching(standby.folder().config().clusterId(), standby.clientOptions(), note -> {}).takeOver(false);
+        new Switching(standby.folder().config().clusterId(), standby.clientOptions(), note -> {})
+                .takeOver(false, false);
         awaitPresent("long", 3);
 
         awaitCommit("rides", endRide("long", ""));
