@@ -128,7 +128,9 @@ final class CarRoads {
     }
 
     private static boolean isLineFor(Map<String, String> tags, boolean allCars) {
-        return (allCars || isOpenToSomeCars(tags)) && !"yes".equals(tags.get("area"));
+        return (allCars || isOpenToSomeCars(tags))
+                && !"yes".equals(tags.get("area"))
+                && !"ferry".equals(tags.get("route"));
     }
 
     private static boolean isOpenToSomeCars(Map<String, String> tags) {

@@ -100,6 +100,7 @@ class OsmImportTest {
         "highway=service motor_vehicle:forward=no motor_vehicle:backward=no, false",
         "highway=service motor_vehicle:forward=no, true",
         "highway=service access=unknown, true",
+        "highway=primary route=ferry, false",
         "highway=footway, false",
         "highway=busway, false"
     })
