@@ -36,7 +36,8 @@ export class Evidence {
 
   /**
    * Takes a result and the rider's latest positions, and gives the rows to show. A stale result is shown, but not counted,
-   * unless it `isPast` and so is late only because the page asked for it afterwards.
+   * unless it `isPast` and so is late only because the page asked for it afterwards. One that has lost the rider
+   * says nothing against a vehicle.
    */
   update(result, window, riderPositions = [], isPast = false) {
     const { tick, status, reason, matches } = result;
@@ -45,7 +46,10 @@ export class Evidence {
     const listed = new Map(matches.map((match) => [match.vehicle, match]));
     matches.forEach(({ vehicle }, place) => { vehicles[vehicle] = { vehicle, ticks: 0, missed: 0, ...vehicles[vehicle], place }; });
     if (tick > through && reason !== 'incomplete') this.#noteSilence(result, window);
-    if (tick > through && (status !== 'stale' || (reason === 'late' && isPast))) this.#add(tick, listed);
+    const counts = result.rider_silent_ticks === null && reason !== 'incomplete'
+      ? Object.keys(vehicles).length === 0
+      : status === 'exact' || (reason === 'late' && isPast);
+    if (tick > through && counts) this.#add(tick, listed);
     for (const { vehicle, ticks, missed } of Object.values(vehicles)) {
       if (!listed.has(vehicle) && (ticks === 0 || missed >= MEMORY_TICKS)) delete vehicles[vehicle];
     }

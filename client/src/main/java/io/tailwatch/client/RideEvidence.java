@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.OptionalInt;
 
 /**
  * Counts how long each vehicle is listed in one query's results. One list says little, but strangers soon leave it and a
- * follower does not. A stale result counts neither for a vehicle nor against it. Thread-safe.
+ * follower does not. A result that is stale, or has no path for the rider, counts neither for a vehicle nor against it. Thread-safe.
  */
 public final class RideEvidence {
     /** Long enough for a follower to miss a light and catch up. */
@@ -57,7 +58,8 @@ public final class RideEvidence {
 
     /** Takes the query's next result. A tick that it has counted or passed is ignored. */
     public synchronized void add(Result result) {
-        if (result.status().isStale() || result.tick() <= through) {
+        boolean hasLostTheRider = result.status() == Status.NO_PATH && !counts.isEmpty();
+        if (result.status().isStale() || hasLostTheRider || result.tick() <= through) {
             return;
         }
         if (through != Long.MIN_VALUE && result.tick() > through + 1) {

@@ -52,7 +52,9 @@ class RideEvidenceTest {
 
         list(119, Status.EXACT, 2);
         assertThat(evidence.longestFirst()).map(Sighting::vehicle).containsExactly(2L, 1L);
-        list(1, Status.NO_PATH);
+        list(200, Status.NO_PATH);
+        assertThat(evidence.longestFirst()).map(Sighting::vehicle).containsExactly(2L, 1L);
+        list(1, Status.EXACT);
         assertThat(evidence.longestFirst()).map(Sighting::vehicle).containsExactly(2L);
     }
 
