@@ -8,6 +8,6 @@
 
 **Fix.** `Census` adds the counts of the nearest files, and of one tick in each file up to 21,600 ticks to either side. Every tick that the results depend on is searched, and the least count is always printed.
 
-**Cost.** It reads up to 360 more ticks, and about four more files a shard, without decoding them; not measured. A fleet that halves or doubles within a quarter of an hour can be called a hole.
+**Cost.** It reads up to 360 more ticks, and about four more files a shard, without decoding them; not measured. A fleet that halves or doubles within about five minutes can be called a hole.
 
 **Tests.** `KeepingEvidenceTest.namesAHoleThatCoversTheWholeRideOrOnlyItsSecondWindow`.

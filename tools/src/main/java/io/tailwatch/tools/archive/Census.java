@@ -4,10 +4,13 @@ import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** How many positions an archive has around some ticks: in each of the nearest, and further off in one tick of each file. */
@@ -35,11 +38,21 @@ final class Census {
     }
 
     List<Integer> before() {
-        return List.copyOf(positions.headMap(ticks.first(), false).values());
+        return weighed(positions.headMap(ticks.first(), false));
     }
 
     List<Integer> after() {
-        return List.copyOf(positions.tailMap(ticks.last(), false).values());
+        return weighed(positions.tailMap(ticks.last(), false));
+    }
+
+    /** A sample stands for several ticks, or the usual number would lag so far that a shrinking fleet became one hole. */
+    static List<Integer> weighed(NavigableMap<Long, Integer> counts) {
+        List<Integer> weighed = new ArrayList<>();
+        counts.forEach((tick, count) -> {
+            long next = Objects.requireNonNullElse(counts.higherKey(tick), tick + 1);
+            weighed.addAll(Collections.nCopies((int) Math.min(next - tick, Hole.USUAL_TICKS / 3), count));
+        });
+        return weighed;
     }
 
     private Map<Long, Integer> count(Series series) throws IOException {

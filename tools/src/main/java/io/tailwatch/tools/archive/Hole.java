@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  */
 public record Hole(long firstTick, long lastTick, int fewest, int usual) {
     /** The usual number is the median of so many of the nearest ticks that are in no hole. So it follows the day, and no outage. */
-    private static final int USUAL_TICKS = 15;
+    static final int USUAL_TICKS = 15;
 
     /** @param positions of each tick from that one on */
     static List<Hole> among(long firstTick, int[] positions) {
