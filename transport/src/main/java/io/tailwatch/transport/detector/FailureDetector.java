@@ -182,6 +182,11 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
+    public boolean knowsTime() {
+        return hasMajority() && time.isCertain();
+    }
+
+    @Override
     public boolean mayBeAhead() {
         return setup.needsTime() && time.mayBeAhead();
     }

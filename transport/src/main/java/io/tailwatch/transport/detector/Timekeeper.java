@@ -100,6 +100,10 @@ final class Timekeeper {
         return (!alone && (hasMissedBeats(nanos.getAsLong()) || unchecked)) || isInDoubt();
     }
 
+    boolean isCertain() {
+        return mark != null && !clock.isDisputed() && !mayBeAhead();
+    }
+
     boolean isInDoubt() {
         Mark last = mark;
         return (last != null && (last.omitsGap || last.hasGapUntil(nanos.getAsLong())))

@@ -36,6 +36,9 @@ final class SteppedDetectors {
     /** Whether the cut turns connections away, as a firewall may. */
     boolean rejects;
 
+    /** False, for servers that start from now on, is as on the manual clock. */
+    boolean needsTime = true;
+
     long notes;
     long bytes;
 
@@ -71,7 +74,7 @@ final class SteppedDetectors {
     private FailureDetector newDetector(int self, MemberList members) {
         long offset = random.nextLong();
         var detector = new FailureDetector(
-                new FailureDetector.Setup(self, true, members, _ -> {}, linksOf(self)),
+                new FailureDetector.Setup(self, needsTime, members, _ -> {}, linksOf(self)),
                 () -> time.nanos() + offset + monotonicErrors[self],
                 () -> time.wall().instant().plusNanos(wallErrors[self]),
                 ++runs);

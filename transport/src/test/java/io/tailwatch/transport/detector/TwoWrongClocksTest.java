@@ -48,6 +48,18 @@ class TwoWrongClocksTest {
         assertThat(cluster.all).allMatch(Liveness::hasMajority);
     }
 
+    @Test
+    void onTheManualClockTheyServeButDoNotKnowTheTime() {
+        cluster.needsTime = false;
+        for (int server = 0; server < 3; server++) {
+            cluster.restart(server);
+        }
+        cluster.time.advance(Duration.ofSeconds(4));
+        assertThat(cluster.all.subList(0, 3)).allMatch(Liveness::hasMajority).noneMatch(Liveness::knowsTime);
+        cluster.time.advance(Duration.ofSeconds(5));
+        assertThat(cluster.all).allMatch(Liveness::knowsTime);
+    }
+
     private void requireRightTimeFor(int millis) {
         for (int left = millis; left > 0; left -= 5) {
             cluster.time.advance(Duration.ofMillis(5));

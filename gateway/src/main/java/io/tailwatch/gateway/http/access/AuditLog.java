@@ -233,7 +233,7 @@ public final class AuditLog {
     }
 
     private boolean isTimeConfirmed() {
-        return parts.liveness().hasMajority() && !parts.liveness().mayBeAhead();
+        return parts.liveness().knowsTime();
     }
 
     private void onAll(Step step) {
