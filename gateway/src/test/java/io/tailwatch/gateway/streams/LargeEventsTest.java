@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
@@ -115,5 +116,21 @@ class LargeEventsTest {
 
         assertThat(feed.ticks()).hasSize(160);
         assertThat(batches).hasValueLessThanOrEqualTo(8);
+    }
+
+    /** Simulated time. A batch took about this long on a server that had just started. */
+    @Test
+    @ExpectedToFail(value = "journal/bug-backlog-held-up-on-a-cold-server.md", withExceptions = AssertionError.class)
+    void aColdServerGivesABacklogWithinTheFaultTestsLimit() {
+        var gateway = new SteppedGateway(ON_HEAP);
+        gateway.add("a", 2, LongStream.range(0, 50));
+        gateway.begin(1);
+        gateway.run(START + 160, START + 160);
+        gateway.cluster.book.onFeedLookup = () -> gateway.cpuNanos += 200_000_000;
+
+        SteppedGateway.Client feed = gateway.feed("a", START + 1);
+        gateway.pass(1250);
+
+        assertThat(feed.ticks()).hasSizeGreaterThanOrEqualTo(160);
     }
 }
