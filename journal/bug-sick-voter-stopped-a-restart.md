@@ -13,6 +13,7 @@ Heartbeats still shorten the wait for a replica that does not answer.
 
 **Rejected.** Going by appends. A replica that waits for proof refuses them and is a good witness, and an idle one on a hung disk takes them until its next vote. Going by whether it keeps up would drop one that replays its log.
 
-**Cost.** One small call a second for each follower; its effect on speed was not measured. A restart within about 10 s of the sickness still waits, as it does beside a server that has just fallen silent.
+**Cost.** If another server dies while the disk is sick, the group now [waits for it even once the disk works](bug-sick-disk-then-death-stops-a-majority.md).
+There is one small call a second for each follower; its effect on speed was not measured. A restart within about 10 s of the sickness still waits, as it does beside a server that has just fallen silent.
 
 **Tests.** `DeadVoterTest.aVoterWhoseDiskFailsHoldsUpNoRestartAndIsSeatedWhenItWorksAgain`, `MovesTest`, and the simulation's `SickVoterTest`, which has each lasting sickness with a restart.

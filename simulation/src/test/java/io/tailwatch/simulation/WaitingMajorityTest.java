@@ -31,7 +31,7 @@ class WaitingMajorityTest {
                 .isTrue();
     }
 
-    /** To the first server this looks just like a restart beside a dead server, so the other two must not have gone on. */
+    /** To the one that was cut off this looks just like a restart beside a dead server, so the others must not have gone on. */
     @Test
     void butIfThatOneWasOnlyCutOffARolledBackDiskLosesNothing() {
         assertThat(holds(3, (crew, injector) -> {
@@ -49,6 +49,21 @@ class WaitingMajorityTest {
                     mend.run();
                     crew.world.run(10_000);
                     return works(crew, SHARD);
+                }))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-sick-disk-then-death-stops-a-majority.md",
+            withExceptions = AssertionError.class)
+    void twoOfThreeGoOnIfOneDiesBeforeAnothersDiskWorksAgain() {
+        assertThat(holds(3, (crew, injector) -> {
+                    injector.inject(Fault.HUNG_DISK, crew.cluster.server(2), 16_000);
+                    crew.world.run(15_000);
+                    injector.inject(Fault.CRASH, crew.cluster.server(0), UNTIL_CURED);
+                    crew.world.run(45_000);
+                    return works(crew, Groups.CONTROL);
                 }))
                 .isTrue();
     }

@@ -47,7 +47,8 @@ class SmallFilesTest {
             cluster.start(2);
             cluster.commit(SHARD, 1, 10);
             cluster.awaitWhole(SHARD, 0, 1, 2);
-            assertThat(cluster.get(2).applied(SHARD).term()).isLessThan(2 * before);
+            assertThat(cluster.get(2).keeper(SHARD).status().orElseThrow().term())
+                    .isLessThan(2 * before);
         }
     }
 

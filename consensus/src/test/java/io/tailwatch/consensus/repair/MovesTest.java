@@ -10,6 +10,7 @@ import io.tailwatch.consensus.repair.Moves.Step;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.DiskRoom;
+import io.tailwatch.transport.Member;
 import io.tailwatch.transport.links.LocalNetworks;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -19,7 +20,9 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovesTest {
     private static final int GROUP = 1;
@@ -165,6 +168,20 @@ class MovesTest {
         assertThat(led.tend(31_000)).isEmpty();
         DiskRoom.SHORT.announce(led.liveness);
         assertThat(led.tend(32_000)).contains(new Step.GiveUpFeeding());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-zone-lost-during-a-move.md", withExceptions = AssertionError.class)
+    void theVotersThatAMoveAsksForSurviveTheZoneInWhichItHappens() {
+        List<Member> members = IntStream.range(0, 6)
+                .mapToObj(id -> new Member(id, "", 0, 0, "zone-" + id % 3))
+                .toList();
+        Led led = new Led(new ClusterConfig(ClusterConfig.FORMAT, "test", members, 1, 6, Schedule.MANUAL, "cost"));
+        led.placement.place(Set.of(1), Set.of());
+
+        List<Integer> asked = ((Step.Feed) led.tend(1_000).orElseThrow()).voters();
+
+        assertThat(asked).filteredOn(voter -> voter % 3 != 1).hasSizeGreaterThan(asked.size() / 2);
     }
 
     @Test

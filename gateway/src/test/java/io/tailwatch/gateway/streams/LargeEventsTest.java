@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.streams;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Schedule;
@@ -15,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeEventsTest {
     private static final ResultSpace ON_HEAP = new ResultSpace(1 << 30, Scratch.NONE, _ -> 0);
