@@ -106,7 +106,7 @@ final class Reuser {
             }
             long waitMs = attempt > 1 ? 500 : style == Style.VERSIONED ? HASTY.toMillis() : 0;
             Exchange exchange = settled.poll(waitMs, TimeUnit.MILLISECONDS);
-            if (exchange != null && exchange.status() == 428 && !namesVersion && use > 0) {
+            if (exchange != null && exchange.status() == 428 && !namesVersion && mayMeanAnother(use, ends)) {
                 return settle(query, use, ends, true);
             }
             if (exchange != null) {
@@ -121,6 +121,11 @@ final class Reuser {
                 return exchange;
             }
         }
+    }
+
+    /** Only such a change may be asked for a version. Any other refusal settles it, and is a breach. */
+    private boolean mayMeanAnother(int use, boolean ends) {
+        return ends ? use > 0 : use % 2 == 1 || use >= 2 * riders.length;
     }
 
     private Exchange send(int server, String path, Query query, int use, boolean ends, Duration timeout)
