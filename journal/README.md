@@ -211,6 +211,144 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 
 | Entry | What went wrong | Fixed? |
 | --- | --- | --- |
+| [cancelled-ride-got-the-next-riders-results](bug-cancelled-ride-got-the-next-riders-results.md) | A cancelled ride's subscriber got the next rider's results | Yes |
+| [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version undid a later change | In part |
+| [feeds-end-reported-none](bug-feeds-end-reported-none.md) | Ending a feed reported that it had ended no query | Yes |
+| [end-by-id-left-a-delayed-addition](bug-end-by-id-left-a-delayed-addition.md) | `endQuery` returned, and a delayed addition stood for ever | Yes |
+| [fleet-on-one-point-exhausted-the-heap](bug-fleet-on-one-point-exhausted-the-heap.md) | An admitted fleet on one point exhausted the heap | In part |
+| [one-trail-query-staled-the-rest](bug-one-trail-query-staled-the-rest.md) | One trail query made a region's other queries stale | Yes |
+| [resume-in-a-short-stall](bug-resume-in-a-short-stall.md) | A resume gets `incomplete` while both holders of a result stall | No |
+| [empty-list-without-shard-and-region](bug-empty-list-without-shard-and-region.md) | A rider whose shard and region are lost together gets an empty list | No |
+| [flood-with-changing-headers](bug-flood-with-changing-headers.md) | A flood that changes its headers passes the gateway's guard | No |
+| [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock could start a manual-clock cluster in another year | In part |
+| [two-wrong-clocks-closed-future-ticks](bug-two-wrong-clocks-closed-future-ticks.md) | Two wrong clocks of five closed an hour of future ticks | Yes |
+| [unstarted-servers-left-no-twin](bug-unstarted-servers-left-no-twin.md) | With added servers not yet started, one crash made every result incomplete | Yes |
+| [returning-server-refused-the-new-members](bug-returning-server-refused-the-new-members.md) | A server that had missed a change of members could not rejoin | Yes |
+| [replacement-revived-a-ride](bug-replacement-revived-a-ride.md) | Replacing a query that had ended started it again | Yes |
+| [replacement-left-a-gap](bug-replacement-left-a-gap.md) | A replacement with a later start ended the running query at once | Yes |
+| [shrunken-fleet-was-one-hole](bug-shrunken-fleet-was-one-hole.md) | After the fleet had shrunk, `incident` called a whole ride a hole | Yes |
+| [manual-clock-erased-the-audit-log](bug-manual-clock-erased-the-audit-log.md) | On the manual clock, one wrong clock still erased an audit log | Yes |
+| [lossy-server-keeps-its-work](bug-lossy-server-keeps-its-work.md) | A server that loses many packets keeps its work | No |
+| [replaced-machine-knocked-out-its-replacement](bug-replaced-machine-knocked-out-its-replacement.md) | A replaced machine that woke kept knocking out its replacement | Yes |
+| [replaced-machine-made-a-second-majority](bug-replaced-machine-made-a-second-majority.md) | A replaced machine that woke gave a cut-off server a second majority | Yes |
+| [retirement-hung-after-a-handover](bug-retirement-hung-after-a-handover.md) | `retire-server` hung in a cluster that had handed over | Yes |
+| [disks-that-go-back-together](bug-disks-that-go-back-together.md) | Disks that go back together pass for a power cut | No |
+| [emptied-voter-asked-only-empty-servers](bug-emptied-voter-asked-only-empty-servers.md) | An emptied voter that its group was leaving stalled it for 15 s | Yes |
+| [fence-refused-its-leader-in-silence](bug-fence-refused-its-leader-in-silence.md) | A restarted server refused its leader for good | Yes |
+| [flipped-vote-erased-a-shard](bug-flipped-vote-erased-a-shard.md) | One flipped bit in a vote erased a shard on all its replicas | Yes |
+| [leases-lengthen-outages](bug-leases-lengthen-outages.md) | Leases make two outages dearer | No |
+| [lost-stamp-admitted-any-graph](bug-lost-stamp-admitted-any-graph.md) | A server whose stamp was damaged accepted another graph | Yes |
+| [majority-waits-after-a-power-cut](bug-majority-waits-after-a-power-cut.md) | A healthy majority does not resume after a power cut | No |
+| [renewal-strands-saved-positions](bug-renewal-strands-saved-positions.md) | A new generation leaves the old one's positions out of reach | No |
+| [renewal-was-put-off](bug-renewal-was-put-off.md) | Long ticks or a changing control leader put off a renewal | Yes |
+| [restarts-deleted-a-kept-replica](bug-restarts-deleted-a-kept-replica.md) | A server that stopped to keep its files deleted one when it was restarted | Yes |
+| [retirement-stranded-an-old-generation](bug-retirement-stranded-an-old-generation.md) | `retire-server` let go of a server that an old generation needed | Yes |
+| [sick-voter-stopped-a-restart](bug-sick-voter-stopped-a-restart.md) | With one full disk of three, a restart of another server stopped the cluster | Yes |
+| [too-few-clocks](bug-too-few-clocks.md) | Too few clocks cannot outvote a wrong one | No |
+| [woken-voter-called-a-view-undone](bug-woken-voter-called-a-view-undone.md) | A voter that woke from a pause could call a valid view undone | Yes |
+| [backlog-held-up-on-a-cold-server](bug-backlog-held-up-on-a-cold-server.md) | A stream's backlog is held up on a server that has just started | In part |
+| [pause-then-death-stops-a-majority](bug-pause-then-death-stops-a-majority.md) | A long pause and then a death stop two healthy servers of three | No |
+| [sick-disk-then-death-stops-a-majority](bug-sick-disk-then-death-stops-a-majority.md) | A sick disk and then a death stop two healthy servers of three | No |
+| [zone-lost-during-a-move](bug-zone-lost-during-a-move.md) | A zone that is lost while a replica moves within it takes the shard along | No |
+| [secret-sent-to-a-named-address](bug-secret-sent-to-a-named-address.md) | A token with only admin was sent the broadest secret | Yes |
+| [removed-token-stopped-the-standby](bug-removed-token-stopped-the-standby.md) | Removing the token all stopped a standby | Yes |
+| [standby-kept-the-old-authority](bug-standby-kept-the-old-authority.md) | A standby with an https.pem kept the old authority | Yes |
+| [standby-heap-on-all-queries](bug-standby-heap-on-all-queries.md) | A standby ran out of heap on queries that its cluster had admitted | Yes |
+| [long-standby-urls](bug-long-standby-urls.md) | Claims with long URLs made every server unready | Yes |
+| [standby-lost-a-replaced-cluster](bug-standby-lost-a-replaced-cluster.md) | A standby stopped for good once its owner's servers were replaced | Yes |
+| [standby-of-a-standby](bug-standby-of-a-standby.md) | A standby of a standby took over without most queries | Yes |
+| [shorter-edge-dropped-positions](bug-shorter-edge-dropped-positions.md) | A standby dropped positions, and called its results exact | Yes |
+| [two-silent-servers-hid-a-cluster](bug-two-silent-servers-hid-a-cluster.md) | Two silent servers made a standby take their cluster for dead | Yes |
+| [hung-zone-at-the-handover](bug-hung-zone-at-the-handover.md) | A zone that hung at a handover cost two windows | Yes |
+| [second-owner-after-a-cut](bug-second-owner-after-a-cut.md) | After force, a site that was cut off was a second owner | Yes |
+| [rotated-token-made-a-second-owner](bug-rotated-token-made-a-second-owner.md) | A rotated token made a returning site a second owner | Yes |
+| [clusters-followed-each-other](bug-clusters-followed-each-other.md) | Two clusters followed each other, and nobody served | Yes |
+| [stranded-standby-was-forced](bug-stranded-standby-was-forced.md) | A stranded standby could be forced, and became a second owner | Yes |
+| [early-follow-left-a-tick-unowned](bug-early-follow-left-a-tick-unowned.md) | An early --only-follow left the last tick with no owner | Yes |
+| [shorter-close-delay-left-a-gap](bug-shorter-close-delay-left-a-gap.md) | A standby with a shorter close delay computed nothing | Yes |
+| [switched-but-about-to-hand-over](bug-switched-but-about-to-hand-over.md) | switch said Switched of a cluster that was about to hand over | Yes |
+| [first-trail-after-a-switch](bug-first-trail-after-a-switch.md) | A first trail query after a switch was incomplete | Yes |
+| [force-loses-what-was-not-copied](bug-force-loses-what-was-not-copied.md) | Force loses what was not copied | No |
+| [successor-lacks-earlier-ticks](bug-successor-lacks-earlier-ticks.md) | A successor can lack the ticks before its first | No |
+| [standby-miscounted-its-room](bug-standby-miscounted-its-room.md) | A standby stopped copying when queries ran out and others took their room | Yes |
+| [last-queries-left-no-owner](bug-last-queries-left-no-owner.md) | Queries that came just before a switch left no cluster serving | Yes |
+| [force-hid-copied-ticks](bug-force-hid-copied-ticks.md) | After force, nobody could read the copied ticks or the first three own ones | In part |
+| [unready-with-open-ticks](bug-unready-with-open-ticks.md) | The old cluster was unready while its last ticks were open | Yes |
+| [export-404-after-a-switch](bug-export-404-after-a-switch.md) | After a switch the Java export said that saved positions were gone | Yes |
+| [slow-server-wins-the-control-group](bug-slow-server-wins-the-control-group.md) | A server that restarts slowly can win the control group, and hold up every stream | No |
+| [excused-silence-held-a-resume](bug-excused-silence-held-a-resume.md) | A server that had asked for a longer silence held up a resume | Yes |
+| [kafka-standbys-close-delay](bug-kafka-standbys-close-delay.md) | The Kafka sink judged positions by the other cluster's close delay | Yes |
+| [kafka-one-wrong-clock](bug-kafka-one-wrong-clock.md) | One server's wrong clock made every Kafka position a dead letter | Yes |
+| [kafka-skipped-records](bug-kafka-skipped-records.md) | The Kafka sink skipped records, timely ones too, with no dead letter | Yes |
+| [kafka-future-timestamp](bug-kafka-future-timestamp.md) | One timestamp in the future kept the Kafka sink late for minutes | Yes |
+| [kafka-ride-without-room](bug-kafka-ride-without-room.md) | One ride too many stopped all starts and ends from Kafka | Yes |
+| [kafka-unstoppable-task](bug-kafka-unstoppable-task.md) | A Kafka task that waited could not be stopped | Yes |
+| [kafka-start-without-brokers](bug-kafka-start-without-brokers.md) | A Kafka task that started in a broker's outage failed for good | Yes |
+| [kafka-proxys-404](bug-kafka-proxys-404.md) | A proxy's 404 failed all three Kafka connectors | Yes |
+| [kafka-repeated-start-gap](bug-kafka-repeated-start-gap.md) | A repeated start of a Kafka ride skipped ticks | Yes |
+| [kafka-revived-ride](bug-kafka-revived-ride.md) | A repeated start revived an ended Kafka ride | Yes |
+| [kafka-new-rides-topic](bug-kafka-new-rides-topic.md) | A rides topic that was made anew lost its starts and ends | Yes |
+| [kafka-other-tick-length](bug-kafka-other-tick-length.md) | The Kafka source was silent after a restore with another tick length | Yes |
+| [kafka-carried-timely-positions](bug-kafka-carried-timely-positions.md) | `carry.late.ms` moved timely positions | Yes |
+| [kafka-false-changes](bug-kafka-false-changes.md) | With `only.changes`, a restart of the Kafka source wrote false changes | Yes |
+| [kafka-null-as-default](bug-kafka-null-as-default.md) | The Kafka sinks read a null as its schema's default | Yes |
+| [kafka-iso-times](bug-kafka-iso-times.md) | The Kafka sinks refused common ISO 8601 times | Yes |
+| [kafka-arrears](bug-kafka-arrears.md) | The Kafka sink's arrears gave a wrong outcome, and could stop all shards | Yes |
+| [kafka-forgotten-rides](bug-kafka-forgotten-rides.md) | A ride that ended during a long outage of the Kafka source lacked its last records | Yes |
+| [kafka-state-topic-outage](bug-kafka-state-topic-outage.md) | One Kafka broker's restart stopped the whole fleet's positions | Yes |
+| [kafka-state-topic-cut](bug-kafka-state-topic-cut.md) | After the Kafka state topic lost its end, results had wrong keys | Yes |
+| [kafka-large-numeric-ids](bug-kafka-large-numeric-ids.md) | With the example's Kafka settings, a large numeric id became another | Yes |
+| [kafka-carried-is-exact](bug-kafka-carried-is-exact.md) | Results say `exact` of positions that `carry.late.ms` has moved | No |
+| [kafka-merged-ids](bug-kafka-merged-ids.md) | Two devices whose ids have one hash become one vehicle | No |
+| [archive-stopped-with-its-first-servers](bug-archive-stopped-with-its-first-servers.md) | The archive stopped in silence once its first servers were replaced | Yes |
+| [archive-dropped-the-middle-cluster](bug-archive-dropped-the-middle-cluster.md) | At its second switch, the archive dropped the middle cluster | Yes |
+| [wrong-clock-erased-the-archive](bug-wrong-clock-erased-the-archive.md) | A wrong clock on its machine erased the archive | Yes |
+| [refused-archive-had-deleted](bug-refused-archive-had-deleted.md) | An archive that was refused had already deleted another cluster's evidence | Yes |
+| [archive-files-had-no-checksum](bug-archive-files-had-no-checksum.md) | The archive's small files had no checksum | Yes |
+| [incident-forgot-the-old-site](bug-incident-forgot-the-old-site.md) | After a forced switch, `incident` gave the other site's results | Yes |
+| [hole-covered-the-whole-ride](bug-hole-covered-the-whole-ride.md) | `incident` named no hole that covered the whole ride | Yes |
+| [recurring-holes-paged-nobody](bug-recurring-holes-paged-nobody.md) | Holes that recurred paged nobody | Yes |
+| [wrong-clock-erased-the-audit-log](bug-wrong-clock-erased-the-audit-log.md) | One server's wrong clock erased its audit log | Yes |
+| [export-left-no-audit-line](bug-export-left-no-audit-line.md) | An export of every rider could leave no audit line | Yes |
+| [audit-log-ate-the-reserve](bug-audit-log-ate-the-reserve.md) | The audit log used up the disk's reserve | Yes |
+| [reads-without-an-audit-line](bug-reads-without-an-audit-line.md) | A read can lose its audit line, or never get one | No |
+| [backup-overwrote-the-authority](bug-backup-overwrote-the-authority.md) | `backup` overwrote the file of `--ca` | Yes |
+| [backup-stopped-at-one-refusal](bug-backup-stopped-at-one-refusal.md) | `backup` stopped at one server's refusal | Yes |
+| [commands-took-the-wrong-token](bug-commands-took-the-wrong-token.md) | Without the token `all`, commands took the wrong one | Yes |
+| [damaged-backup-was-restored](bug-damaged-backup-was-restored.md) | A backup with a flipped bit restored another rider | Yes |
+| [restore-took-rounded-ids](bug-restore-took-rounded-ids.md) | A restore took rounded ids over their text | Yes |
+| [restore-file-stayed](bug-restore-file-stayed.md) | `restore.jsonl` stayed on servers in silence | Yes |
+| [phone-token-died-with-a-restore](bug-phone-token-died-with-a-restore.md) | After a restore with other ticks, phones were told that their queries had ended | Yes |
+| [status-passed-servers-that-refuse](bug-status-passed-servers-that-refuse.md) | `status` exited with 0 while servers refused every client | Yes |
+| [found-waited-for-retired-founders](bug-found-waited-for-retired-founders.md) | A repeated `found` waited for ever for retired founders | Yes |
+| [computed-order-founds-again](bug-computed-order-founds-again.md) | A job that computes `found --at` founds the cluster again on empty disks | In part |
+| [variables-were-misread](bug-variables-were-misread.md) | Variables with several lines, a line end or no value were misread | Yes |
+| [empty-file-hid-ticks](bug-empty-file-hid-ticks.md) | An empty file hid ticks that the archive had | Yes |
+| [archive-away-at-a-switch](bug-archive-away-at-a-switch.md) | An archive that was away at a switch lost the old cluster's last ticks | Yes |
+| [backup-crashed-on-an-added-server](bug-backup-crashed-on-an-added-server.md) | `backup --data` crashed on a young cluster that had added a server | Yes |
+| [send-read-the-callers-arrays](bug-send-read-the-callers-arrays.md) | `send` read the caller's arrays after it had returned | Yes |
+| [old-batches-crowded-out-new-ones](bug-old-batches-crowded-out-new-ones.md) | Old batches crowded new ones out of the Java client | Yes |
+| [listener-failed-other-batches](bug-listener-failed-other-batches.md) | One caller's listener failed other callers' batches | Yes |
+| [cancelled-batch-was-repeated](bug-cancelled-batch-was-repeated.md) | A cancelled batch was still repeated | Yes |
+| [gap-dropped-from-the-route](bug-gap-dropped-from-the-route.md) | The evidence left out what the rider drove during a gap | Yes |
+| [old-fix-saved-as-current](bug-old-fix-saved-as-current.md) | An old fix was saved as current if its time had another form | In part |
+| [right-time-refused](bug-right-time-refused.md) | A position was `invalid` for a time that was right | Yes |
+| [import-opened-footways](bug-import-opened-footways.md) | The import opened footways and bus traps to cars | Yes |
+| [mark-hid-a-column](bug-mark-hid-a-column.md) | A byte-order mark after `sep=` hid a column | Yes |
+| [unknown-speed-was-rest](bug-unknown-speed-was-rest.md) | A speed of −1 counted as at rest | Yes |
+| [left-subscribers-kept-their-places](bug-left-subscribers-kept-their-places.md) | Subscribers that had left over HTTP/1.0 still counted | Yes |
+| [reconnects-starved-a-resume](bug-reconnects-starved-a-resume.md) | Steady reconnects starved an older resume | Yes |
+| [streams-exhausted-the-heap](bug-streams-exhausted-the-heap.md) | Streams within the limit exhausted the heap | Yes |
+| [map-showed-a-partial-count](bug-map-showed-a-partial-count.md) | The map showed a partial count as the whole | Yes |
+| [map-lag-after-a-silence](bug-map-lag-after-a-silence.md) | The map gave a false lag after a rider's silence | Yes |
+| [map-kept-old-text](bug-map-kept-old-text.md) | The map kept another rider's id, and misplaced its label | Yes |
+| [refused-token-was-kept](bug-refused-token-was-kept.md) | `useToken` kept a token that had been refused | Yes |
+| [earlier-end-silenced-the-next-ride](bug-earlier-end-silenced-the-next-ride.md) | Ending an earlier ride ended the subscription to the next | Yes |
+| [one-servers-401-failed-the-client](bug-one-servers-401-failed-the-client.md) | One server's old tokens failed the Java client's calls | Yes |
+| [normal-end-failed-a-subscription](bug-normal-end-failed-a-subscription.md) | With no time for repeats, a query's end failed its subscription | Yes |
+| [empty-tick-was-refused](bug-empty-tick-was-refused.md) | A position with an empty `tick` was refused | Yes |
+| [silence-erased-the-evidence](bug-silence-erased-the-evidence.md) | A rider's long silence erased the evidence | Yes |
+| [import-kept-a-ferry](bug-import-kept-a-ferry.md) | The import kept a ferry that was also tagged as a road | Yes |
 | [add-server-took-the-majority](bug-add-server-took-the-majority.md) | `add-server` stopped a serving cluster, and a refused one stayed in its folder | Yes |
 | [added-server-cannot-move](bug-added-server-cannot-move.md) | A grown cluster that was restored on new addresses did not start | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [added-server-raised-the-lost-list](bug-added-server-raised-the-lost-list.md) | A server of a restored cluster made the lost history's members win | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
@@ -309,7 +447,6 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [lost-leader-fed-a-restored-server](bug-lost-leader-fed-a-restored-server.md) | A lost history's leader that was added again overwrote a restored server's replica | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [lost-members-win-after-an-addition](bug-lost-members-win-after-an-addition.md) | After going back to volumes from before a move, one addition let the lost members win | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
 | [lost-view-only-in-the-log](bug-lost-view-only-in-the-log.md) | A server without a control replica reported its lost queries only in its log | Overturned by [no-choice-between-histories](no-choice-between-histories.md) |
-| [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock can start a manual-clock cluster in another year | Yes |
 | [manual-clock-served-ticks-twice](bug-manual-clock-served-ticks-twice.md) | On the manual clock, `incident` gave the lost history for ticks that were served again | Overturned by [archive-by-shard](archive-by-shard.md) |
 | [manual-close-forgotten-after-restart](bug-manual-close-forgotten-after-restart.md) | On the manual clock, a position was saved for a tick that had been closed | Yes |
 | [map-counted-unknown-ticks](bug-map-counted-unknown-ticks.md) | The live map counted time in the list across unknown ticks | Yes |
@@ -362,7 +499,6 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [pause-and-restart-with-a-wrong-clock](bug-pause-and-restart-with-a-wrong-clock.md) | With one wrong clock, a pause of one server while the other restarted stopped both | Yes |
 | [phone-token-reads-the-next-ride-after-a-move](bug-phone-token-reads-the-next-ride-after-a-move.md) | In the other cluster of a move, an ended ride's token reads the same rider's next query | Overturned by [dual-writing-deleted](dual-writing-deleted.md) |
 | [phone-token-revived](bug-phone-token-revived.md) | A deleted query's token worked again when the same ride was booked again | Yes |
-| [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version can undo a later change | No: a proven limit |
 | [positions-stayed-on-disk](bug-positions-stayed-on-disk.md) | Positions stayed on a running server's disk for over eight minutes | Yes |
 | [proposal-answered-from-a-lost-view](bug-proposal-answered-from-a-lost-view.md) | A starting server could answer a change from a lost control state | Yes |
 | [queries-larger-than-the-heap](bug-queries-larger-than-the-heap.md) | A server whose queries did not fit its heap ran out as it started | Yes |
