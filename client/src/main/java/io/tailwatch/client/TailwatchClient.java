@@ -47,17 +47,15 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     /**
-     * Uses this token from now on, and opens every stream again with it, so that the old one can be removed. If it is
-     * refused for a stream, this throws and the old one stays in use.
+     * Uses this token from now on, and opens every stream again with it, so that the old one can be removed. If a
+     * stream cannot be opened with it, this throws and the old one stays in use.
      */
     public void useToken(String token) throws InterruptedException {
         Runnable undo = router.http.useToken(ClientOptions.checked(token));
         try {
             subscriptions.reopen();
         } catch (ClientException failure) {
-            if (failure.status() == 401 || failure.status() == 403) {
-                undo.run();
-            }
+            undo.run();
             throw failure;
         }
     }

@@ -243,11 +243,13 @@ class SubscriptionTest {
         assertThat(statuses).containsExactly(Status.EXACT, Status.LATE);
     }
 
-    @Test
-    void aRefusedTokenIsNotKept() throws IOException, InterruptedException {
+    /** A refusal may look like any failure, when the time ends before every server has been asked. */
+    @ParameterizedTest
+    @ValueSource(ints = {401, 503})
+    void aRefusedTokenIsNotKept(int status) throws IOException, InterruptedException {
         try (FakeServer server = new FakeServer((number, exchange) -> {
                     if (!"Bearer good".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
-                        FakeServer.reply(exchange, 401, "{}");
+                        FakeServer.reply(exchange, status, "{}");
                     } else if (exchange.getRequestURI().getPath().endsWith("/results")) {
                         write(exchange, event(from(exchange), 2000, false));
                         Thread.sleep(Long.MAX_VALUE);
@@ -255,13 +257,15 @@ class SubscriptionTest {
                         FakeServer.reply(exchange, 200, "7");
                     }
                 });
-                TailwatchClient client = new TailwatchClient(
-                        options(server).withCredentials(null, "good").withPatience(Duration.ofMinutes(1)))) {
+                TailwatchClient client = new TailwatchClient(options(server)
+                        .withCredentials(null, "good")
+                        .withGiveUpAfter(Duration.ofSeconds(5))
+                        .withPatience(Duration.ofMinutes(1)))) {
             CountDownLatch heard = new CountDownLatch(1);
             client.subscribeToFeed("f", 0, 1, (event, received) -> heard.countDown());
             heard.await();
 
-            assertThatCode(() -> client.useToken("bad")).hasMessageContaining("401");
+            assertThatCode(() -> client.useToken("bad")).hasMessageContaining(Integer.toString(status));
             assertThat(client.status().asInt()).isEqualTo(7);
         }
     }
