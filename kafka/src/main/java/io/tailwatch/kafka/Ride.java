@@ -3,6 +3,7 @@ package io.tailwatch.kafka;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,8 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
     }
 
     static final class Reader {
+        private static final Duration MOST_CLOCK_ERROR = Duration.ofHours(1);
+
         private final Settings settings;
 
         Reader(Settings settings) {
@@ -44,7 +47,7 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
             boolean stated = time.isIn(source);
             long millis = (stated ? time : new Field("$timestamp")).unixMillis(source);
             // A time that is further ahead would hide the ride's later records.
-            if (millis > nowMillis + RideHistory.MOST_CLOCK_ERROR.toMillis()) {
+            if (millis > nowMillis + MOST_CLOCK_ERROR.toMillis()) {
                 throw new BadInputException("its time, " + Instant.ofEpochMilli(millis) + ", is over an hour ahead");
             }
             RideMark mark = new RideMark(

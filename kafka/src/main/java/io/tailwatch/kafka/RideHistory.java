@@ -1,6 +1,5 @@
 package io.tailwatch.kafka;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,9 +13,6 @@ import java.util.stream.Stream;
  * by their stated times if both have one, and else by their order in a partition. Not thread-safe.
  */
 final class RideHistory {
-    /** A stated time that is further behind belongs to an old record, and not to a slow clock. */
-    static final Duration MOST_CLOCK_ERROR = Duration.ofHours(1);
-
     private final Map<String, List<RideMark>> byRide = new HashMap<>();
 
     /** Takes in a mark that was stored. */
@@ -38,31 +34,33 @@ final class RideHistory {
     private static long rankOfStated(RideMark mark, List<RideMark> marks) {
         OptionalLong repeated = highest(marks, mark::saysTheSameAs);
         if (repeated.isPresent()) {
-            return repeated.getAsLong();
+            boolean wasLastOfItsBatch =
+                    marks.stream().anyMatch(old -> old.isOfTheSameRecordAs(mark) && old.timestamp() == null);
+            return wasLastOfItsBatch ? aboveItsBatch(repeated.getAsLong(), mark, marks) : repeated.getAsLong();
         }
         if (marks.stream()
                 .anyMatch(other -> other.stated()
                         && (other.millis() > mark.millis() || (other.millis() == mark.millis() && other.ends())))) {
             return mark.millis();
         }
-        return above(
-                mark.millis(),
-                marks,
-                other -> other.stated()
-                        || (wasWrittenAfter(mark, other)
-                                && other.millis() - mark.millis() <= MOST_CLOCK_ERROR.toMillis()));
+        return above(mark.millis(), marks, other -> other.stated() || wasWrittenAfter(mark, other));
     }
 
     private static long rankOfUnstated(RideMark mark, List<RideMark> marks) {
         OptionalLong redelivered = highest(marks, mark::isOfTheSameRecordAs);
-        // A redelivery rises only above a record before it that had no mark then, as 0.5.0 marked only the last of a
-        // batch.
         return redelivered.isPresent()
-                ? above(
-                        redelivered.getAsLong(),
-                        marks,
-                        other -> mark.sharesPartitionWith(other) && other.offset() < mark.offset())
+                ? aboveItsBatch(redelivered.getAsLong(), mark, marks)
                 : above(mark.millis(), marks, other -> wasWrittenAfter(mark, other));
+    }
+
+    /** 0.5.0 marked only a batch's last record, so those before it are first ranked when they are delivered again. */
+    private static long aboveItsBatch(long rank, RideMark mark, List<RideMark> marks) {
+        return above(
+                rank,
+                marks,
+                other -> mark.sharesPartitionWith(other)
+                        && other.offset() < mark.offset()
+                        && !(mark.stated() && other.stated()));
     }
 
     /** An unknown record with a lower offset, but a later timestamp, is from a topic that was cut short or made anew. */

@@ -48,6 +48,24 @@ class RideHistoryTest {
     }
 
     @Test
+    void howeverFarBackAStatedTimeIs() {
+        assertOrder(untimed(false, 86_400_000, 1), timed(true, 10, 2));
+        assertOrder(untimed(true, 86_400_000, 1), timed(false, 10, 2));
+    }
+
+    @Test
+    void aBatchOfWhichAnEarlierReleaseMarkedOnlyTheLastEndsAlikeWhenItComesAgain() {
+        for (boolean ends : new boolean[] {false, true}) {
+            RideHistory history = new RideHistory();
+            history.note(new RideMark("r", ends, 1000, true, "t", 0, 1, null, null));
+            history.note(history.rank(untimed(!ends, 1001, 0)));
+            RideMark last = timed(ends, 1000, 1);
+            history.note(history.rank(last));
+            assertThat(history.isLatest(last)).isTrue();
+        }
+    }
+
+    @Test
     void acrossTopicsAnEndFollowsAStartOfTheSameTime() {
         RideMark start = new RideMark("r", false, 10, false, "starts", 0, 9, 10L, null);
         RideMark end = new RideMark("r", true, 10, false, "ends", 0, 1, 10L, null);
