@@ -204,6 +204,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [cost-of-0.4.0](cost-of-0.4.0.md) | What did the fixes of 0.4.0 cost the everyday city? | Nothing that three runs can show | A record |
 | [figures-of-the-parts](figures-of-the-parts.md) | What do matching, balance, streams and the baselines measure by themselves? | The tables behind the manual's figures | A record |
 | [a-country-on-five](a-country-on-five.md) | Do five servers of 4 cores hold a country? | By night, yes. By day nearly, and the search after the close is the limit | Yes |
+| [cost-of-the-fixes-of-0.6.0](cost-of-the-fixes-of-0.6.0.md) | What do the fixes of 0.6.0 cost together? | Up to 3% more CPU on half the city | A record |
 
 ## Bugs
 
@@ -211,6 +212,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 
 | Entry | What went wrong | Fixed? |
 | --- | --- | --- |
+| [kafka-redelivery-after-the-upgrade](bug-kafka-redelivery-after-the-upgrade.md) | After the plugin's upgrade, a redelivery revived one ride and ended another | Yes |
+| [kafka-record-an-hour-back](bug-kafka-record-an-hour-back.md) | A ride's record that was dated over an hour back was dropped | Yes |
 | [cancelled-ride-got-the-next-riders-results](bug-cancelled-ride-got-the-next-riders-results.md) | A cancelled ride's subscriber got the next rider's results | Yes |
 | [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version undid a later change | In part |
 | [feeds-end-reported-none](bug-feeds-end-reported-none.md) | Ending a feed reported that it had ended no query | Yes |

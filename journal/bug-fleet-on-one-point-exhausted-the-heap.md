@@ -13,6 +13,6 @@ With 40,000 paths and a window of 20, what a thread keeps fell from 557 to 165 b
 
 **What is left.** Those 165 bytes are not charged, so enough threads can still exhaust a nearly full heap. We had guessed under 100. Charging them would cost every cluster much of its room; the next thing to try is to let only a few threads hold large arrays at once.
 
-**Cost.** Riders with over 1,000 sleepers each are searched in smaller batches. That was not timed.
+**Cost.** Riders with over 1,000 sleepers each are searched in smaller batches. That was timed only [with the other fixes](cost-of-the-fixes-of-0.6.0.md).
 
 **Tests.** `LeapingFleetTest.aFleetThatGathersOnOnePointIsNotListedForAWholeBatchOfRiders`. `sixteenThreadsTakeNoMoreForSuchAFleetThanItIsChargedFor` is expected to fail.

@@ -1,0 +1,16 @@
+# What the fixes of 0.6.0 cost together
+
+9273aba3 and f259e61f ran in turn, three times each, on an idle virtual AMD EPYC of 32 cores. The load is half the everyday city, on 250,000 intersections:
+
+```sh
+./tailwatch bench --graph city --servers 5 --threads 4 --vehicles 1000000 --queries 25000 --scenario everyday --warmup 62 --ticks 25 --samples 16
+```
+
+| | 9273aba3 | f259e61f |
+| --- | --- | --- |
+| Matching CPU, ms a tick | 1,288, 1,290, 1,272 | 1,283, 1,337, 1,368 |
+| All CPU, ms a tick | 2,967, 2,890, 2,858 | 2,839, 3,047, 2,996 |
+| Acknowledgement p99, ms | 153, 148, 151 | 148, 149, 145 |
+
+Every run saved all positions, was on time in every measured tick, and had 16 samples equal to the oracle. The worst run's matching is 6% dearer, and all its CPU 3%.
+Lookups rose by about 4%, so the likely cause is the [bound on a batch's sleepers](bug-fleet-on-one-point-exhausted-the-heap.md). That was not tested alone.
