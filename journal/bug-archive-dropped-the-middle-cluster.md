@@ -10,4 +10,4 @@
 
 **Cost.** An old address that hangs adds 3 s to each round meanwhile. Open streams do not wait for rounds.
 
-**Tests.** `KeepingEvidenceTest.getsTheMiddleClustersLastTicksAfterARestartAtItsSecondSwitch`, `saysWhatItLacksOfAClusterThatIsGone` and `anArchiveOfFormat4StillFindsItsSuccessor`.
+**Tests.** `KeepingEvidenceTest.getsTheMiddleClustersLastTicksAfterARestartAtItsSecondSwitch`, `saysWhatItLacksOfAClusterThatIsGone`, `anArchiveOfFormat4StillFindsItsSuccessor` and `anArchiveOfFormat4MissesNothingOfTwoClustersThatAreGone`.

@@ -6,8 +6,8 @@
 
 **Cause.** The log does not name the founders, so it was replayed with no members. Adding one looks at the first.
 
-**Fix.** The replay begins with a stand-in. It also no longer takes a founder that has come to follow its successor for a cluster that began as a standby. That was only read, and has no test.
+**Fix.** The replay begins with a stand-in. It also no longer takes a founder that has come to follow its successor for a cluster that began as a standby.
 
 **Cost.** None.
 
-**Tests.** `MembersTest.aYoungClusterThatHasAddedAServerIsBackedUpFromItsFolders`.
+**Tests.** `MembersTest.aYoungClusterThatHasAddedAServerIsBackedUpFromItsFolders` and `StoppedControlTest`.

@@ -19,4 +19,4 @@ The other small files were tried bit by bit. [The stamp](bug-lost-stamp-admitted
 **Cost.** A vote that is damaged before its conversion can still raise the group's term, which no longer expires anything.
 A server that was away when 0.4.0 gave up waiting for a shard, and first returns under this release, stops and needs an empty folder. If 0.4.0 was stopped within 65 s of giving up, a repeat of a position that it gave up may be `late` instead of `expired` for that long.
 
-**Tests.** `SmallFilesTest.aDamagedTermDoesNotSpread`, `FlippedBitsTest`, `MemberFileTest.noFlippedBitMakesAnotherList`.
+**Tests.** `SmallFilesTest.aDamagedTermDoesNotSpread`, `FlippedBitsTest`, `MemberFileTest.noFlippedBitMakesAnotherList`. `RollbackTest.aServerThatMissedSuchAnExpiryStopsAndKeepsItsFiles` shows the cost.

@@ -13,4 +13,4 @@ Still open: an archive that was behind begins at `known_from`, and so does not f
 
 **Cost.** None.
 
-**Test.** `LogApiTest.aForcedSuccessorStillGivesWhatItHadCopied`.
+**Test.** `LogApiTest.aForcedSuccessorStillGivesWhatItHadCopied`. `KeepingEvidenceTest.takesTheTicksThatAForcedSuccessorHadCopied` is expected to fail.

@@ -1,6 +1,6 @@
 # With the example's Kafka settings, a large numeric id became another
 
-Status: fixed. Found by a model that wrote none of the product, testing the real system.
+Status: fixed in part. Found by a model that wrote none of the product, testing the real system.
 
 **How it showed.** Device 2^64+7 was listed as device 7, and a SIM number as a negative one.
 
@@ -12,4 +12,4 @@ A user's own `JsonConverter` still cuts such ids, and no sink can tell 2^64+7 fr
 
 **Cost.** Not measured.
 
-**Test.** `PipelineTest.theExamplesSettingsKeepEveryDigitOfANumericId`, and `PositionTest.aNumericIdKeepsItsDigitsAndLosesItsScale` and `aValueWithTwoObjectsIsRefused`
+**Test.** `PipelineTest.theExamplesSettingsKeepEveryDigitOfANumericId`, and `PositionTest.aNumericIdKeepsItsDigitsAndLosesItsScale` and `aValueWithTwoObjectsIsRefused`. `JsonConverterTest.soDoesALargerOne` is expected to fail.

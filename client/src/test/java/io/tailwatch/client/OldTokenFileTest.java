@@ -3,6 +3,7 @@ package io.tailwatch.client;
 import static io.tailwatch.client.FakeServer.options;
 import static io.tailwatch.client.FakeServer.reply;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.Outcome;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server was away when the token was added. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -59,6 +61,23 @@ class OldTokenFileTest {
             assertThatThrownBy(client::status)
                     .isInstanceOfSatisfying(
                             ClientException.class, e -> assertThat(e.status()).isEqualTo(401));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-one-servers-401-failed-the-client.md", withExceptions = AssertionError.class)
+    void positionsGoToTheOthersBehindOneAddressToo() throws IOException {
+        try (FakeServer balancer = new FakeServer((number, exchange) ->
+                                reply(exchange, number == 1 ? 401 : 200, number == 1 ? "{}" : "{'rejected':[]}"))
+                        .ready(true);
+                TailwatchClient client = new TailwatchClient(options(balancer))) {
+            for (int tick = 0; tick < 2; tick++) {
+                PositionBatch batch = new PositionBatch(tick, new long[1], new int[1], new int[1]);
+                assertThatCode(() ->
+                                assertThat(client.send(batch).join().outcome(0)).isEqualTo(Outcome.ACCEPTED))
+                        .as("tick %d", tick)
+                        .doesNotThrowAnyException();
+            }
         }
     }
 }

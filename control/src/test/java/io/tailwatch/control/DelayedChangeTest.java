@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DelayedChangeTest {
     private static final Query FIRST = Query.of(7, 5, 10);
@@ -119,5 +120,17 @@ class DelayedChangeTest {
                 assertThat(log.at(tick + 1)).isEqualTo(wanted);
             }
         }
+    }
+
+    /** The two names have one hash code. */
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-feeds-end-refused-another-feeds-addition.md",
+            withExceptions = AssertionError.class)
+    void aFeedsEndOvertakesNoAdditionToAnotherFeed() {
+        Command addition = log.adding(100, new Query(7, 1, 10, "BB", List.of(), Query.AT_ONCE, Query.FOREVER));
+        log.apply(log.endingFeed(100, "Aa"));
+
+        assertThat(log.apply(addition).refusal()).isNull();
     }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class ResultsOutletTest {
@@ -163,5 +165,31 @@ class ResultsOutletTest {
         cluster.results = tick -> List.of(
                 tick <= TICK - 95 || tick == TICK - 90 ? Result.noPath(1, tick).late() : Result.noPath(1, tick));
         assertThat(restartAndReadThrough(TICK - 90)).containsExactly(TICK - 90);
+    }
+
+    @Test
+    void norIsOneAfterATickWithManyStaleResults() throws InterruptedException {
+        assertThat(changesAfterATickThatWasHalfLate(2 * Staleness.MOST_OTHERS)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-false-changes.md", withExceptions = AssertionError.class)
+    void howeverManyTheyWere() throws InterruptedException {
+        assertThat(changesAfterATickThatWasHalfLate(2 * Staleness.MOST_OTHERS + 2))
+                .isZero();
+    }
+
+    /** Counts the records of the first tick after a restart, whose results are those of the tick before. */
+    private long changesAfterATickThatWasHalfLate(int rides) throws InterruptedException {
+        onlyChanges = true;
+        cluster.results = tick -> LongStream.rangeClosed(1, tick < TICK - 99 ? 1 : rides)
+                .mapToObj(ride -> ride % 2 == 0 && tick < TICK - 97
+                        ? Result.noPath(ride, tick).late()
+                        : Result.noPath(ride, tick))
+                .toList();
+        restartAndReadThrough(TICK - 99);
+        return restartAndReadThrough(TICK - 97).stream()
+                .filter(tick -> tick < TICK - 97)
+                .count();
     }
 }

@@ -82,6 +82,17 @@ class RidesIntakeTest {
     }
 
     @Test
+    void theMarksThatKafkaHasLostAreWrittenAgain() throws InterruptedException {
+        write(1, "end", now, "");
+        worker.drain();
+        List<String> marks = List.copyOf(state.keys);
+        state.loseAll();
+        write(2, "end", now, "");
+        worker.drain();
+        assertThat(marks).isNotEmpty().isSubsetOf(state.keys);
+    }
+
+    @Test
     void aMuchLaterStartProlongsARide() throws InterruptedException {
         write(1, "start", now - 3_700_000, "");
         worker.drain();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.consensus.disk.ReplicaFolder;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,11 +18,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that fail for a while cost only time, and files that do not work go only when others hold what they did. */
 class DiskErrorTest {
@@ -130,6 +133,31 @@ class DiskErrorTest {
 
             assertThat(cluster.disk(damaged).resolve("replaced-group-" + SHARD))
                     .isDirectoryRecursivelyContaining("glob:**/log_*");
+        }
+    }
+
+    /** Five minutes are 300 ticks by default. Nothing deletes the files, so a slower run changes nothing. */
+    @Test
+    @ExpectedToFail(value = "journal/bug-damaged-replica-keeps-positions.md", withExceptions = AssertionError.class)
+    @Execution(CONCURRENT)
+    void damagedFilesGoOnceTheirPositionsHaveExpired() throws IOException, InterruptedException {
+        var quick = new Schedule(false, 5, 2);
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG, quick)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 20, 100);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            int[] followers = followers(cluster);
+            cluster.stop(followers);
+            ReplicaFolder damaged = files(cluster, followers[0]);
+            Files.writeString(damaged.root().resolve("checkpoint"), "damaged");
+            cluster.start(followers[0]);
+            await("it waits", () -> cluster.waits(followers[0]));
+
+            Thread.sleep(300 * quick.tickMillis());
+
+            try (Stream<Path> left = Files.walk(cluster.disk(followers[0]))) {
+                assertThat(left.map(Path::toString)).noneMatch(file -> file.matches(".*group-" + SHARD + "/.*/log_.*"));
+            }
         }
     }
 

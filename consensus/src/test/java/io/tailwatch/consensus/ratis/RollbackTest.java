@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.LogPlace;
+import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.consensus.proof.Fence;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.runtime.disk.DurableFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -86,25 +88,62 @@ class RollbackTest {
             begin(cluster);
             cluster.stop(0, 1, 2);
 
-            long expiredAt = System.currentTimeMillis();
-            long term = (2 * expiredAt + 1) << 19;
-            cluster.lose((_, request) -> Messenger.kind(request) == Messenger.Kind.STATUS);
-            cluster.startAll();
-            for (RatisGroups server : cluster.all()) {
-                await("the replica", () -> server.replica(SHARD) != null);
-                server.replica(SHARD).raiseTerm(term);
-                server.keeper(SHARD).gate().setFence(new Fence(term, new LogPlace(1, 0)));
-            }
-            cluster.lose((_, _) -> false);
-            cluster.forgetAfter(SHARD, 20);
-            cluster.commit(SHARD, 1, 8);
-            cluster.awaitWhole(SHARD, 0, 1, 2);
+            startWithAnExpiry(cluster);
 
             cluster.stop(0, 1, 2);
             cluster.startAll();
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
         }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aServerThatMissedSuchAnExpiryStopsAndKeepsItsFiles() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
+            begin(cluster);
+            cluster.stop(0, 1, 2);
+            Path[] snapshots = {cluster.snapshot(0), cluster.snapshot(1), cluster.snapshot(2)};
+            begin(cluster);
+            long seen = cluster.acknowledged(SHARD);
+            cluster.stop(0, 1, 2);
+            Path missedIt = cluster.snapshot(0);
+            for (int server = 0; server < 3; server++) {
+                cluster.rollBack(server, snapshots[server]);
+            }
+            startWithAnExpiry(cluster);
+
+            cluster.stop(0);
+            // So that only the shard can stop it.
+            DurableFiles.deleteTree(missedIt.resolve("group-0"));
+            var ledger = new DiskRecord(missedIt, cluster.config.clusterId(), 0);
+            ledger.setMark(Groups.CONTROL, DiskRecord.Mark.LOST);
+            ledger.save();
+            cluster.rollBack(0, missedIt);
+            cluster.start(0);
+
+            assertThat(cluster.awaitTrip(0)).contains("shard 0", "has gone on without entry");
+            await("its replica", () -> cluster.get(0).replica(SHARD) != null);
+            Replica kept = cluster.get(0).replica(SHARD);
+            kept.applyThrough(kept.last());
+            await("its own entries", () -> cluster.tally(0, SHARD).count() == seen);
+        }
+    }
+
+    private static void startWithAnExpiry(TestCluster cluster) throws Exception {
+        long expiredAt = System.currentTimeMillis();
+        long term = (2 * expiredAt + 1) << 19;
+        cluster.lose((_, request) -> Messenger.kind(request) == Messenger.Kind.STATUS);
+        cluster.startAll();
+        for (RatisGroups server : cluster.all()) {
+            await("the replica", () -> server.replica(SHARD) != null);
+            server.replica(SHARD).raiseTerm(term);
+            server.keeper(SHARD).gate().setFence(new Fence(term, new LogPlace(1, 0)));
+        }
+        cluster.lose((_, _) -> false);
+        cluster.forgetAfter(SHARD, 20);
+        cluster.commit(SHARD, 1, 8);
+        cluster.awaitWhole(SHARD, 0, 1, 2);
     }
 
     /** Nothing tells this from a power cut that server 0 did not survive. */

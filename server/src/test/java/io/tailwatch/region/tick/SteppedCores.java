@@ -48,7 +48,7 @@ final class SteppedCores {
     static final int WINDOW = 12;
     private static final int SHARDS = 2;
 
-    private static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(400, 1));
+    static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(400, 1));
 
     final SimulatedTime time;
     final SteppedNetwork network;

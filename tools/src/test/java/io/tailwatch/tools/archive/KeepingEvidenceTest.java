@@ -2,6 +2,7 @@ package io.tailwatch.tools.archive;
 
 import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,6 +25,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive has every tick or says which it lacks, deletes none on one clock's word, and hides no doubt. */
 class KeepingEvidenceTest extends ArchiverFixture {
@@ -278,12 +280,7 @@ class KeepingEvidenceTest extends ArchiverFixture {
         awaitArchived(1, 49);
         stop();
         atAddress = null;
-        for (ArchiveFolder history : archive.folders().values()) {
-            Path file = history.path().resolve("archive.json");
-            ObjectNode fields =
-                    Json.read(Files.readAllBytes(file), ObjectNode.class).put("format", 4);
-            Files.write(file, Json.write(fields.remove(List.of("last_served", "addresses", "checksum"))));
-        }
+        rewriteInFormat4();
         assertRight(10, 70);
 
         start();
@@ -294,6 +291,54 @@ class KeepingEvidenceTest extends ArchiverFixture {
 
         assertRight(10, 400);
         assertThat(said).noneMatch(line -> line.contains("Missed"));
+    }
+
+    @Test
+    void anArchiveOfFormat4MissesNothingOfTwoClustersThatAreGone() throws Exception {
+        MockCluster second = successor(town, WINDOW, 50, 0);
+        var atSecond = new AtomicReference<>(second);
+        MockCluster third = switchTwice(second, atSecond::get);
+        second.givesShards = true;
+        start();
+        awaitArchived(2, 79);
+        stop();
+        atSecond.set(null);
+        rewriteInFormat4();
+
+        start();
+        third.awaitRound();
+        third.closed = 400;
+        await(() -> archive.first().origin().isClosed()
+                && archive.folders().get(2).origin().isClosed());
+        awaitArchived(3, 400);
+
+        assertRight(10, 400);
+        assertThat(said).noneMatch(line -> line.contains("Missed"));
+    }
+
+    private void rewriteInFormat4() throws IOException {
+        for (ArchiveFolder history : archive.folders().values()) {
+            Path file = history.path().resolve("archive.json");
+            ObjectNode fields =
+                    Json.read(Files.readAllBytes(file), ObjectNode.class).put("format", 4);
+            Files.write(file, Json.write(fields.remove(List.of("last_served", "addresses", "checksum"))));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-force-hid-copied-ticks.md", withExceptions = AssertionError.class)
+    void takesTheTicksThatAForcedSuccessorHadCopied() throws Exception {
+        start();
+        closeAndAwait(first, 1, 40);
+        stop();
+        MockCluster forced = successor(town, WINDOW, 100, 100);
+        forced.hadCopied = tick -> tick <= 70;
+        atAddress = forced;
+
+        start();
+        closeAndAwait(forced, 2, 110);
+
+        assertThatCode(() -> assertRight(10, 70)).doesNotThrowAnyException();
     }
 
     @Test

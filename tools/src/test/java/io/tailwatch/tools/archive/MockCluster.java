@@ -20,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /** Answers an archive's requests. A test moves its clock, and says what each shard has. */
@@ -47,6 +48,9 @@ final class MockCluster {
 
     /** By shard and tick. */
     volatile BiFunction<Integer, Long, Mark> marks = (_, _) -> Mark.WHOLE;
+
+    /** Before it was forced to take over. */
+    volatile LongPredicate hadCopied = _ -> false;
 
     MockCluster(String id, String graph, int window, int shards, LongFunction<PositionBatch> positions) {
         this.id = id;
@@ -166,7 +170,7 @@ final class MockCluster {
     }
 
     private byte[] encode(int shard, long tick) {
-        Mark mark = tick < tenure.knownFrom() ? Mark.GONE : marks.apply(shard, tick);
+        Mark mark = tick < tenure.knownFrom() && !hadCopied.test(tick) ? Mark.GONE : marks.apply(shard, tick);
         PositionBatch all = positions.apply(tick);
         int[] own = IntStream.range(0, mark == Mark.WHOLE ? all.size() : 0)
                 .filter(i -> all.vehicles()[i] % shards == shard)

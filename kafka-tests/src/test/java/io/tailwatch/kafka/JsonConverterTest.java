@@ -1,0 +1,40 @@
+package io.tailwatch.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.apache.kafka.connect.json.JsonConverter;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A sink whose user has chosen Connect's converter in place of the example's. */
+class JsonConverterTest {
+    @Test
+    void aNumericIdOf64BitsKeepsEveryDigit() {
+        assertThat(deviceOf("9223372036854775807")).isEqualTo("9223372036854775807");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-large-numeric-ids.md", withExceptions = AssertionError.class)
+    void soDoesALargerOne() {
+        assertThat(deviceOf("18446744073709551623")).isEqualTo("18446744073709551623");
+    }
+
+    private static String deviceOf(String number) {
+        var settings = new Settings(
+                PositionsSink.definition(),
+                Map.of(Settings.SERVERS, "http://unused.invalid", Settings.BROKERS, "unused.invalid:9092"));
+        try (var converter = new JsonConverter()) {
+            converter.configure(Map.of("schemas.enable", "false"), false);
+            byte[] json = "{\"device\":%s,\"time\":1,\"lat\":1,\"lon\":2}"
+                    .formatted(number)
+                    .getBytes(UTF_8);
+            Object value = converter.toConnectData("positions", json).value();
+            return new Position.Reader(settings)
+                    .read(new SinkRecord("positions", 0, null, null, null, value, 0))
+                    .device();
+        }
+    }
+}
