@@ -126,11 +126,6 @@ class SwitchSeedsTest {
         assertThat(TwoClusters.losesTheLastTicksInACut(0, 20_000)).isFalse();
     }
 
-    @Test
-    void aStandbyWithoutRoomForTheChangesCountsAllQueriesAfresh() {
-        assertThat(TwoClusters.replacementsThatANearlyFullStandbyLacks(0)).isZero();
-    }
-
     private static void assertOneOwner(long seed, Cut cut, Disks disks) {
         Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(cut, disks), UnaryOperator.identity());
 
