@@ -9,7 +9,7 @@
 **Cause.** Clusters called each other with a client's token, at any address that a claim named.
 
 **Fix.** A server signs a pass with its own key (`ServerPass`). The pass names one cluster, lasts five minutes and opens only `/v1/log`, and with TLS nothing else may claim. A server calls only `https`, and only a peer with a certificate of its own authority.
-Release 0.5.0 answers a pass with 401, and then gets the narrowest token that will do. It shows only `https.pem` if that names its host, so that one certificate is trusted too, but only at the addresses that `init` was given.
+Release 0.5.0 answers a pass with 401, and then gets the narrowest token that will do. It shows only `https.pem` if that names its host, so [a certificate for that host from the same chain](bug-upgrade-needed-the-same-public-certificate.md) is trusted too, but only at the addresses that `init` was given.
 
 **Turned down.** Allowing only `https` leaves the public issuer's other customers, since the whole chain was trusted. A client certificate in the handshake would prompt browsers.
 

@@ -5,7 +5,7 @@ import io.tailwatch.gateway.http.tokens.TokenSource;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.server.standby.Exchange.Request;
 import io.tailwatch.transport.tls.AuthoritySockets;
-import io.tailwatch.transport.tls.Credential;
+import io.tailwatch.transport.tls.AuthoritySockets.PublicTrust;
 import io.tailwatch.transport.tls.KeyFiles;
 import java.io.IOException;
 import java.net.URI;
@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which servers of one other cluster this server believes, and what it shows them. Thread-safe. */
@@ -23,11 +22,18 @@ public final class Envoy {
     public record Credentials(
             @Nullable KeyFiles keys, @Nullable TokenSource tokens, LongSupplier nowMillis) {}
 
+    private record Trust(
+            List<X509Certificate> authorities, @Nullable PublicTrust besides) {
+        AuthoritySockets sockets() {
+            return new AuthoritySockets(authorities, besides);
+        }
+    }
+
     final String cluster;
     final List<URI> given;
 
     private final Credentials own;
-    private final Map<List<X509Certificate>, AuthoritySockets> socketsByTrust = new ConcurrentHashMap<>();
+    private final Map<Trust, AuthoritySockets> socketsByTrust = new ConcurrentHashMap<>();
 
     /** As release 0.5.0 does. */
     private volatile boolean knowsOnlyTokens;
@@ -55,9 +61,13 @@ public final class Envoy {
             if (refused.status != 401 && !(withToken && refused.status == 403)) {
                 throw refused;
             }
-            Exchange exchange = call(server, request, keys, !withToken);
-            knowsOnlyTokens = !withToken;
-            return exchange;
+            try {
+                Exchange exchange = call(server, request, keys, !withToken);
+                knowsOnlyTokens = !withToken;
+                return exchange;
+            } catch (OtherCluster.Silence _) {
+                throw refused;
+            }
         }
     }
 
@@ -65,16 +75,19 @@ public final class Envoy {
         return Exchange.begin(
                 server,
                 request,
-                socketsByTrust.computeIfAbsent(trustedAt(server, keys), AuthoritySockets::new),
+                socketsByTrust.computeIfAbsent(trustedAt(server, keys), Trust::sockets),
                 withToken ? secretFor(request) : ServerPass.issue(keys.own(), cluster, nowMillis()));
     }
 
-    /** Release 0.5.0 shows only its public certificate if that names its host. Its issuer is never trusted. */
-    private List<X509Certificate> trustedAt(URI server, KeyFiles.Loaded keys) {
-        return Stream.concat(
-                        keys.authorities().stream(),
-                        keys.https().filter(_ -> given.contains(server)).map(Credential::certificate).stream())
-                .toList();
+    /** Release 0.5.0 shows only its public certificate if that names its host. Anyone can get one for a host of their own. */
+    private Trust trustedAt(URI server, KeyFiles.Loaded keys) {
+        return new Trust(
+                keys.authorities(),
+                keys.https()
+                        .filter(_ -> given.contains(server) && server.getHost() != null)
+                        .map(https ->
+                                new PublicTrust(https.chain(), server.getHost().replaceAll("[\\[\\]]", "")))
+                        .orElse(null));
     }
 
     private @Nullable String secretFor(Request request) {

@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Objects;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ record Exchange(URI server, HttpURLConnection connection) {
         if (connection instanceof HttpsURLConnection secure && tls != null) {
             secure.setSSLSocketFactory(tls);
         } else if (connection instanceof HttpsURLConnection || tls != null) {
-            throw new IOException(server + " is not called: both clusters must use TLS, or neither");
+            throw new OtherCluster.Silence(server + " is not called: both clusters must use TLS, or neither");
         }
         connection.setConnectTimeout((int) request.patience.toMillis());
         connection.setReadTimeout((int) request.patience.toMillis());
@@ -58,15 +60,23 @@ record Exchange(URI server, HttpURLConnection connection) {
             status = connection.getResponseCode();
         } catch (IOException e) {
             connection.disconnect();
-            String cause = e instanceof SSLHandshakeException
-                    ? " shows no valid certificate of an authority in this cluster's ca.pem: "
-                    : " does not answer: ";
-            throw new IOException(server + cause + e.getMessage(), e);
+            throw failureAt(server, e);
         }
         if (status != HttpURLConnection.HTTP_OK) {
             throw new Refused(server, status, reasonIn(connection));
         }
         return new Exchange(server, connection);
+    }
+
+    private static IOException failureAt(URI server, IOException e) {
+        if (!(e instanceof SSLException) || e.getCause() instanceof SocketTimeoutException) {
+            return new OtherCluster.Silence(server + " does not answer: " + e.getMessage(), e);
+        }
+        String cause = e.getCause() instanceof CertificateException
+                ? " shows no valid certificate of an authority in this cluster's ca.pem"
+                        + " (or, at an address given to init, one for that host from the chain in https.pem): "
+                : " fails at TLS: ";
+        return new IOException(server + cause + e.getMessage(), e);
     }
 
     private static void send(HttpURLConnection connection, @Nullable Object body) throws IOException {

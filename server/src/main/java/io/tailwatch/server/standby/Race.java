@@ -58,10 +58,17 @@ final class Race {
         if (won.isDone()) {
             return won.join();
         }
-        // A refusal says more than a server's own trouble, and that more than silence.
         throw failures.stream()
-                .min(Comparator.comparingInt(failure ->
-                        failure instanceof Exchange.Refused refused ? refused.status / 100 : Integer.MAX_VALUE))
-                .orElseGet(() -> new IOException("no address of it is known"));
+                .min(Comparator.comparingInt(Race::vaguenessOf))
+                .orElseGet(() -> new OtherCluster.Silence("no address of it is known"));
+    }
+
+    /** A refusal says more than a server's own trouble. A cluster is silent only if all of its servers are. */
+    private static int vaguenessOf(IOException failure) {
+        return switch (failure) {
+            case Exchange.Refused refused -> refused.status / 100;
+            case OtherCluster.Silence _ -> Integer.MAX_VALUE;
+            default -> Integer.MAX_VALUE - 1;
+        };
     }
 }

@@ -25,6 +25,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,16 +140,61 @@ class HttpClusterTest {
         var issuer = CertificateAuthority.create(Files.createDirectory(folder.resolve("public")), "public");
         Keys https = issue(issuer, "https");
         Files.writeString(https.cert(), Files.readString(https.caCert()), StandardOpenOption.APPEND);
-        String customer = serve(issue(issuer, "customer"), HttpClusterTest::describe);
+        Keys ofAnotherHost = issuer.issue(
+                new Member(0, "customer.invalid", 0, 0),
+                folder.resolve("customer.pem"),
+                folder.resolve("customer.key"));
+        String customer = serve(ofAnotherHost, HttpClusterTest::describe);
+        String stranger = serve(ofAStranger(), HttpClusterTest::describe);
 
         try (var old = reach(
                 new KeyFiles(keys),
-                List.of(customer),
+                List.of(customer, stranger),
                 serve(null, HttpClusterTest::describe),
                 serve(https, HttpClusterTest::describe))) {
             assertThatThrownBy(old.describe()::get).hasCauseInstanceOf(IOException.class);
         }
         assertThat(shown).isEmpty();
+    }
+
+    private Keys ofAStranger() throws IOException {
+        return issue(CertificateAuthority.create(Files.createDirectory(folder.resolve("other")), "other"), "stranger");
+    }
+
+    @Test
+    void anotherPublicCertificateForTheHostIsTrustedOnlyAtAGivenAddress() throws Exception {
+        var issuer = CertificateAuthority.create(Files.createDirectory(folder.resolve("public")), "public");
+        Keys https = issue(issuer, "https");
+        Files.writeString(https.cert(), Files.readString(https.caCert()), StandardOpenOption.APPEND);
+        String server = serve(issue(issuer, "renewed"), HttpClusterTest::describe);
+
+        try (var given = reach(new KeyFiles(keys), List.of(server));
+                var named = reach(new KeyFiles(keys), List.of(), server)) {
+            given.describe().get();
+            assertThatThrownBy(named.describe()::get).hasMessageContaining("ca.pem");
+        }
+        assertThat(shown).containsExactly("pass");
+    }
+
+    @Test
+    void aClusterIsSilentOnlyIfNoServerRefusesOrFailsAHandshake() throws IOException {
+        String refuses =
+                serve(keys, request -> request.response().setStatusCode(503).end());
+        String stranger = serve(ofAStranger(), HttpClusterTest::describe);
+        try (var hung = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"))) {
+            List<String> silent = List.of("https://127.0.0.1:" + hung.getLocalPort());
+            try (var old = reach(new KeyFiles(keys), silent)) {
+                assertThatThrownBy(old.describe()::get).hasCauseInstanceOf(OtherCluster.Silence.class);
+            }
+            for (String answers : List.of(refuses, stranger)) {
+                try (var old = reach(new KeyFiles(keys), silent, answers)) {
+                    assertThatThrownBy(old.describe()::get)
+                            .hasMessageContaining(answers)
+                            .cause()
+                            .isNotInstanceOf(OtherCluster.Silence.class);
+                }
+            }
+        }
     }
 
     @Test

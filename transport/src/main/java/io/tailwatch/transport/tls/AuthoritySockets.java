@@ -15,6 +15,7 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects only to servers of these authorities, at whatever address. It calls them by the name that they all have, so
@@ -23,7 +24,25 @@ import javax.net.ssl.X509TrustManager;
 public final class AuthoritySockets extends SSLSocketFactory {
     private final SSLSocketFactory sockets;
 
-    public AuthoritySockets(List<X509Certificate> trusted) {
+    /** A public chain, which vouches only for a certificate that names this host. */
+    public record PublicTrust(List<X509Certificate> chain, String host) {}
+
+    public AuthoritySockets(List<X509Certificate> authorities) {
+        this(authorities, null);
+    }
+
+    /** @param besides for a server that shows its public certificate all the same */
+    public AuthoritySockets(List<X509Certificate> authorities, @Nullable PublicTrust besides) {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, new TrustManager[] {new AnyName(trusting(authorities), besides)}, null);
+            sockets = context.getSocketFactory();
+        } catch (GeneralSecurityException inMemory) {
+            throw new IllegalStateException(inMemory);
+        }
+    }
+
+    private static X509TrustManager trusting(List<X509Certificate> trusted) {
         try {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
@@ -32,9 +51,7 @@ public final class AuthoritySockets extends SSLSocketFactory {
             }
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(store);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, new TrustManager[] {new AnyName((X509TrustManager) trust.getTrustManagers()[0])}, null);
-            sockets = context.getSocketFactory();
+            return (X509TrustManager) trust.getTrustManagers()[0];
         } catch (IOException | GeneralSecurityException inMemory) {
             throw new IllegalStateException(inMemory);
         }
@@ -82,26 +99,35 @@ public final class AuthoritySockets extends SSLSocketFactory {
     /** The authority signs only servers, and each may answer for its cluster. */
     private static final class AnyName extends X509ExtendedTrustManager {
         private final X509TrustManager trust;
+        private final @Nullable PublicTrust besides;
 
-        AnyName(X509TrustManager trust) {
+        AnyName(X509TrustManager trust, @Nullable PublicTrust besides) {
             this.trust = trust;
+            this.besides = besides;
         }
 
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-            trust.checkServerTrusted(chain, type);
+            try {
+                trust.checkServerTrusted(chain, type);
+            } catch (CertificateException foreign) {
+                if (besides == null || !Credential.covers(chain[0], besides.host)) {
+                    throw foreign;
+                }
+                trusting(besides.chain).checkServerTrusted(chain, type);
+            }
         }
 
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
                 throws CertificateException {
-            trust.checkServerTrusted(chain, type);
+            checkServerTrusted(chain, type);
         }
 
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
                 throws CertificateException {
-            trust.checkServerTrusted(chain, type);
+            checkServerTrusted(chain, type);
         }
 
         @Override

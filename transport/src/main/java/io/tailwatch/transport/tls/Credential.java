@@ -63,9 +63,13 @@ public record Credential(List<X509Certificate> chain, PrivateKey key, PemKeyCert
 
     /** Whether a client that calls this name or address would take the certificate for it. */
     public boolean covers(String host) {
+        return covers(certificate(), host);
+    }
+
+    static boolean covers(X509Certificate certificate, String host) {
         try {
             for (List<?> name :
-                    Objects.requireNonNullElse(certificate().getSubjectAlternativeNames(), List.<List<?>>of())) {
+                    Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())) {
                 String value = String.valueOf(name.get(1));
                 boolean matches = IPAddress.isValid(host)
                         ? name.getFirst().equals(IP_ADDRESS)
