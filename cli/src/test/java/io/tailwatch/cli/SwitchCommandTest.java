@@ -3,9 +3,11 @@ package io.tailwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.LogReader;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Switch;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.CityGenerator;
@@ -17,7 +19,9 @@ import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Ports;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With keys and tokens, and a server of each cluster in this JVM. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -34,6 +39,7 @@ class SwitchCommandTest {
     private static final int TICK_MILLIS = 200;
     private static final int WINDOW = 4;
     private static final int QUERIES = 5;
+    private static final List<String> KEY_FILES = List.of("ca.pem", "server-0.pem", "server-0.key");
 
     @TempDir
     Path folder;
@@ -132,7 +138,7 @@ class SwitchCommandTest {
         Run.succeeding(folder, "switch --to @/new --allow-force");
         old.close();
         String forced = Run.succeeding(folder, "switch --to @/new --force");
-        assertThat(forced).contains("may be lost");
+        assertThat(forced).contains("may be lost", "all positions before tick");
         assertThat(SwitchLoad.isComputed(load.await(event -> event.tick() == tickIn(forced))))
                 .isFalse();
         load.await(event -> event.tick() > tickIn(forced) && SwitchLoad.isComputed(event));
@@ -189,6 +195,52 @@ class SwitchCommandTest {
         assertRefused("switch --to @/new", "--drop-off-map");
         Run.succeeding(folder, "switch --to @/new --drop-off-map");
         load.stop();
+    }
+
+    @Test
+    void anOwnerIsNotReleasedByForceWhileSomethingAnswersForItsStandby() throws IOException {
+        RoadGraph graph = CityGenerator.generate(300, 1);
+        start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+        Server standby = start("new", graph, "--standby-of @/old");
+        Run.succeeding(folder, "switch --to @/new --allow-force");
+        standby.close();
+        Run.succeeding(folder, init("stranger", "--window 4"));
+        for (String file : KEY_FILES) {
+            Files.copy(
+                    folder.resolve("stranger").resolve(file),
+                    folder.resolve("new").resolve(file),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
+        Server untrusted = start("new");
+
+        assertRefused("switch --to @/old --release --force", "stop those servers first");
+        untrusted.close();
+        Run.succeeding(folder, "switch --to @/old --release --force");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Without TLS a cluster shows its successor no token", withExceptions = AssertionError.class)
+    void withTokensAndNoTlsAnOldClusterFollowsItsSuccessor() throws Exception {
+        Run.succeeding(folder, init("old", "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW)));
+        Run.succeeding(folder, init("new", "--standby-of @/old"));
+        for (String name : List.of("old", "new")) {
+            for (String file : KEY_FILES) {
+                Files.delete(folder.resolve(name).resolve(file));
+            }
+            Path config = cluster(name).configFile();
+            Files.writeString(config, Files.readString(config).replace("https://", "http://"));
+            GraphFolder.write(CityGenerator.generate(300, 1), folder.resolve(name + "-graph"));
+            start(name);
+        }
+        Run.succeeding(folder, "switch --to @/new");
+
+        var order = new Switch.Order(cluster("old").config().clusterId(), false, true, false, false, false);
+        try (var old = new LogReader(Credentials.clientOptions(cluster("old")))) {
+            for (var report = old.order(order); report.stage() != Switch.Stage.FOLLOWING; report = old.order(order)) {
+                assertThat(report.detail()).doesNotContain("answered 401");
+                Thread.sleep(50);
+            }
+        }
     }
 
     @Test

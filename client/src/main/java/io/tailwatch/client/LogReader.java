@@ -76,7 +76,13 @@ public final class LogReader implements AutoCloseable {
     /** Takes one step of a switch. It needs the right {@code admin}. */
     public Switch.Report order(Switch.Order order) throws InterruptedException {
         Call call = Call.json("POST", Switch.PATH, order);
-        return Json.read(send(options.servers(), call, ORDER_PATIENCE, any -> true), Switch.Report.class);
+        List<URI> servers = options.servers();
+        Switch.Report report = Json.read(send(servers, call, ORDER_PATIENCE, any -> true), Switch.Report.class);
+        if (order.release() && report.stage() == Switch.Stage.STUCK) {
+            // The next server may have a way to the owner.
+            current = servers.get((servers.indexOf(current) + 1) % servers.size());
+        }
+        return report;
     }
 
     /** Gives the tick from which the standby is to own all. It needs the right {@code admin}. */

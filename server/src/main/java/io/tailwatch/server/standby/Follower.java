@@ -125,6 +125,10 @@ public final class Follower {
     private volatile @Nullable Succession leading;
     private volatile @Nullable String trouble;
     private volatile Arrival arrival = new Arrival(-1, 0);
+    private boolean standingIn;
+
+    /** Where the copies began when this server first saw any. They begin later once a tick is given up. */
+    private volatile long firstKnownFrom = Long.MAX_VALUE;
 
     public Follower(Parts parts, MeterRegistry registry) {
         this.parts = parts;
@@ -207,7 +211,7 @@ public final class Follower {
     }
 
     /** Of the ticks that the next result would be made from. */
-    private static long wholeFrom(Lease lease) {
+    static long wholeFrom(Lease lease) {
         return lease.generations().lines().values().stream()
                 .mapToLong(line -> line.newest().firstTick())
                 .reduce(lease.tenure().knownFrom(), Math::max);
@@ -225,7 +229,7 @@ public final class Follower {
 
     /** For any thread. */
     public Optional<String> problem() {
-        return stranding().or(this::stall).or(this::offMap).or(new HeldLease(parts)::problem);
+        return stranding().or(this::stall).or(this::offMap).or(this::givingUp).or(new HeldLease(parts)::problem);
     }
 
     Optional<String> offMap() {
@@ -242,6 +246,21 @@ public final class Follower {
                                 .formatted(copy.source(), tick));
     }
 
+    private Optional<String> givingUp() {
+        long knownFrom = parts.tenure().knownFrom();
+        return status().filter(now -> now.ticksToWhole > 0 && knownFrom > firstKnownFrom)
+                .map(now -> "this standby is not whole: it has given up ticks of cluster %s, last tick %d%s"
+                        .formatted(
+                                now.of,
+                                knownFrom - 1,
+                                ownTrouble().map(text -> ": " + text).orElse("")));
+    }
+
+    private Optional<String> ownTrouble() {
+        return Optional.ofNullable(trouble)
+                .or(() -> Optional.ofNullable(leading).flatMap(Succession::trouble));
+    }
+
     Optional<String> stranding() {
         // A server that is starting may show an old handover, but then ticks still come.
         return status().filter(_ -> !hasJustCopied())
@@ -251,8 +270,7 @@ public final class Follower {
 
     private Optional<String> stall() {
         long patience = STALLED_MILLIS + parts.config.schedule().tickMillis();
-        Optional<String> cause = Optional.ofNullable(trouble)
-                .or(() -> Optional.ofNullable(leading).flatMap(Succession::trouble));
+        Optional<String> cause = ownTrouble();
         return status().filter(now -> now.lagMs == null ? cause.isPresent() : now.lagMs > patience)
                 .map(now -> "this standby is not keeping up with cluster " + now.of
                         + cause.map(text -> ": " + text).orElse(""));
@@ -290,6 +308,9 @@ public final class Follower {
         if (copy.through() > arrival.tick) {
             arrival = new Arrival(copy.through(), parts.liveness.nowMillis());
         }
+        if (copy.through() >= 0 && firstKnownFrom == Long.MAX_VALUE) {
+            firstKnownFrom = tenure.knownFrom();
+        }
         if (source != null && copy.through() >= 0) {
             copiers.review(copy.through());
         }
@@ -311,11 +332,23 @@ public final class Follower {
             if (other.equals(calls)) {
                 trouble = failure == null ? objectionTo(description) : Switchover.causeOf(failure);
                 if (trouble == null) {
-                    source = new Source(other, description, parts.liveness.nowMillis());
+                    var heard = new Source(other, description, parts.liveness.nowMillis());
+                    source = heard;
+                    standInForTheLeader(heard);
                 }
                 loop.after(DESCRIBE_EVERY, () -> describe(other));
             }
         });
+    }
+
+    private void standInForTheLeader(Source heard) {
+        Tenure tenure = parts.tenure();
+        if (leading == null && !standingIn && tenure.role() == Tenure.Role.FOLLOWING && parts.liveness.hasMajority()) {
+            standingIn = true;
+            loop.when(
+                    new Grants(parts, heard.id(), heard.calls()).makeUpFor(heard, tenure.enlistment()),
+                    (_, _) -> standingIn = false);
+        }
     }
 
     private @Nullable String objectionTo(LogDescription other) {
@@ -334,6 +367,7 @@ public final class Follower {
             source = null;
             leading = null;
             trouble = null;
+            firstKnownFrom = Long.MAX_VALUE;
         }
     }
 }

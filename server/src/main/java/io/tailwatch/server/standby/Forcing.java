@@ -6,10 +6,12 @@ import static io.tailwatch.server.standby.Switchover.report;
 import io.tailwatch.control.Command;
 import io.tailwatch.control.QuerySnapshot;
 import io.tailwatch.log.lease.Enlistment;
+import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Switch.Report;
 import io.tailwatch.model.wire.Switch.Stage;
+import io.tailwatch.transport.Failures;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -76,6 +78,12 @@ record Forcing(Follower.Parts parts) {
                                         : "standby %s has taken over, so remove this cluster"
                                                 .formatted(held.standby()));
                     }
+                    if (!(Failures.cause(failure) instanceof OtherCluster.Silence)) {
+                        throw new BadInputException(
+                                ("something answers at an address of standby %s, which may have taken over: %s."
+                                                + " If it has not, stop those servers first, and then give --release --force")
+                                        .formatted(held.standby(), causeOf(failure)));
+                    }
                     if (!onOperatorsWord) {
                         throw new BadInputException(
                                 ("standby %s cannot be asked: %s. Add --force only if it has not been"
@@ -105,6 +113,7 @@ record Forcing(Follower.Parts parts) {
         if (!here.tenure().mayForce(first) || parts.liveness().mayBeAhead()) {
             return CompletableFuture.completedFuture(waiting);
         }
+        String loss = lossOf(parts.control().view().clusterState().lease(), copy);
         return parts.control()
                 .submit(new Command.Force(first, here.version()))
                 .thenApply(_ -> parts.tenure().firstTick() != first
@@ -112,9 +121,18 @@ record Forcing(Follower.Parts parts) {
                         : new Report(
                                 Stage.FORCED,
                                 first,
-                                ("The positions and changes of queries that cluster %s took after tick %d may be lost. %s"
-                                                + " That cluster takes no more, even if it returns. Remove it, and never release it.")
-                                        .formatted(copy.source(), copy.through(), Switchover.gapOf(parts))));
+                                "%s %s That cluster takes no more, even if it returns. Remove it, and never release it."
+                                        .formatted(loss, Switchover.gapOf(parts))));
+    }
+
+    /** The lease goes on while a standby gives ticks up, so it may lack more than the last ones. */
+    private static String lossOf(Lease lease, Tenure.Copy copy) {
+        long wholeFrom = Math.min(Follower.wholeFrom(lease), copy.through() + 1);
+        return "The positions and changes of queries that cluster %s took after tick %d may be lost%s."
+                .formatted(
+                        copy.source(),
+                        copy.through(),
+                        wholeFrom > 0 ? ", and so may all positions before tick " + wholeFrom : "");
     }
 
     static BadInputException notAllowed(String trouble) {

@@ -6,9 +6,11 @@ import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.Switch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A standby's side of its {@link Enlistment}. It sends only what its control log shows, so any server may. For any thread. */
 record Grants(Follower.Parts parts, String ownerId, OtherCluster owner) {
@@ -20,8 +22,27 @@ record Grants(Follower.Parts parts, String ownerId, OtherCluster owner) {
     /** For a first bound to be committed before the owner's shards may pass it. */
     private static final long ENLISTING_MILLIS = 3000;
 
+    /** A renewal is later than this only if the control leader cannot send it. */
+    private static final long MISSED_MILLIS = 2 * EVERY_MILLIS;
+
     static long ticksAhead(Schedule schedule) {
         return Math.max(Lease.TICKS, Math.ceilDiv(LEAST_AHEAD_MILLIS, schedule.tickMillis()));
+    }
+
+    /** Sends what the owner's description shows that it lacks, since the control leader may have no way to it. */
+    CompletableFuture<?> makeUpFor(Source heard, @Nullable Enlistment own) {
+        LogDescription.Forcible held = heard.description().tenure().forcible();
+        if (held == null || !held.standby().equals(parts.config().clusterId())) {
+            return own != null && own.agreed() ? send(own) : CompletableFuture.completedFuture(null);
+        }
+        if (own == null) {
+            return tellOfRelease();
+        }
+        Schedule schedule = parts.config().schedule();
+        // A bound is put off only after an answer, so that the lease of an owner with no control group runs out.
+        return held.afterTick() < schedule.tickAt(heard.heardMillis() - MISSED_MILLIS) + ticksAhead(schedule)
+                ? send(own).thenCompose(_ -> renew(own))
+                : CompletableFuture.completedFuture(null);
     }
 
     /** Commits a later bound, and then sends it. */

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** What a cluster's routes under {@code /v1/log} do for another, over the link between their sites. */
@@ -40,9 +41,9 @@ final class SimulatedOther implements OtherCluster {
 
     private final SimulatedCluster cluster;
     private final World world;
-    private final Link link;
+    private final Supplier<Link> link;
 
-    SimulatedOther(SimulatedCluster cluster, Link link) {
+    SimulatedOther(SimulatedCluster cluster, Supplier<Link> link) {
         this.cluster = cluster;
         this.link = link;
         world = cluster.world;
@@ -95,7 +96,7 @@ final class SimulatedOther implements OtherCluster {
 
     @Override
     public CompletableFuture<Switch.Answer> grant(Switch.Grant grant) {
-        return call(2000 + 2 * link.oneWayMillis, server -> server.core().accept(grant));
+        return call(2000 + 2 * link.get().oneWayMillis, server -> server.core().accept(grant));
     }
 
     @Override
@@ -107,7 +108,7 @@ final class SimulatedOther implements OtherCluster {
             public CompletableFuture<ShardTick> next() {
                 long wanted = tick;
                 return call(4000, server -> read(server, described, shard, wanted))
-                        .thenApply(link.plantedBug)
+                        .thenApply(link.get().plantedBug)
                         .whenComplete((read, _) -> tick = read == null ? tick : read.tick() + 1);
             }
 
@@ -157,14 +158,14 @@ final class SimulatedOther implements OtherCluster {
 
     <T> CompletableFuture<T> call(double timeoutMillis, Function<Running, CompletableFuture<T>> request) {
         var reply = new CompletableFuture<T>();
-        world.after(timeoutMillis, () -> reply.completeExceptionally(new IOException("no reply")));
+        world.after(timeoutMillis, () -> reply.completeExceptionally(new Silence("no reply")));
         cross(() -> {
             var target = world.any(cluster.servers());
             Running server = target.running();
             if (server != null) {
                 server.eventLoop().execute(() -> serve(server, request, reply));
             } else if (target.host.powered) {
-                cross(() -> reply.completeExceptionally(new IOException("refused")));
+                cross(() -> reply.completeExceptionally(new Silence("refused")));
             }
         });
         return reply;
@@ -188,7 +189,9 @@ final class SimulatedOther implements OtherCluster {
 
     private void cross(Runnable arrival) {
         world.after(
-                Math.max(0, link.cutUntilMillis - world.millis()) + link.oneWayMillis + world.between(0.05, 1),
+                Math.max(0, link.get().cutUntilMillis - world.millis())
+                        + link.get().oneWayMillis
+                        + world.between(0.05, 1),
                 arrival);
     }
 

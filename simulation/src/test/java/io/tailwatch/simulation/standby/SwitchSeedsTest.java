@@ -103,6 +103,32 @@ class SwitchSeedsTest {
     }
 
     @Test
+    void aLeaseIsNeverOverdueThoughTheStandbysLeaderCannotReachTheOwner() {
+        assertThat(LongStream.range(0, 3).map(TwoClusters::shortestLeaseWithALostRoute))
+                .allMatch(ticks -> ticks >= 25);
+    }
+
+    @Test
+    void aReleaseArrivesThoughTheStandbysLeaderCannotReachTheOwner() {
+        assertThat(TwoClusters.releasesWithALostRoute(0)).isTrue();
+    }
+
+    @Test
+    void aStandbyThatGivesUpTicksSaysSo() {
+        assertThat(LongStream.range(0, 4)
+                        .mapToObj(TwoClusters::problemsOnGivingUpWithALostRoute)
+                        .flatMap(List::stream))
+                .isNotEmpty()
+                .allMatch(problem -> problem.contains("has given up ticks"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "No server takes on the copying of one that is up", withExceptions = AssertionError.class)
+    void aStandbyKeepsUpThoughOneServerCannotReachTheOwner() {
+        assertThat(TwoClusters.ticksBehindWithALostRoute(0)).isLessThan(10);
+    }
+
+    @Test
     void aClusterFollowsItsSuccessorOnlyAfterItsOwnLastTick() {
         assertThat(TwoClusters.earliestFollowing(0)).isPositive();
     }

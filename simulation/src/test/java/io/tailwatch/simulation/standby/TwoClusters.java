@@ -21,6 +21,7 @@ import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
+import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
@@ -132,6 +133,9 @@ final class TwoClusters {
     /** By the cluster that calls. */
     private final List<SimulatedOther.Link> links = List.of(new SimulatedOther.Link(), new SimulatedOther.Link());
 
+    /** Of the hosts that do not share their site's. */
+    private final Map<Host, SimulatedOther.Link> ownLinks = new HashMap<>();
+
     private final Crew crew;
     private final List<Injector> injectors;
     private final Accounts accounts;
@@ -167,7 +171,8 @@ final class TwoClusters {
         clusters.forEach(cluster -> cluster.abroad = jvm -> new Follower.Abroad(
                 SimulatedOther.GRAPH,
                 false,
-                (_, _) -> new SimulatedOther(other(cluster), links.get(clusters.indexOf(cluster)))));
+                (_, _) -> new SimulatedOther(
+                        other(cluster), () -> ownLinks.getOrDefault(jvm.host, links.get(clusters.indexOf(cluster))))));
         crew = new Crew(clusters, this::record);
         accounts = new Accounts(clusters);
         injectors = clusters.stream()
@@ -338,6 +343,72 @@ final class TwoClusters {
         return settled.knownFrom() == settled.firstTick();
     }
 
+    /** One server of an enlisted standby loses its way to the owner for good. */
+    private static TwoClusters withALostRoute(long seed, boolean ofTheLeader) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        new Clients(run.crew, 10).start();
+        run.allowForce();
+        SimulatedCluster standby = run.clusters.getLast();
+        var lost = new SimulatedOther.Link();
+        lost.cutUntilMillis = run.world.millis() + 10 * (long) SWITCH_MILLIS;
+        // The first server copies a shard, however few there are.
+        int victim = ofTheLeader ? standby.consensus.leaderOf(Groups.CONTROL) : 0;
+        run.ownLinks.put(standby.servers().get(victim).host, lost);
+        return run;
+    }
+
+    /** Gives the fewest ticks that were left of the owner's lease, in a minute of the leader's lost route. */
+    static long shortestLeaseWithALostRoute(long seed) {
+        TwoClusters run = withALostRoute(seed, true);
+        long shortest = Long.MAX_VALUE;
+        for (int look = 0; look < 600; look++) {
+            run.world.run(100);
+            long bound = run.await(run.clusters.getFirst(), tenure -> tenure.enlistment() != null)
+                    .grantedThrough();
+            shortest = Math.min(shortest, bound - SCHEDULE.tickAt(run.world.millis()));
+        }
+        return shortest;
+    }
+
+    /** The order goes to the leader, which has lost its route. Gives whether the owner hears of it. */
+    static boolean releasesWithALostRoute(long seed) {
+        TwoClusters run = withALostRoute(seed, true);
+        SimulatedCluster standby = run.clusters.getLast();
+        var leader = standby.servers()
+                .get(standby.consensus.leaderOf(Groups.CONTROL))
+                .running();
+        leader.eventLoop().execute(() -> {
+            var _ = leader.core().advance(new Switch.Order("new", false, true, false, true, false));
+        });
+        return run.world.runUntil(
+                () -> run.views(run.clusters.getFirst())
+                        .allMatch(view -> view.tenure().enlistment() == null),
+                10_000);
+    }
+
+    /** Gives each standby server's problem just after ticks were given up, or nothing if none are for two minutes. */
+    static List<String> problemsOnGivingUpWithALostRoute(long seed) {
+        TwoClusters run = withALostRoute(seed, false);
+        SimulatedCluster standby = run.clusters.getLast();
+        long cut = SCHEDULE.tickAt(run.world.millis());
+        if (!run.world.runUntil(
+                () -> run.views(standby).allMatch(view -> view.tenure().knownFrom() > cut), 120_000)) {
+            return List.of();
+        }
+        run.world.run(500);
+        return standby.servers().stream()
+                .map(server -> server.running().core().follower().problem().orElse(""))
+                .toList();
+    }
+
+    /** Gives how many ticks the copies are behind, half a minute into the leader's lost route. */
+    static long ticksBehindWithALostRoute(long seed) {
+        TwoClusters run = withALostRoute(seed, true);
+        run.world.run(30_000);
+        return SCHEDULE.tickAt(run.world.millis())
+                - run.await(run.clusters.getLast(), _ -> true).copy().through();
+    }
+
     private Tenure await(SimulatedCluster cluster, Predicate<Tenure> test) {
         world.runUntil(() -> views(cluster).map(ClusterState::tenure).anyMatch(test), SWITCH_MILLIS);
         return views(cluster).map(ClusterState::tenure).filter(test).findFirst().orElseThrow();
@@ -366,7 +437,7 @@ final class TwoClusters {
     }
 
     private static CompletableFuture<Switch.Report> send(SimulatedCluster to, Switch.Order order) {
-        return new SimulatedOther(to, new SimulatedOther.Link())
+        return new SimulatedOther(to, SimulatedOther.Link::new)
                 .call(10_000, server -> server.core().advance(order));
     }
 
