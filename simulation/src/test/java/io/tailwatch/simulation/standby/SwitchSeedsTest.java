@@ -10,6 +10,7 @@ import io.tailwatch.simulation.standby.TwoClusters.Cut;
 import io.tailwatch.simulation.standby.TwoClusters.Disks;
 import io.tailwatch.simulation.standby.TwoClusters.Outcome;
 import io.tailwatch.simulation.standby.TwoClusters.Plan;
+import io.tailwatch.simulation.standby.TwoClusters.Return;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -27,9 +28,12 @@ class SwitchSeedsTest {
 
     @Test
     void noFaultAtAnyStepBreaksAPromise() {
-        assertThat(sweep(System.getProperty("switches", "0-29")))
-                .as("failed seeds")
-                .isEmpty();
+        List<Tally> all = sweep(System.getProperty("switches", "0-29"));
+
+        assertThat(failedIn(all)).as("failed seeds").isEmpty();
+        if (System.getProperty("switches") == null) {
+            assertThat(all).anyMatch(Tally::forced);
+        }
     }
 
     @Test
@@ -68,13 +72,24 @@ class SwitchSeedsTest {
     @ParameterizedTest
     @EnumSource
     void aSiteThatRestartsAfterForceIsNoSecondOwner(Disks disks) {
-        LongStream.range(0, 6).parallel().forEach(seed -> assertOneOwner(seed, Cut.FROM_THE_SUCCESSOR, disks));
+        LongStream.range(0, 6)
+                .parallel()
+                .forEach(seed -> assertOneOwner(seed, new Return(Cut.FROM_THE_SUCCESSOR, disks, true)));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSiteThatRestartsWhileForceWaitsIsNoSecondOwner(Disks disks) {
+        LongStream.range(0, 6)
+                .parallel()
+                .forEach(seed -> assertOneOwner(seed, new Return(Cut.FROM_THE_SUCCESSOR, disks, false)));
     }
 
     @ParameterizedTest
     @EnumSource
     void aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner(Disks disks) {
-        assertOneOwner(0, Cut.BOTH_WAYS, disks);
+        assertOneOwner(0, new Return(Cut.BOTH_WAYS, disks, false));
+        assertOneOwner(0, new Return(Cut.BOTH_WAYS, disks, true));
     }
 
     @Test
@@ -152,8 +167,8 @@ class SwitchSeedsTest {
         assertThat(TwoClusters.losesTheLastTicksInACut(0, 20_000)).isFalse();
     }
 
-    private static void assertOneOwner(long seed, Cut cut, Disks disks) {
-        Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(cut, disks), UnaryOperator.identity());
+    private static void assertOneOwner(long seed, Return how) {
+        Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(how), UnaryOperator.identity());
 
         assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
         assertThat(outcome.forced()).isTrue();
@@ -166,12 +181,14 @@ class SwitchSeedsTest {
     }
 
     public static void main(String[] arguments) {
-        System.out.println("Failed: " + sweep(System.getProperty("switches")));
+        System.out.println("Failed: " + failedIn(sweep(System.getProperty("switches"))));
     }
 
-    private static List<Long> sweep(String seeds) {
+    private record Tally(
+            long seed, boolean failed, int switches, int faults, boolean gap, int dropped, boolean forced) {}
+
+    private static List<Tally> sweep(String seeds) {
         long[] ends = Arrays.stream(seeds.split("-")).mapToLong(Long::parseLong).toArray();
-        record Tally(long seed, boolean failed, int switches, int faults, boolean gap, int dropped, boolean forced) {}
         List<Tally> all = LongStream.rangeClosed(ends[0], ends[ends.length - 1])
                 .parallel()
                 .mapToObj(seed -> {
@@ -196,6 +213,10 @@ class SwitchSeedsTest {
                 all.stream().filter(Tally::forced).count(),
                 all.stream().filter(Tally::gap).count(),
                 all.stream().mapToInt(Tally::dropped).sum());
+        return all;
+    }
+
+    private static List<Long> failedIn(List<Tally> all) {
         return all.stream().filter(Tally::failed).map(Tally::seed).toList();
     }
 }

@@ -1,10 +1,14 @@
 package io.tailwatch.simulation.standby;
 
+import static io.tailwatch.model.Outcome.ACCEPTED;
+
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.check.Findings;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Replies;
+import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Measure;
@@ -71,11 +75,11 @@ final class TwoClusters {
      * @param faultChance at each step
      * @param losesSite whether the operator allows force, and uses it once the old site has failed or is cut off
      * @param viewsLag whether some of a successor's servers are slow to learn what became of the last copies
-     * @param returns unless null, the site that is lost restarts so after the takeover
+     * @param returns unless null, the site that is lost restarts so
      */
     record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag, Return returns) {
-        static Plan siteReturns(Cut cut, Disks disks) {
-            return new Plan(0, false, true, false, new Return(cut, disks));
+        static Plan siteReturns(Return how) {
+            return new Plan(0, false, true, false, how);
         }
 
         static Plan plain(double faultChance) {
@@ -88,7 +92,8 @@ final class TwoClusters {
         }
     }
 
-    record Return(Cut cut, Disks disks) {}
+    /** @param afterForce otherwise it restarts while force waits for the lease */
+    record Return(Cut cut, Disks disks, boolean afterForce) {}
 
     enum Disks {
         INTACT,
@@ -232,6 +237,15 @@ final class TwoClusters {
         run.clusters.getFirst().servers().forEach(SimulatedServer::start);
         long restarted = run.world.millis();
         run.world.run(30_000);
+        // Both without the standby and after the restart.
+        for (long from : List.of(restarted - 10_000, restarted + 20_000)) {
+            if (run.answeredBy(0)
+                    .filter(TwoClusters::isAccepted)
+                    .map(sent -> sent.exchange().repliedMs() - from)
+                    .noneMatch(millis -> millis >= 0 && millis < 10_000)) {
+                throw new AssertionError("the cluster took no batch in the 10 s from " + from);
+            }
+        }
         return run.history.stream()
                 .skip(before)
                 .flatMap(event -> event instanceof Event.Sent sent ? Stream.of(sent.exchange()) : Stream.empty())
@@ -414,6 +428,12 @@ final class TwoClusters {
         return views(cluster).map(ClusterState::tenure).filter(test).findFirst().orElseThrow();
     }
 
+    private static boolean isAccepted(Event.Sent sent) {
+        return List.of(Replies.outcomes(
+                        sent.exchange(), PositionBatchCodec.decode(sent.batch()).size()))
+                .contains(ACCEPTED);
+    }
+
     private Stream<Event.Sent> answeredBy(int cluster) {
         return history.stream()
                 .flatMap(event -> event instanceof Event.Sent sent ? Stream.of(sent) : Stream.empty())
@@ -561,6 +581,11 @@ final class TwoClusters {
             lastCopied = Math.max(lastCopied, copy.through());
         } else if (copy != null && tenure.role() == Role.OWNING && takeovers.add(tenure)) {
             forced |= mayForce && tenure.copy().beforeForce() != null;
+            if (plan.returns != null
+                    && plan.returns.afterForce
+                    && views(other(cluster)).findAny().isPresent()) {
+                world.fail("the site restarted before the force", null);
+            }
             lacksRecentTicks |= tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * cluster.config.window() + 2);
             record(new Event.TookOver(
                     Crew.names(clusters.indexOf(cluster), cluster.ids()),
@@ -593,17 +618,18 @@ final class TwoClusters {
             case ONE_OLD -> List.of(Fault.ROLLED_BACK_DISK);
             case TWO_UNAWARE -> List.of(Fault.EMPTY_DISK, Fault.POWER_CUT);
         };
+        long lease = plan.returns.afterForce ? Lease.TICKS * SCHEDULE.tickMillis() : 0;
         var servers = clusters.getFirst().servers().iterator();
         for (Fault fault : ofUnaware) {
             SimulatedServer server = servers.next();
-            injectors.getFirst().inject(fault, server, 15_000);
+            injectors.getFirst().inject(fault, server, lease + 15_000.0);
             // The successor answers in time, but only after the shards have leaders.
             links.getFirst().oneWayMillis = 1000;
         }
-        double lasts = plan.returns.disks == Disks.TWO_UNAWARE ? 27_000 : 15_000;
+        double lasts = lease + (plan.returns.disks == Disks.TWO_UNAWARE ? 27_000.0 : 15_000.0);
         servers.forEachRemaining(server -> injectors.getFirst().inject(Fault.POWER_CUT, server, lasts));
         (plan.returns.cut == Cut.BOTH_WAYS ? links : List.of(links.getLast()))
-                .forEach(link -> link.cutUntilMillis = world.millis() + 45_000);
+                .forEach(link -> link.cutUntilMillis = world.millis() + lease + 45_000);
         mayForce = true;
     }
 
