@@ -10,6 +10,7 @@ import io.tailwatch.simulation.standby.TwoClusters.Cut;
 import io.tailwatch.simulation.standby.TwoClusters.Disks;
 import io.tailwatch.simulation.standby.TwoClusters.Outcome;
 import io.tailwatch.simulation.standby.TwoClusters.Plan;
+import io.tailwatch.simulation.standby.TwoClusters.Return;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -27,9 +28,12 @@ class SwitchSeedsTest {
 
     @Test
     void noFaultAtAnyStepBreaksAPromise() {
-        assertThat(sweep(System.getProperty("switches", "0-29")))
-                .as("failed seeds")
-                .isEmpty();
+        List<Tally> all = sweep(System.getProperty("switches", "0-29"));
+
+        assertThat(failedIn(all)).as("failed seeds").isEmpty();
+        if (System.getProperty("switches") == null) {
+            assertThat(all).anyMatch(Tally::forced);
+        }
     }
 
     @Test
@@ -68,13 +72,24 @@ class SwitchSeedsTest {
     @ParameterizedTest
     @EnumSource
     void aSiteThatRestartsAfterForceIsNoSecondOwner(Disks disks) {
-        LongStream.range(0, 6).parallel().forEach(seed -> assertOneOwner(seed, Cut.FROM_THE_SUCCESSOR, disks));
+        LongStream.range(0, 6)
+                .parallel()
+                .forEach(seed -> assertOneOwner(seed, new Return(Cut.FROM_THE_SUCCESSOR, disks, true)));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSiteThatRestartsWhileForceWaitsIsNoSecondOwner(Disks disks) {
+        LongStream.range(0, 6)
+                .parallel()
+                .forEach(seed -> assertOneOwner(seed, new Return(Cut.FROM_THE_SUCCESSOR, disks, false)));
     }
 
     @ParameterizedTest
     @EnumSource
     void aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner(Disks disks) {
-        assertOneOwner(0, Cut.BOTH_WAYS, disks);
+        assertOneOwner(0, new Return(Cut.BOTH_WAYS, disks, false));
+        assertOneOwner(0, new Return(Cut.BOTH_WAYS, disks, true));
     }
 
     @Test
@@ -103,6 +118,32 @@ class SwitchSeedsTest {
     }
 
     @Test
+    void aLeaseIsNeverOverdueThoughTheStandbysLeaderCannotReachTheOwner() {
+        assertThat(LongStream.range(0, 3).map(TwoClusters::shortestLeaseWithALostRoute))
+                .allMatch(ticks -> ticks >= 25);
+    }
+
+    @Test
+    void aReleaseArrivesThoughTheStandbysLeaderCannotReachTheOwner() {
+        assertThat(TwoClusters.releasesWithALostRoute(0)).isTrue();
+    }
+
+    @Test
+    void aStandbyThatGivesUpTicksSaysSo() {
+        assertThat(LongStream.range(0, 4)
+                        .mapToObj(TwoClusters::problemsOnGivingUpWithALostRoute)
+                        .flatMap(List::stream))
+                .isNotEmpty()
+                .allMatch(problem -> problem.contains("has given up ticks"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "No server takes on the copying of one that is up", withExceptions = AssertionError.class)
+    void aStandbyKeepsUpThoughOneServerCannotReachTheOwner() {
+        assertThat(TwoClusters.ticksBehindWithALostRoute(0)).isLessThan(10);
+    }
+
+    @Test
     void aClusterFollowsItsSuccessorOnlyAfterItsOwnLastTick() {
         assertThat(TwoClusters.earliestFollowing(0)).isPositive();
     }
@@ -126,8 +167,8 @@ class SwitchSeedsTest {
         assertThat(TwoClusters.losesTheLastTicksInACut(0, 20_000)).isFalse();
     }
 
-    private static void assertOneOwner(long seed, Cut cut, Disks disks) {
-        Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(cut, disks), UnaryOperator.identity());
+    private static void assertOneOwner(long seed, Return how) {
+        Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(how), UnaryOperator.identity());
 
         assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
         assertThat(outcome.forced()).isTrue();
@@ -140,12 +181,14 @@ class SwitchSeedsTest {
     }
 
     public static void main(String[] arguments) {
-        System.out.println("Failed: " + sweep(System.getProperty("switches")));
+        System.out.println("Failed: " + failedIn(sweep(System.getProperty("switches"))));
     }
 
-    private static List<Long> sweep(String seeds) {
+    private record Tally(
+            long seed, boolean failed, int switches, int faults, boolean gap, int dropped, boolean forced) {}
+
+    private static List<Tally> sweep(String seeds) {
         long[] ends = Arrays.stream(seeds.split("-")).mapToLong(Long::parseLong).toArray();
-        record Tally(long seed, boolean failed, int switches, int faults, boolean gap, int dropped, boolean forced) {}
         List<Tally> all = LongStream.rangeClosed(ends[0], ends[ends.length - 1])
                 .parallel()
                 .mapToObj(seed -> {
@@ -170,6 +213,10 @@ class SwitchSeedsTest {
                 all.stream().filter(Tally::forced).count(),
                 all.stream().filter(Tally::gap).count(),
                 all.stream().mapToInt(Tally::dropped).sum());
+        return all;
+    }
+
+    private static List<Long> failedIn(List<Tally> all) {
         return all.stream().filter(Tally::failed).map(Tally::seed).toList();
     }
 }

@@ -1,10 +1,14 @@
 package io.tailwatch.simulation.standby;
 
+import static io.tailwatch.model.Outcome.ACCEPTED;
+
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.faults.check.Findings;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
+import io.tailwatch.faults.history.Replies;
+import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Measure;
@@ -21,6 +25,7 @@ import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
+import io.tailwatch.simulation.world.Host;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
@@ -70,11 +75,11 @@ final class TwoClusters {
      * @param faultChance at each step
      * @param losesSite whether the operator allows force, and uses it once the old site has failed or is cut off
      * @param viewsLag whether some of a successor's servers are slow to learn what became of the last copies
-     * @param returns unless null, the site that is lost restarts so after the takeover
+     * @param returns unless null, the site that is lost restarts so
      */
     record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag, Return returns) {
-        static Plan siteReturns(Cut cut, Disks disks) {
-            return new Plan(0, false, true, false, new Return(cut, disks));
+        static Plan siteReturns(Return how) {
+            return new Plan(0, false, true, false, how);
         }
 
         static Plan plain(double faultChance) {
@@ -87,7 +92,8 @@ final class TwoClusters {
         }
     }
 
-    record Return(Cut cut, Disks disks) {}
+    /** @param afterForce otherwise it restarts while force waits for the lease */
+    record Return(Cut cut, Disks disks, boolean afterForce) {}
 
     enum Disks {
         INTACT,
@@ -132,6 +138,9 @@ final class TwoClusters {
     /** By the cluster that calls. */
     private final List<SimulatedOther.Link> links = List.of(new SimulatedOther.Link(), new SimulatedOther.Link());
 
+    /** Of the hosts that do not share their site's. */
+    private final Map<Host, SimulatedOther.Link> ownLinks = new HashMap<>();
+
     private final Crew crew;
     private final List<Injector> injectors;
     private final Accounts accounts;
@@ -167,7 +176,8 @@ final class TwoClusters {
         clusters.forEach(cluster -> cluster.abroad = jvm -> new Follower.Abroad(
                 SimulatedOther.GRAPH,
                 false,
-                (_, _) -> new SimulatedOther(other(cluster), links.get(clusters.indexOf(cluster)))));
+                (_, _) -> new SimulatedOther(
+                        other(cluster), () -> ownLinks.getOrDefault(jvm.host, links.get(clusters.indexOf(cluster))))));
         crew = new Crew(clusters, this::record);
         accounts = new Accounts(clusters);
         injectors = clusters.stream()
@@ -227,6 +237,15 @@ final class TwoClusters {
         run.clusters.getFirst().servers().forEach(SimulatedServer::start);
         long restarted = run.world.millis();
         run.world.run(30_000);
+        // Both without the standby and after the restart.
+        for (long from : List.of(restarted - 10_000, restarted + 20_000)) {
+            if (run.answeredBy(0)
+                    .filter(TwoClusters::isAccepted)
+                    .map(sent -> sent.exchange().repliedMs() - from)
+                    .noneMatch(millis -> millis >= 0 && millis < 10_000)) {
+                throw new AssertionError("the cluster took no batch in the 10 s from " + from);
+            }
+        }
         return run.history.stream()
                 .skip(before)
                 .flatMap(event -> event instanceof Event.Sent sent ? Stream.of(sent.exchange()) : Stream.empty())
@@ -338,9 +357,81 @@ final class TwoClusters {
         return settled.knownFrom() == settled.firstTick();
     }
 
+    /** One server of an enlisted standby loses its way to the owner for good. */
+    private static TwoClusters withALostRoute(long seed, boolean ofTheLeader) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        new Clients(run.crew, 10).start();
+        run.allowForce();
+        SimulatedCluster standby = run.clusters.getLast();
+        var lost = new SimulatedOther.Link();
+        lost.cutUntilMillis = run.world.millis() + 10 * (long) SWITCH_MILLIS;
+        // The first server copies a shard, however few there are.
+        int victim = ofTheLeader ? standby.consensus.leaderOf(Groups.CONTROL) : 0;
+        run.ownLinks.put(standby.servers().get(victim).host, lost);
+        return run;
+    }
+
+    /** Gives the fewest ticks that were left of the owner's lease, in a minute of the leader's lost route. */
+    static long shortestLeaseWithALostRoute(long seed) {
+        TwoClusters run = withALostRoute(seed, true);
+        long shortest = Long.MAX_VALUE;
+        for (int look = 0; look < 600; look++) {
+            run.world.run(100);
+            long bound = run.await(run.clusters.getFirst(), tenure -> tenure.enlistment() != null)
+                    .grantedThrough();
+            shortest = Math.min(shortest, bound - SCHEDULE.tickAt(run.world.millis()));
+        }
+        return shortest;
+    }
+
+    /** The order goes to the leader, which has lost its route. Gives whether the owner hears of it. */
+    static boolean releasesWithALostRoute(long seed) {
+        TwoClusters run = withALostRoute(seed, true);
+        SimulatedCluster standby = run.clusters.getLast();
+        var leader = standby.servers()
+                .get(standby.consensus.leaderOf(Groups.CONTROL))
+                .running();
+        leader.eventLoop().execute(() -> {
+            var _ = leader.core().advance(new Switch.Order("new", false, true, false, true, false));
+        });
+        return run.world.runUntil(
+                () -> run.views(run.clusters.getFirst())
+                        .allMatch(view -> view.tenure().enlistment() == null),
+                10_000);
+    }
+
+    /** Gives each standby server's problem just after ticks were given up, or nothing if none are for two minutes. */
+    static List<String> problemsOnGivingUpWithALostRoute(long seed) {
+        TwoClusters run = withALostRoute(seed, false);
+        SimulatedCluster standby = run.clusters.getLast();
+        long cut = SCHEDULE.tickAt(run.world.millis());
+        if (!run.world.runUntil(
+                () -> run.views(standby).allMatch(view -> view.tenure().knownFrom() > cut), 120_000)) {
+            return List.of();
+        }
+        run.world.run(500);
+        return standby.servers().stream()
+                .map(server -> server.running().core().follower().problem().orElse(""))
+                .toList();
+    }
+
+    /** Gives how many ticks the copies are behind, half a minute into the leader's lost route. */
+    static long ticksBehindWithALostRoute(long seed) {
+        TwoClusters run = withALostRoute(seed, true);
+        run.world.run(30_000);
+        return SCHEDULE.tickAt(run.world.millis())
+                - run.await(run.clusters.getLast(), _ -> true).copy().through();
+    }
+
     private Tenure await(SimulatedCluster cluster, Predicate<Tenure> test) {
         world.runUntil(() -> views(cluster).map(ClusterState::tenure).anyMatch(test), SWITCH_MILLIS);
         return views(cluster).map(ClusterState::tenure).filter(test).findFirst().orElseThrow();
+    }
+
+    private static boolean isAccepted(Event.Sent sent) {
+        return List.of(Replies.outcomes(
+                        sent.exchange(), PositionBatchCodec.decode(sent.batch()).size()))
+                .contains(ACCEPTED);
     }
 
     private Stream<Event.Sent> answeredBy(int cluster) {
@@ -366,7 +457,7 @@ final class TwoClusters {
     }
 
     private static CompletableFuture<Switch.Report> send(SimulatedCluster to, Switch.Order order) {
-        return new SimulatedOther(to, new SimulatedOther.Link())
+        return new SimulatedOther(to, SimulatedOther.Link::new)
                 .call(10_000, server -> server.core().advance(order));
     }
 
@@ -490,6 +581,11 @@ final class TwoClusters {
             lastCopied = Math.max(lastCopied, copy.through());
         } else if (copy != null && tenure.role() == Role.OWNING && takeovers.add(tenure)) {
             forced |= mayForce && tenure.copy().beforeForce() != null;
+            if (plan.returns != null
+                    && plan.returns.afterForce
+                    && views(other(cluster)).findAny().isPresent()) {
+                world.fail("the site restarted before the force", null);
+            }
             lacksRecentTicks |= tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * cluster.config.window() + 2);
             record(new Event.TookOver(
                     Crew.names(clusters.indexOf(cluster), cluster.ids()),
@@ -522,17 +618,18 @@ final class TwoClusters {
             case ONE_OLD -> List.of(Fault.ROLLED_BACK_DISK);
             case TWO_UNAWARE -> List.of(Fault.EMPTY_DISK, Fault.POWER_CUT);
         };
+        long lease = plan.returns.afterForce ? Lease.TICKS * SCHEDULE.tickMillis() : 0;
         var servers = clusters.getFirst().servers().iterator();
         for (Fault fault : ofUnaware) {
             SimulatedServer server = servers.next();
-            injectors.getFirst().inject(fault, server, 15_000);
+            injectors.getFirst().inject(fault, server, lease + 15_000.0);
             // The successor answers in time, but only after the shards have leaders.
             links.getFirst().oneWayMillis = 1000;
         }
-        double lasts = plan.returns.disks == Disks.TWO_UNAWARE ? 27_000 : 15_000;
+        double lasts = lease + (plan.returns.disks == Disks.TWO_UNAWARE ? 27_000.0 : 15_000.0);
         servers.forEachRemaining(server -> injectors.getFirst().inject(Fault.POWER_CUT, server, lasts));
         (plan.returns.cut == Cut.BOTH_WAYS ? links : List.of(links.getLast()))
-                .forEach(link -> link.cutUntilMillis = world.millis() + 45_000);
+                .forEach(link -> link.cutUntilMillis = world.millis() + lease + 45_000);
         mayForce = true;
     }
 
