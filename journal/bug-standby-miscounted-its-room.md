@@ -12,4 +12,4 @@
 
 **Cost.** A standby that is too small fetches all queries every 10 s.
 
-**Test.** `StandbyRoomTest.aQueryThatHasRunOutAtTheOwnerLeavesItsRoom`. The second step has no test.
+**Test.** `StandbyRoomTest.aQueryThatHasRunOutAtTheOwnerLeavesItsRoom` and `SwitchSeedsTest.aStandbyWithoutRoomForTheChangesCountsAllQueriesAfresh`.

@@ -167,6 +167,11 @@ class SwitchSeedsTest {
         assertThat(TwoClusters.losesTheLastTicksInACut(0, 20_000)).isFalse();
     }
 
+    @Test
+    void aStandbyWithoutRoomForTheChangesCountsAllQueriesAfresh() {
+        assertThat(TwoClusters.replacementsThatANearlyFullStandbyLacks(0)).isZero();
+    }
+
     private static void assertOneOwner(long seed, Return how) {
         Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(how), UnaryOperator.identity());
 

@@ -4,6 +4,8 @@ import static io.tailwatch.model.Outcome.ACCEPTED;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.control.QueryLoad;
 import io.tailwatch.faults.check.Findings;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
@@ -12,6 +14,7 @@ import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Measure;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -42,10 +45,13 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One run: clients of two clusters go on while the ticks pass from one to the other, and faults strike at each step. */
@@ -421,6 +427,49 @@ final class TwoClusters {
         run.world.run(30_000);
         return SCHEDULE.tickAt(run.world.millis())
                 - run.await(run.clusters.getLast(), _ -> true).copy().through();
+    }
+
+    /**
+     * Queries fill two thirds of a standby's room. While the sites are cut apart, as many with lower ids replace them, so
+     * that a file of changes has the additions first. Gives how many of those the standby then lacks.
+     */
+    static long replacementsThatANearlyFullStandbyLacks(long seed) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        for (SimulatedServer server : run.clusters.getLast().servers()) {
+            run.world.run(10_000);
+            server.stop(false);
+            server.host.heapBytes = 128 << 20;
+            server.start();
+        }
+        run.world.run(10_000);
+        var standby = run.clusters.getLast().servers().getFirst().running().core();
+        QueryBook owner =
+                run.clusters.getFirst().servers().getFirst().running().core().queries();
+        long count = standby.memory().queryLimit().roomFor(Query.MAX_K, QueryLoad.NONE) * 2 / 3;
+        LongFunction<List<Query>> from = first -> LongStream.range(first, first + count)
+                .mapToObj(id -> Query.of(id, 1, Query.MAX_K))
+                .toList();
+        LongUnaryOperator lackedFrom = first -> LongStream.range(first, first + count)
+                .filter(id -> standby.queries().find(id).isEmpty())
+                .count();
+
+        run.change(owner, version -> owner.add(from.apply(count), version));
+        run.world.run(3000);
+        if (count == 0 || lackedFrom.applyAsLong(count) > 0) {
+            run.world.fail("the first " + count + " queries do not fit", null);
+        }
+        run.cutSitesApart(8000);
+        run.world.run(1000);
+        run.change(owner, version -> owner.endFeed(Query.DEFAULT_FEED, version));
+        run.change(owner, version -> owner.add(from.apply(0), version));
+        run.world.run(30_000);
+        return lackedFrom.applyAsLong(0);
+    }
+
+    private void change(QueryBook book, LongFunction<CompletableFuture<?>> atVersion) {
+        var done = book.version().thenCompose(atVersion::apply);
+        world.runUntil(done::isDone, SWITCH_MILLIS);
+        var _ = done.resultNow();
     }
 
     private Tenure await(SimulatedCluster cluster, Predicate<Tenure> test) {

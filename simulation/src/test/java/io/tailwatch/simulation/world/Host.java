@@ -10,6 +10,10 @@ public final class Host {
     final double skewMillis;
 
     public boolean powered = true;
+
+    /** A server reads it when it starts. */
+    public long heapBytes = 4L << 30;
+
     public boolean diskFull;
     public double clockErrorMillis;
 

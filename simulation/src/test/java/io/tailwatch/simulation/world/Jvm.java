@@ -124,7 +124,7 @@ public final class Jvm implements Platform {
 
     @Override
     public long heapBytes() {
-        return 4L << 30;
+        return host.heapBytes;
     }
 
     @Override
