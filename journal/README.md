@@ -293,14 +293,14 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [kafka-new-rides-topic](bug-kafka-new-rides-topic.md) | A rides topic that was made anew lost its starts and ends | Yes |
 | [kafka-other-tick-length](bug-kafka-other-tick-length.md) | The Kafka source was silent after a restore with another tick length | Yes |
 | [kafka-carried-timely-positions](bug-kafka-carried-timely-positions.md) | `carry.late.ms` moved timely positions | Yes |
-| [kafka-false-changes](bug-kafka-false-changes.md) | With `only.changes`, a restart of the Kafka source wrote false changes | Yes |
+| [kafka-false-changes](bug-kafka-false-changes.md) | With `only.changes`, a restart of the Kafka source wrote false changes | In part |
 | [kafka-null-as-default](bug-kafka-null-as-default.md) | The Kafka sinks read a null as its schema's default | Yes |
 | [kafka-iso-times](bug-kafka-iso-times.md) | The Kafka sinks refused common ISO 8601 times | Yes |
 | [kafka-arrears](bug-kafka-arrears.md) | The Kafka sink's arrears gave a wrong outcome, and could stop all shards | Yes |
-| [kafka-forgotten-rides](bug-kafka-forgotten-rides.md) | A ride that ended during a long outage of the Kafka source lacked its last records | Yes |
+| [kafka-forgotten-rides](bug-kafka-forgotten-rides.md) | A ride that ended during a long outage of the Kafka source lacked its last records | In part |
 | [kafka-state-topic-outage](bug-kafka-state-topic-outage.md) | One Kafka broker's restart stopped the whole fleet's positions | Yes |
 | [kafka-state-topic-cut](bug-kafka-state-topic-cut.md) | After the Kafka state topic lost its end, results had wrong keys | Yes |
-| [kafka-large-numeric-ids](bug-kafka-large-numeric-ids.md) | With the example's Kafka settings, a large numeric id became another | Yes |
+| [kafka-large-numeric-ids](bug-kafka-large-numeric-ids.md) | With the example's Kafka settings, a large numeric id became another | In part |
 | [kafka-carried-is-exact](bug-kafka-carried-is-exact.md) | Results say `exact` of positions that `carry.late.ms` has moved | No |
 | [kafka-merged-ids](bug-kafka-merged-ids.md) | Two devices whose ids have one hash become one vehicle | No |
 | [archive-stopped-with-its-first-servers](bug-archive-stopped-with-its-first-servers.md) | The archive stopped in silence once its first servers were replaced | Yes |
@@ -347,7 +347,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [map-kept-old-text](bug-map-kept-old-text.md) | The map kept another rider's id, and misplaced its label | Yes |
 | [refused-token-was-kept](bug-refused-token-was-kept.md) | `useToken` kept a token that had been refused | Yes |
 | [earlier-end-silenced-the-next-ride](bug-earlier-end-silenced-the-next-ride.md) | Ending an earlier ride ended the subscription to the next | Yes |
-| [one-servers-401-failed-the-client](bug-one-servers-401-failed-the-client.md) | One server's old tokens failed the Java client's calls | Yes |
+| [one-servers-401-failed-the-client](bug-one-servers-401-failed-the-client.md) | One server's old tokens failed the Java client's calls | In part |
 | [normal-end-failed-a-subscription](bug-normal-end-failed-a-subscription.md) | With no time for repeats, a query's end failed its subscription | Yes |
 | [empty-tick-was-refused](bug-empty-tick-was-refused.md) | A position with an empty `tick` was refused | Yes |
 | [silence-erased-the-evidence](bug-silence-erased-the-evidence.md) | A rider's long silence erased the evidence | Yes |
@@ -582,3 +582,12 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [last-tick-sent-to-the-successor](bug-last-tick-sent-to-the-successor.md) | The client spent the last tick on the successor | Yes |
 | [resume-waited-for-a-verdict](bug-resume-waited-for-a-verdict.md) | A resume waited for the verdict on a second server | Yes |
 | [leaving-voter-took-itself-for-a-stranger](bug-leaving-voter-took-itself-for-a-stranger.md) | An emptied voter took itself for a stranger | Yes |
+| [upgrade-needed-the-same-public-certificate](bug-upgrade-needed-the-same-public-certificate.md) | A standby followed 0.5.0 only with the very same public certificate | Yes |
+| [refusal-taken-for-silence](bug-refusal-taken-for-silence.md) | A release by force took a standby's refusal for silence | Yes |
+| [lost-route-stopped-the-lease](bug-lost-route-stopped-the-lease.md) | One standby server's lost route stopped the owner | Yes |
+| [standby-gave-up-ticks-silently](bug-standby-gave-up-ticks-silently.md) | A standby gave up ticks, and neither status nor force said so | Yes |
+| [lost-route-stops-the-copies](bug-lost-route-stops-the-copies.md) | One server's lost route keeps a standby from being whole | No |
+| [no-way-back-without-tls](bug-no-way-back-without-tls.md) | With tokens and no TLS there is no way back | No |
+| [feeds-end-refused-another-feeds-addition](bug-feeds-end-refused-another-feeds-addition.md) | Ending one feed refuses an addition to another | No |
+| [damaged-replica-keeps-positions](bug-damaged-replica-keeps-positions.md) | A damaged replica's files keep positions for over five minutes | No |
+| [results-locate-strangers](bug-results-locate-strangers.md) | Scores and a trail's lags say where strangers are | No |

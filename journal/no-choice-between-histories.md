@@ -40,7 +40,7 @@ Every consensus test now fails if a server stops itself unexpectedly. A false al
 ## What stays
 
 - **Copies of a stopped cluster open** if every voter answers and none is known to be outdated. That is the rule for torn logs after a power cut, so it became one line of `Fence` and no mode.
-- **Old logs replay.** `ReconcileMembers` applies as it did. A term with the expiry bit still expires positions, and a replica that missed such a term is rebuilt and stops nothing.
+- **Old logs replay.** `ReconcileMembers` applies as it did. A term with the expiry bit still expires positions, and a server that missed such a term stops and keeps its files. Up to 0.5.0, its replica was rebuilt.
 - **`history` keeps the name that 0.4.0 left**, since archives know the cluster by it.
 
 ## What was deleted

@@ -338,6 +338,7 @@ final class PipelineTest {
             Thread.sleep(4000);
             halved.elect();
             awaitCommit("behind", last);
+            assertThat(kafka.worker.output()).containsPattern("Skipping offsets .* of behind-0");
             assertThat(halved.answered()).isEqualTo(records);
             kafka.await(
                     "the late ones",

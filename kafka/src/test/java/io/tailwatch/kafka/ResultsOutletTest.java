@@ -130,17 +130,31 @@ class ResultsOutletTest {
 
     @Test
     void aRideThatTheClusterHasForgottenHasARecordForEachOfItsTicks() throws InterruptedException {
+        assertThat(ticksOfAForgottenRide(false)).containsExactly(TICK + 1, TICK + 2, TICK + 3, TICK + 9);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-forgotten-rides.md", withExceptions = AssertionError.class)
+    void andNoneAfterAnEndOverHttp() throws InterruptedException {
+        assertThat(ticksOfAForgottenRide(true)).containsExactly(TICK + 1, TICK + 2, TICK + 3, TICK + 9);
+    }
+
+    /** The ride lasts three ticks. The last record is another ride's. */
+    private List<Long> ticksOfAForgottenRide(boolean endedOverHttp) throws InterruptedException {
         Settings settings = cluster.settings(RidesSink.definition(), Map.of());
         try (StubWorker rides = new StubWorker(1, context -> new RidesIntake(settings, context, state.open()))) {
             rides.write(0, NOW, "", "{'ride':7,'event':'start','rider':5}");
             rides.drain();
             cluster.clock = () -> NOW + 3000;
-            rides.write(0, NOW, "", "{'ride':7,'event':'end'}");
-            rides.drain();
+            // An end over HTTP leaves no trace in Kafka, nor in a cluster that has forgotten the ride.
+            if (!endedOverHttp) {
+                rides.write(0, NOW, "", "{'ride':7,'event':'end'}");
+                rides.drain();
+            }
         }
         cluster.partial = true;
         cluster.results = tick -> tick < TICK + 9 ? List.of() : List.of(Result.noPath(1, tick));
-        assertThat(restartAndReadThrough(TICK + 9)).containsExactly(TICK + 1, TICK + 2, TICK + 3, TICK + 9);
+        return restartAndReadThrough(TICK + 9);
     }
 
     @Test
