@@ -583,7 +583,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [resume-waited-for-a-verdict](bug-resume-waited-for-a-verdict.md) | A resume waited for the verdict on a second server | Yes |
 | [leaving-voter-took-itself-for-a-stranger](bug-leaving-voter-took-itself-for-a-stranger.md) | An emptied voter took itself for a stranger | Yes |
 | [upgrade-needed-the-same-public-certificate](bug-upgrade-needed-the-same-public-certificate.md) | A standby followed 0.5.0 only with the very same public certificate | Yes |
-| [refusal-taken-for-silence](bug-refusal-taken-for-silence.md) | A release by force took a standby's refusal for silence | Yes |
+| [refusal-taken-for-silence](bug-refusal-taken-for-silence.md) | A release by force took a standby's refusal for silence | In part |
 | [lost-route-stopped-the-lease](bug-lost-route-stopped-the-lease.md) | One standby server's lost route stopped the owner | Yes |
 | [standby-gave-up-ticks-silently](bug-standby-gave-up-ticks-silently.md) | A standby gave up ticks, and neither status nor force said so | Yes |
 | [lost-route-stops-the-copies](bug-lost-route-stops-the-copies.md) | One server's lost route keeps a standby from being whole | No |
@@ -591,3 +591,5 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [feeds-end-refused-another-feeds-addition](bug-feeds-end-refused-another-feeds-addition.md) | Ending one feed refuses an addition to another | No |
 | [damaged-replica-keeps-positions](bug-damaged-replica-keeps-positions.md) | A damaged replica's files keep positions for over five minutes | No |
 | [results-locate-strangers](bug-results-locate-strangers.md) | Scores and a trail's lags say where strangers are | No |
+| [kafka-expired-start-superseded](bug-kafka-expired-start-superseded.md) | An expired start superseded a ride's valid records | Yes |
+| [refused-replacement-took-effect](bug-refused-replacement-took-effect.md) | A refused replacement took effect later | Yes |

@@ -12,9 +12,10 @@ Status: fixed.
 A stream with no tick, and a request for a token, are refused for any id with several queries. `Last-Event-ID` still needs no version, unless no query had that tick.
 
 **What the first fix missed.** It still served a query's own first tick, if no other began or had just ended there. A second independent check had an earlier rider's app wait for that very tick.
+The second fix still served a tick within a query that was no longer the newest, which a third check reached by replacing the second rider's query. That exception is deleted.
 
 **Wrong turn.** The fault test's subscribers first gave the version only after a 409. Its checker rightly calls a 409 unexpected, so they now give it until they have an event to name, and the checker is unchanged.
 
 **Cost.** A program that uses ids again must give `added_version` to open a stream.
 
-**Tests.** `ManualStreamsTest.norDoesItWhenTheNextRideHasTheSameFirstTick`, `norDoesOneThatWaitedForALaterTickThanItsFirst` and `aReusedIdNeverPassesOneRidersSubscriberToAnotherUntold`, and `QueryTokenTest.neverReachesAnotherQueryWithItsId`.
+**Tests.** `ManualStreamsTest.norDoesItWhenTheNextRideHasTheSameFirstTick`, `norDoesOneThatWaitedForALaterTickThanItsFirst`, `notEvenOnceTheNextRidersQueryHasEndedToo` and `aReusedIdNeverPassesOneRidersSubscriberToAnotherUntold`, and `QueryTokenTest.neverReachesAnotherQueryWithItsId`.

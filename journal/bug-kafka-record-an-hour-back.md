@@ -10,6 +10,6 @@ Found by an independent check by a model that wrote none of the product, in the 
 
 **Fix.** The guess is deleted, so the later offset decides.
 
-**Cost.** None.
+**Cost.** It brought in [another bug](bug-kafka-expired-start-superseded.md), which is fixed.
 
 **Test.** `RideHistoryTest.howeverFarBackAStatedTimeIs`.

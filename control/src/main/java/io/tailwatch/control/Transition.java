@@ -300,9 +300,8 @@ final class Transition {
         try {
             fresh = admit(command, wanted);
         } catch (ChangeException refused) {
-            // The query that holds the id may run out before a delayed copy comes.
             if (refused.kind() == Kind.CONFLICT && command.afterTick() != null) {
-                noteChange(RecentChanges.keyOfRefusal(wanted.getFirst().id()), command.unchangedSince());
+                noteConflict(wanted.getFirst(), command);
             }
             throw refused;
         }
@@ -351,6 +350,7 @@ final class Transition {
         }
         requireOwnership(command.nowTick());
         if (old.firstTick() < earliestTick && next.fromTick() > earliestTick) {
+            noteConflict(next, command);
             throw new ChangeException(
                     Kind.CONFLICT,
                     "query %d is running, so its replacement cannot have a later from_tick".formatted(next.id()));
@@ -364,6 +364,11 @@ final class Transition {
             queries = before;
             throw refused;
         }
+    }
+
+    /** Time alone may end the conflict before a delayed copy comes. */
+    private void noteConflict(Query refused, Command.AddQueries command) {
+        noteChange(RecentChanges.keyOfRefusal(refused.id()), command.unchangedSince());
     }
 
     /** An end that was put off leaves its query a tick that is not fixed yet. */

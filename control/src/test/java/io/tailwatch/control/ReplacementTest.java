@@ -60,6 +60,16 @@ class ReplacementTest {
         assertThat(log.at(120)).containsExactly(FIRST);
     }
 
+    @Test
+    void aCopyOfThatIsRefusedAlsoWhenItsTickHasCome() {
+        Query later = new Query(7, 1, 3, Query.DEFAULT_FEED, List.of(), 110, Query.FOREVER);
+        var replacing = new Command.ReplaceQuery(added, (Command.AddQueries) log.adding(105, later));
+        assertThat(log.apply(replacing).refusal()).isEqualTo(Kind.CONFLICT);
+        log.apply(new Command.Fix(115));
+        assertThat(log.apply(replacing).refusal()).isEqualTo(Kind.OVERTAKEN);
+        assertThat(log.at(120)).containsExactly(FIRST);
+    }
+
     private CommandReply replaceNow(Query next) {
         return log.apply(new Command.ReplaceQuery(added, (Command.AddQueries) log.adding(105, next)));
     }

@@ -79,6 +79,10 @@ final class RideQueries implements AutoCloseable {
         });
     }
 
+    boolean hasExpired(Ride ride, long nowMillis) {
+        return !ride.mark().ends() && ride.mark().millis() + maxMillis <= nowMillis;
+    }
+
     private static String pathOf(Ride ride) {
         return "/v1/queries/" + Ids.of(ride.mark().id());
     }
@@ -100,7 +104,7 @@ final class RideQueries implements AutoCloseable {
             throws InterruptedException {
         Schedule schedule = time.schedule();
         long untilMillis = ride.mark().millis() + maxMillis;
-        if (untilMillis <= time.nowMillis()) {
+        if (hasExpired(ride, time.nowMillis())) {
             return new Answer(Kind.EXPIRED);
         }
         Query wanted = ride.query(feed, schedule.tickAt(untilMillis));

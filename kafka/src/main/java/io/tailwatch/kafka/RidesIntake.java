@@ -167,6 +167,11 @@ final class RidesIntake implements Intake {
                 tally.count("ignored", 1);
                 return;
             }
+            if (queries.hasExpired(ride, nowMillis)) {
+                // With a mark, it would supersede a record that counts.
+                refuseAsExpired(record);
+                return;
+            }
             RideMark mark = history.rank(ride.mark());
             history.note(mark);
             state.add(Entry.of(mark));
@@ -227,8 +232,7 @@ final class RidesIntake implements Intake {
             switch (answer.kind()) {
                 case STARTED -> tally.count("started", 1);
                 case ENDED -> tally.count("ended", 1);
-                case EXPIRED ->
-                    tally.refuse(change.record, "expired", "it started over " + RidesSink.MAX_HOURS + " ago");
+                case EXPIRED -> refuseAsExpired(change.record);
                 case NO_ROOM -> awaitRoom(change);
                 case OVERTAKEN -> due.put(change.id(), change);
             }
@@ -241,6 +245,10 @@ final class RidesIntake implements Intake {
                 outwait(e);
             }
         }
+    }
+
+    private void refuseAsExpired(SinkRecord record) {
+        tally.refuse(record, "expired", "it started over " + RidesSink.MAX_HOURS + " ago");
     }
 
     private void awaitRoom(Change change) {

@@ -103,6 +103,19 @@ class RidesIntakeTest {
     }
 
     @Test
+    void anExpiredStartSupersedesNothing() throws InterruptedException {
+        String longAgo = ",'time':" + (now - 26 * 3_600_000);
+        write(1, "start", now, "");
+        worker.drain();
+        write(1, "end", now, "");
+        write(1, "start", now, longAgo);
+        write(2, "start", now, "");
+        write(2, "start", now, longAgo);
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(2L);
+    }
+
+    @Test
     void anEndThatTheNextStartSupersedesStillCounts() throws InterruptedException {
         write(1, "start", now - 80_000, "");
         worker.drain();

@@ -129,6 +129,17 @@ class SwitchSeedsTest {
     }
 
     @Test
+    void aForcedStandbyThatAnswersIsNotReleased() {
+        assertThat(TwoClusters.releasesAForcedStandby(0, false)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-refusal-taken-for-silence.md", withExceptions = AssertionError.class)
+    void notEvenByTheOneServerThatCannotReachIt() {
+        assertThat(TwoClusters.releasesAForcedStandby(0, true)).isFalse();
+    }
+
+    @Test
     void aStandbyThatGivesUpTicksSaysSo() {
         assertThat(LongStream.range(0, 4)
                         .mapToObj(TwoClusters::problemsOnGivingUpWithALostRoute)

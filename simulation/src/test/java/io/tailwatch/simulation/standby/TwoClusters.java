@@ -406,6 +406,28 @@ final class TwoClusters {
                 10_000);
     }
 
+    /** A replaced site returns, and its one server that cannot reach the new owner is told to release it by force. */
+    static boolean releasesAForcedStandby(long seed, boolean withALostRoute) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        new Clients(run.crew, 10).start();
+        SimulatedCluster old = run.clusters.getFirst();
+        run.allowForce();
+        old.servers().forEach(server -> server.stop(true));
+        run.mayForce = true;
+        run.switchOver();
+        var route = new SimulatedOther.Link();
+        route.cutUntilMillis = withALostRoute ? run.world.millis() + 10 * (long) SWITCH_MILLIS : 0;
+        run.ownLinks.put(old.servers().getFirst().host, route);
+        old.servers().forEach(SimulatedServer::start);
+        run.world.run(20_000);
+        var asked = old.servers().getFirst().running();
+        asked.eventLoop().execute(() -> {
+            var _ = asked.core().advance(new Switch.Order("old", true, false, false, true, false));
+        });
+        return run.world.runUntil(
+                () -> run.views(old).allMatch(view -> view.tenure().enlistment() == null), 20_000);
+    }
+
     /** Gives each standby server's problem just after ticks were given up, or nothing if none are for two minutes. */
     static List<String> problemsOnGivingUpWithALostRoute(long seed) {
         TwoClusters run = withALostRoute(seed, false);

@@ -60,8 +60,7 @@ public record NamedQuery(long id, OptionalLong addedVersion) {
                 .or(() -> near.stream().findFirst())
                 .orElse(lives.getFirst());
         // A subscriber of any earlier query may ask for the present, or may have waited for this tick.
-        boolean resumesAnEndedOne = !found.equals(lives.getFirst()) && found.covers(tick - 1);
-        List<StandingQuery> earlier = resumesAnEndedOne ? List.of() : lives.subList(lives.indexOf(found), lives.size());
+        List<StandingQuery> earlier = lives.subList(lives.indexOf(found), lives.size());
         if (Stream.concat(near.stream(), earlier.stream())
                         .map(life -> life.query().rider())
                         .distinct()

@@ -171,6 +171,22 @@ class ManualStreamsTest {
     }
 
     @Test
+    void notEvenOnceTheNextRidersQueryHasEndedToo() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':0}");
+        close(4);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6,'from_tick':7}");
+        close(11);
+        api.send(
+                "DELETE",
+                "/v1/queries/7?added_version=" + api.get("/v1/queries/7").json().get("added_version"),
+                "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6,'k':2}");
+
+        api.get("/v1/queries/7/results?from=9").assertRefused(409, "added_version");
+    }
+
+    @Test
     void aFeedSaysWhichTicksMayLackQueriesThatAreForgotten() throws IOException {
         close(6);
         api.cluster.book.forgottenThrough = 4;
