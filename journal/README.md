@@ -593,3 +593,4 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [results-locate-strangers](bug-results-locate-strangers.md) | Scores and a trail's lags say where strangers are | No |
 | [kafka-expired-start-superseded](bug-kafka-expired-start-superseded.md) | An expired start superseded a ride's valid records | Yes |
 | [refused-replacement-took-effect](bug-refused-replacement-took-effect.md) | A refused replacement took effect later | Yes |
+| [archive-away-for-two-switches](bug-archive-away-for-two-switches.md) | An archive that is away for two switches misses ticks | No |

@@ -10,8 +10,8 @@
 
 **Fix.** Only `OtherCluster.Silence` does, and only if it is the outcome at every address. Otherwise the order is refused, and says to stop those servers first.
 
-**Still open.** Only the server that gets the order asks the standby. A later independent check brought a replaced site back, cut one of its servers off from the forced standby, and gave it `--release --force`.
-The manual forbids that order, but promises a refusal while the standby answers. It went through, which makes two owners. No fix has been tried. All of the owner's servers should ask.
+**Still open.** Each server judges silence alone, and `LogReader.send` takes a refused order to the next. A later independent check brought a replaced site back, cut one of its servers off from the forced standby, and ran `--release --force`.
+The manual forbids that order, but promises a refusal while the standby answers. It went through, which makes two owners. No fix has been tried. All of the owner's servers should ask, and one refusal should be final.
 `SwitchSeedsTest.notEvenByTheOneServerThatCannotReachIt` is expected to fail.
 
 **Cost.** The owner stays stopped until they are. That includes a TCP proxy that hangs up in the handshake, and another cluster at those addresses.

@@ -342,6 +342,23 @@ class KeepingEvidenceTest extends ArchiverFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-archive-away-for-two-switches.md", withExceptions = AssertionError.class)
+    void takesTheCopiesOfAPredecessorThatItNeverMet() throws Exception {
+        start();
+        closeAndAwait(first, 1, 40);
+        stop();
+        MockCluster third = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
+        third.takeOver(successor(town, WINDOW, 50, 0), 100, 0);
+        third.queries = first.queries;
+        atAddress = third;
+
+        start();
+        closeAndAwait(third, 2, 110);
+
+        assertThatCode(() -> assertRight(10, 110)).doesNotThrowAnyException();
+    }
+
+    @Test
     void anEmptyFileThatAFullDiskLeftHidesNoTicks() throws Exception {
         start();
         closeAndAwait(first, 1, 40);
