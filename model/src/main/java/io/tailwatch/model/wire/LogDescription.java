@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param clock {@code wall} or {@code manual}
  * @param oldestTick about how far back the shards keep their ticks. A stream says exactly.
  * @param leaders by shard, and null for one that has none
+ * @param copies null unless it has been a standby, and from release 0.5.0
  */
 public record LogDescription(
         int format,
@@ -30,7 +31,21 @@ public record LogDescription(
         long oldestTick,
         Tenure tenure,
         List<URI> servers,
-        List<@Nullable URI> leaders) {
+        List<@Nullable URI> leaders,
+        @Nullable Copies copies) {
+    /** Of a cluster that has never been a standby. */
+    public LogDescription(int format, String cluster, String lineage, @Nullable String predecessor, String history, String graph, int shards, int window, long tickMs, long closeDelayMs, String clock, long fixedThrough, long oldestTick, Tenure tenure, List<URI> servers, List<@Nullable URI> leaders) {
+ this(format, cluster, lineage, predecessor, history, graph, shards, window, tickMs, closeDelayMs, clock, fixedThrough, oldestTick, tenure, servers, leaders, null);
+ }
+
+    /**
+     * The ticks before its first that it has from the clusters before it.
+     *
+     * @param from it has no earlier one whole. A stream says which it has.
+     * @param alike whether its predecessor had its graph and window
+     */
+    public record Copies(long from, boolean alike) {}
+
     /**
      * Which ticks are the cluster's own.
      *

@@ -66,42 +66,7 @@ public record Archive(Path path) {
             isFoundedAgain = true;
         }
         ArchiveFolder next = new ArchiveFolder(path.resolve("history-" + (all.lastKey() + 1)));
-        next.write(Origin.of(log, isFoundedAgain ? log.fixedThrough() + 1 : firstWantedOf(log, firstTick), false));
+        next.write(Origin.of(log, isFoundedAgain ? log.fixedThrough() + 1 : firstTick, false));
         return next;
-    }
-
-    /** A standby has copies of its predecessor's last ticks, and the predecessor may be gone before it has given them. */
-    private long firstWantedOf(LogDescription log, long firstTick) throws IOException {
-        long oldestCopy =
-                Math.max(log.oldestTick(), Objects.requireNonNull(log.tenure().knownFrom()));
-        for (ArchiveFolder folder : folders().descendingMap().values()) {
-            Origin other = folder.origin();
-            if (other.clusterId().equals(log.predecessor())) {
-                long lacking = Math.max(other.firstTick(), folder.reached(folder.list()) + 1);
-                return Math.min(firstTick, Math.max(oldestCopy, lacking));
-            }
-        }
-        return firstTick;
-    }
-
-    /** The first tick for which a history gives what subscribers had. Copies do so only on the same roads and window. */
-    long answersFrom(Origin origin) throws IOException {
-        Optional<ArchiveFolder> predecessor = predecessorOf(origin);
-        boolean isAlike = predecessor.isPresent() && predecessor.get().origin().window() == origin.window();
-        return isAlike ? origin.servedFrom() : Math.max(origin.servedFrom(), origin.firstTick());
-    }
-
-    /** The folder of the tenure that came before this one, if it had the same roads. */
-    Optional<ArchiveFolder> predecessorOf(Origin origin) throws IOException {
-        List<ArchiveFolder> found = new ArrayList<>();
-        for (ArchiveFolder folder : folders().values()) {
-            Origin other = folder.origin();
-            if (other.clusterId().equals(origin.predecessor())
-                    && other.graph().equals(origin.graph())
-                    && other.servedFrom() < origin.firstTick()) {
-                found.add(folder);
-            }
-        }
-        return found.reversed().stream().findFirst();
     }
 }

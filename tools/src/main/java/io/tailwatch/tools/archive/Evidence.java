@@ -1,4 +1,6 @@
 package io.tailwatch.tools.archive;
+import java.util.Comparator;
+import io.tailwatch.tools.archive.Lineage.History;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
@@ -15,73 +17,100 @@ import org.jspecify.annotations.Nullable;
 
 /** The positions that one cluster's results of some ticks are made from. Making it refuses unless the archive has them all. */
 final class Evidence {
-    private final ArchiveFolder folder;
-    private final Origin origin;
-    private final ArchiveFolder.Listing files;
-    private final Holdings holdings;
+    /** Some ticks, and the history in which they are read. */
+    private record Source(History history, ArchiveFolder.Listing files, Holdings holdings, Run ticks) {}
 
-    /** The ticks before this one are the predecessor's, and are read there, since this cluster has no whole copy. */
-    private final long ownFrom;
+    /** In the order of their ticks. */
+    private final List<Source> sources = new ArrayList<>();
 
-    private final @Nullable Evidence before;
+    private TickRanges lacking;
 
-    private Evidence(Archive archive, ArchiveFolder folder, Run wanted, Run needed) throws IOException {
-        this.folder = folder;
-        origin = folder.origin();
-        files = folder.list();
-        holdings = new Holdings(origin, files, wanted.first(), wanted.last());
-        TickRanges uncopied = holdings.lacking(wanted.first(), Math.min(wanted.last(), origin.firstTick() - 1));
-        Optional<ArchiveFolder> predecessor = uncopied.isEmpty() ? Optional.empty() : archive.predecessorOf(origin);
-        ownFrom = predecessor.isPresent() ? uncopied.span().last() + 1 : wanted.first();
-        before = predecessor.isPresent()
-                ? new Evidence(archive, predecessor.get(), new Run(wanted.first(), ownFrom - 1), needed)
-                : null;
-        Optional<String> gap = holdings.firstGap(ownFrom, wanted.last());
-        if (gap.isPresent()) {
-            throw new BadInputException(
-                    "%s is missing %s, and these results need %s".formatted(folder.path(), gap.get(), needed));
+    /** A tick that the history lacks is read in an earlier one that owned it, or in a later one's copy. */
+    Evidence(Lineage lineage, History history, Run ticks, Measure measure) throws IOException {
+        Origin origin = history.origin();
+        Run needed = new Run(origin.oldestNeededBy(ticks.first(), measure), ticks.last());
+        lacking = TickRanges.of(needed.first(), needed.last());
+        take(history, lacking);
+        long firstTick = origin.firstTick();
+        for (History earlier : lineage.before(history)) {
+            if (!earlier.origin().graph().equals(origin.graph())) {
+                break;
+            }
+            take(earlier, TickRanges.of(0, firstTick - 1).without(earlier.origin().contested()));
+            firstTick = earlier.origin().firstTick();
+        }
+        for (History later : lineage.histories()) {
+            List<History> line = lineage.before(later);
+            int steps = line.stream().map(History::number).toList().indexOf(history.number());
+            if (steps >= 0 && later.origin().graph().equals(origin.graph())) {
+                History successor = steps == 0 ? later : line.get(steps - 1);
+                take(later, lineage.standsInFor(later).within(0, successor.origin().firstTick() - 1).without(origin.contested()));
+            }
+        }
+        sources.sort(Comparator.comparingLong(source -> source.ticks().first()));
+        if (!lacking.isEmpty()) {
+            Run gap = lacking.runs().getFirst();
+            throw new BadInputException("%s is missing %s, and these results need %s"
+                    .formatted(history.folder().path(), history.holdings(gap).firstGap(gap.first(), gap.last()).orElseGet(gap::toString), needed));
+        }
+        sources.forEach(source -> requireNoUnseenStop(source, ticks));
+    }
+
+    private void take(History history, TickRanges allowed) throws IOException {
+        TickRanges wanted = lacking.within(allowed);
+        if (!wanted.isEmpty()) {
+            Holdings holdings = history.holdings(wanted.span());
+            ArchiveFolder.Listing files = history.folder().list();
+            TickRanges taken = holdings.whole().within(wanted);
+            taken.runs().forEach(run -> sources.add(new Source(history, files, holdings, run)));
+            lacking = lacking.without(taken);
         }
     }
 
-    static Evidence forResults(Archive archive, ArchiveFolder folder, Run ticks, Measure measure) throws IOException {
-        Run needed = new Run(folder.origin().oldestNeededBy(ticks.first(), measure), ticks.last());
-        Evidence evidence = new Evidence(archive, folder, needed, needed);
-        Optional<Run> stop = evidence.holdings.firstUnseenStop(ticks.first(), ticks.last());
+    private static void requireNoUnseenStop(Source source, Run ticks) {
+        Optional<Run> stop = source.holdings().firstUnseenStop(
+                Math.max(ticks.first(), source.ticks().first()), Math.min(ticks.last(), source.ticks().last()));
         if (stop.isPresent()) {
             throw new BadInputException(
                     ("no shard was running in %s, and the archive did not see them stop. If the servers' disks were rolled"
                                     + " back, those ticks have lost their positions. Ask for the ticks before or after")
                             .formatted(stop.get()));
         }
-        return evidence;
     }
 
     /** The most that one thread reads before it starts afresh. */
     long bytesOfAFileEach(Run ticks) throws IOException {
-        long bytes = 1;
-        for (Series series : files.byName().values()) {
-            long largest = 0;
-            for (Path file : series.filesOf(ticks.first(), ticks.last()).values()) {
-                largest = Math.max(largest, Files.size(file));
+        long most = 1;
+        for (Source source : sources) {
+            long bytes = 0;
+            for (Series series : source.files().byName().values()) {
+                long largest = 0;
+                for (Path file : series.filesOf(ticks.first(), ticks.last()).values()) {
+                    largest = Math.max(largest, Files.size(file));
+                }
+                bytes += largest;
             }
-            bytes += largest;
+            most = Math.max(most, bytes);
         }
-        return bytes;
+        return most;
     }
 
     /** Visits every one of these ticks, in order. From any thread. */
     void read(long fromTick, long untilTick, Consumer<PositionBatch> visitor) throws IOException {
-        if (before != null && fromTick < ownFrom) {
-            before.read(fromTick, Math.min(untilTick, ownFrom - 1), visitor);
+        for (Source source : sources) {
+            read(source, Math.max(fromTick, source.ticks().first()), Math.min(untilTick, source.ticks().last()), visitor);
         }
+    }
+
+    private static void read(Source source, long fromTick, long untilTick, Consumer<PositionBatch> visitor) throws IOException {
         List<SeriesReader> shards = new ArrayList<>();
-        try (SeriesReader whole = new SeriesReader(files.get(Series.WHOLE_TICKS))) {
-            for (int shard = 0; shard < Math.max(1, origin.shards()); shard++) {
-                shards.add(new SeriesReader(files.get(Series.ofShard(shard))));
+        try (SeriesReader whole = new SeriesReader(source.files().get(Series.WHOLE_TICKS))) {
+            for (int shard = 0; shard < Math.max(1, source.history().origin().shards()); shard++) {
+                shards.add(new SeriesReader(source.files().get(Series.ofShard(shard))));
             }
-            for (long tick = Math.max(fromTick, ownFrom); tick <= untilTick; tick++) {
+            for (long tick = fromTick; tick <= untilTick; tick++) {
                 Optional<PositionBatch> ofEarlierFormat = whole.read(tick);
-                visitor.accept(ofEarlierFormat.isPresent() ? ofEarlierFormat.get() : join(shards, tick));
+                visitor.accept(ofEarlierFormat.isPresent() ? ofEarlierFormat.get() : join(source, shards, tick));
             }
         } finally {
             for (SeriesReader shard : shards) {
@@ -90,7 +119,7 @@ final class Evidence {
         }
     }
 
-    private PositionBatch join(List<SeriesReader> shards, long tick) {
+    private static PositionBatch join(Source source, List<SeriesReader> shards, long tick) {
         return PositionBatch.join(
                 tick,
                 Parallel.map(
@@ -98,6 +127,6 @@ final class Evidence {
                         shard -> shards.get(shard)
                                 .read(tick)
                                 .orElseThrow(() -> new IOException(
-                                        "files of " + folder.path() + " changed while they were read"))));
+                                        "files of " + source.history().folder().path() + " changed while they were read"))));
     }
 }

@@ -1,4 +1,6 @@
 package io.tailwatch.tools.archive;
+import java.util.HashMap;
+import java.util.Map;
 
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
@@ -14,25 +16,29 @@ final class Holdings {
     /** No cluster is stopped, rolled back and started in less than this. */
     static final Duration QUICKEST_ROLLBACK = Duration.ofSeconds(2);
 
-    private record OfShard(TickRanges held, TickRanges leapt) {}
+    private record OfShard(TickRanges held, TickRanges leapt, Map<Long, Integer> positions) {}
 
     private final Origin origin;
     private final List<OfShard> shards;
+    private final Map<Long, Integer> positions = new HashMap<>();
 
     Holdings(Origin origin, ArchiveFolder.Listing files, long fromTick, long untilTick) throws IOException {
         this.origin = origin;
-        long from = Math.max(fromTick, origin.knownFrom());
+        long from = Math.max(fromTick, origin.wholeFrom());
         long until = untilTick + leastSuspectTicks();
         OfShard whole = scan(files.get(Series.WHOLE_TICKS), from, until);
         shards = new ArrayList<>(Parallel.map(
                 Math.max(1, origin.shards()), shard -> scan(files.get(Series.ofShard(shard)), from, until)));
         shards.forEach(shard -> shard.held().addAll(whole.held()));
+        shards.forEach(shard -> shard.positions().forEach((tick, count) -> positions.merge(tick, count, Integer::sum)));
+        positions.putAll(whole.positions());
     }
 
     private static OfShard scan(Series series, long from, long until) throws IOException {
-        OfShard found = new OfShard(new TickRanges(), new TickRanges());
+        OfShard found = new OfShard(new TickRanges(), new TickRanges(), new HashMap<>());
         series.readPositions(from, until, frame -> {
             found.held().add(frame.tick(), frame.tick());
+            found.positions().put(frame.tick(), TickCodec.size(frame.contents()));
             if (frame.kind() == Frame.LEAPT) {
                 found.leapt().add(frame.tick(), frame.tick());
             }
@@ -42,6 +48,22 @@ final class Holdings {
 
     private long leastSuspectTicks() {
         return origin.tickMs() == 0 ? 0 : Math.ceilDiv(QUICKEST_ROLLBACK.toMillis(), origin.tickMs()) + 1;
+    }
+
+    /** The ticks of which it has every shard. */
+    TickRanges whole() {
+        return shards.stream().map(OfShard::held).reduce(TickRanges::within).orElseThrow();
+    }
+
+    /** The ticks that both have whole, with different numbers of positions. */
+    TickRanges differingFrom(Holdings other) {
+        TickRanges differing = new TickRanges();
+        positions.forEach((tick, count) -> {
+            if (!count.equals(other.positions.get(tick))) {
+                differing.add(tick, tick);
+            }
+        });
+        return differing.within(whole()).within(other.whole());
     }
 
     /** The ticks of which any shard is missing. */

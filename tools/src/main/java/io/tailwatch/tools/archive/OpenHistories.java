@@ -1,4 +1,6 @@
 package io.tailwatch.tools.archive;
+import java.util.stream.Stream;
+import io.tailwatch.tools.archive.Lineage.History;
 
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.LogDescription.Limit;
@@ -66,9 +68,9 @@ final class OpenHistories {
                         folder,
                         origin,
                         isDone ? origin.contested() : TickRanges.of(origin.firstTick(), origin.lastTick()));
-                unfound.ifPresent(
-                        handover -> report.say("Missed the ticks of cluster %s, from tick %d, since it was never found"
-                                .formatted(handover.successor(), handover.tick())));
+                if (unfound.isPresent()) {
+                    reportUnfound(unfound.get(), all.values());
+                }
                 folder.write(origin.at(List.of()));
             }
         }
@@ -92,16 +94,36 @@ final class OpenHistories {
                     .runs()
                     .forEach(run -> missed.add(run.first(), run.last()));
         }
-        missed.add(whole + 1, origin.lastTick());
-        TickRanges copied = new TickRanges();
-        for (Origin other : origins().values()) {
-            copied.add(archive.answersFrom(other), other.firstTick() - 1);
-        }
-        for (Run run : missed.within(unreported).without(copied).runs()) {
+        Stream<Origin> itsTenures = origins().values().stream().filter(other -> other.clusterId().equals(origin.clusterId()));
+        missed.add(whole + 1, Math.min(origin.lastTick(), lastBeforeAnyOf(itsTenures, origin.firstTick())));
+        for (Run run : uncopied(missed.within(unreported))) {
             boolean isEndless = origin.handover() == null && run.last() == origin.lastTick();
             report.say("Missed %s of cluster %s, which gives no more"
                     .formatted(isEndless ? "any ticks from " + run.first() : run, origin.clusterId()));
         }
+    }
+
+    private void reportUnfound(Limit handover, Collection<Origin> all) throws IOException {
+        long last = lastBeforeAnyOf(all.stream(), handover.tick());
+        for (Run run : uncopied(TickRanges.of(handover.tick(), last))) {
+            report.say("Missed the ticks of cluster %s, from tick %d%s, since it was never found"
+                    .formatted(handover.successor(), run.first(), run.last() == Long.MAX_VALUE - 1 ? "" : " to " + run.last()));
+        }
+    }
+
+    private static long lastBeforeAnyOf(Stream<Origin> tenures, long fromTick) {
+        return tenures.mapToLong(Origin::firstTick).filter(first -> first > fromTick).reduce(Long.MAX_VALUE, Math::min) - 1;
+    }
+
+    private List<Run> uncopied(TickRanges ticks) throws IOException {
+        Lineage lineage = Lineage.of(archive);
+        TickRanges rest = ticks;
+        for (History copier : lineage.histories()) {
+            if (!rest.isEmpty()) {
+                rest = rest.without(lineage.copiedBy(copier, rest.span()));
+            }
+        }
+        return rest.runs();
     }
 
     private static Optional<Limit> unfoundSuccessor(Origin origin, Collection<Origin> all) {

@@ -1,4 +1,5 @@
 package io.tailwatch.tools.archive;
+import io.tailwatch.model.wire.LogDescription.Copies;
 
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.LogDescription;
@@ -10,12 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A folder's {@code archive.json}: whose ticks it has, and what results depend on besides positions and queries. Formats
- * before 4 lack all from the lineage on, and format 4 the last two.
+ * before 4 lack all from the lineage on, and format 4 the last three.
  *
  * @param graph its fingerprint
  * @param history tells two foundings with one id apart; null in format 1
- * @param servedFrom its ticks before this one lead up to it, but subscribers may have had them from another history. It is before
- *     the first tick if the archive has taken the predecessor's last ticks from this cluster's copy.
+ * @param servedFrom its ticks before this one lead up to it, but subscribers may have had them from another history.
  * @param clockWentBack whether it may have served those ticks a second time, as an earlier release's restore could
  * @param wallClock whether its ticks are times
  * @param firstTick where its tenure began
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param handover where its tenure ended, if the archive has seen that
  * @param lastServed once it has handed over. After a forced switch that may lie among its successor's ticks.
  * @param addresses where its cluster was last found. Empty once the history is closed: each tick is written or was reported as missed.
+ * @param copies as its cluster last described them, but from the oldest tick that it ever named
  */
 record Origin(
         int format,
@@ -41,7 +42,8 @@ record Origin(
         long knownFrom,
         @Nullable Limit handover,
         long lastServed,
-        @Nullable List<URI> addresses) {
+        @Nullable List<URI> addresses,
+ @Nullable Copies copies) {
     static final int FORMAT = 5;
 
     /** Of a cluster that has taken over, or was the first. */
@@ -64,16 +66,22 @@ record Origin(
                 Objects.requireNonNull(tenure.knownFrom()),
                 tenure.hasHandedOver() ? tenure.limit() : null,
                 tenure.hasHandedOver() ? log.fixedThrough() : 0,
-                null);
+                null, log.copies());
     }
 
     /** Servers' views lag by different amounts, so only a later one is taken. */
     Origin updatedBy(LogDescription log) {
-        Origin told = of(log, servedFrom, clockWentBack).at(addresses);
+        Copies now = log.copies();
+        Origin told = of(log, servedFrom, clockWentBack)
+                .with(addresses, now == null || copies == null ? now : new Copies(Math.min(copies.from(), now.from()), now.alike()));
         return told.knownFrom >= knownFrom && (told.handover != null || handover == null) ? told : this;
     }
 
     Origin at(@Nullable List<URI> found) {
+        return with(found, copies);
+    }
+
+    private Origin with(@Nullable List<URI> found, @Nullable Copies copied) {
         return new Origin(
                 format,
                 clusterId,
@@ -91,12 +99,21 @@ record Origin(
                 knownFrom,
                 handover,
                 lastServed,
-                found);
+                found, copied);
     }
 
-    /** The first tick whose results its folder is to give. */
+    /** No earlier tick is whole. */
+    long wholeFrom() {
+        return copies == null ? knownFrom : Math.min(knownFrom, copies.from());
+    }
+
+    /** The first tick whose results its folder is to give. It takes every copy, since the owner may be gone. */
     long keptFrom() {
-        return Math.min(firstTick, servedFrom);
+        return Math.min(firstTick, wholeFrom());
+    }
+
+    boolean succeeds(Origin other) {
+        return other.clusterId.equals(predecessor);
     }
 
     boolean isClosed() {

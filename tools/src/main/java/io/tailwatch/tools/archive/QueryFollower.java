@@ -111,7 +111,8 @@ final class QueryFollower {
         listedThrough = Math.max(0, fixed);
         long own = Math.min(fixed, lastSurelyOwn(found.log()));
         if (own > through) {
-            writer.append(through >= 0 ? through + 1 : Math.min(own, firstOfInterest(found.log(), pages)), own);
+            boolean beginsAFounder = through < 0 && folder.origin().firstTick() == 0;
+            writer.append(beginsAFounder ? Math.min(own, firstOfInterest(found.log(), pages)) : through + 1, own);
             through = own;
         }
     }

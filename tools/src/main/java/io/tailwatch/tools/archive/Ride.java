@@ -1,4 +1,5 @@
 package io.tailwatch.tools.archive;
+import io.tailwatch.tools.archive.Lineage.History;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
@@ -26,22 +27,25 @@ record Ride(Query query, List<Leg> legs) {
     record Leg(ArchiveFolder folder, Run ticks, Evidence evidence) {}
 
     /** A history, and those of the asked ticks that it is known to have served. */
-    private record Served(
-            int number, ArchiveFolder folder, Origin origin, QueryRecord queries, long from, TickRanges ticks) {
-        static Served read(Archive archive, int number, ArchiveFolder folder, long id, Run asked, boolean isNamed)
-                throws IOException {
-            Origin origin = folder.origin();
-            QueryRecord queries = QueryRecord.read(folder, id, asked.first(), asked.last());
-            long from = isNamed ? origin.keptFrom() : archive.answersFrom(origin);
-            return new Served(
-                    number, folder, origin, queries, from, queries.covered().within(from, asked.last()));
+    private record Served(History history, QueryRecord queries, long from, TickRanges ticks) {
+        static Served read(History history, long id, Run asked, long from) throws IOException {
+            QueryRecord queries = QueryRecord.read(history.folder(), id, asked.first(), asked.last());
+            return new Served(history, queries, from, queries.covered().within(from, asked.last()));
+        }
+
+        int number() {
+            return history.number();
+        }
+
+        Origin origin() {
+            return history.origin();
         }
 
         /** Format 4 did not note how far a cluster served beyond a forced switch, but its files show it. */
         long lastTick() {
             return ticks.isEmpty()
-                    ? origin.lastTick()
-                    : Math.max(origin.lastTick(), ticks.span().last());
+                    ? origin().lastTick()
+                    : Math.max(origin().lastTick(), ticks.span().last());
         }
     }
 
@@ -105,30 +109,28 @@ record Ride(Query query, List<Leg> legs) {
 
     private record Key(long firstTick, long rider) {}
 
-    private static Served named(Archive archive, int number, long id, Run asked) throws IOException {
-        ArchiveFolder folder = archive.folders().get(number);
-        if (folder == null) {
-            throw new BadInputException(archive.path() + " has no history " + number);
-        }
-        return Served.read(archive, number, folder, id, asked, true);
-    }
-
-    private static List<Served> serving(Archive archive, OptionalInt history, long id, Run asked) throws IOException {
+    private static List<Served> serving(Archive archive, OptionalInt number, long id, Run asked) throws IOException {
         var _ = archive.first().origin();
-        return history.isPresent()
-                ? List.of(named(archive, history.getAsInt(), id, asked))
-                : serving(archive, id, asked);
+        Lineage lineage = Lineage.of(archive);
+        if (number.isEmpty()) {
+            return serving(lineage, id, asked);
+        }
+        History named = lineage.histories().stream()
+                .filter(history -> history.number() == number.getAsInt())
+                .findFirst()
+                .orElseThrow(() -> new BadInputException(archive.path() + " has no history " + number.getAsInt()));
+        return List.of(Served.read(named, id, asked, named.origin().keptFrom()));
     }
 
     /** The histories from which subscribers had these ticks, in order, if each tick has only one. */
-    private static List<Served> serving(Archive archive, long id, Run asked) throws IOException {
+    private static List<Served> serving(Lineage lineage, long id, Run asked) throws IOException {
         List<Served> serving = new ArrayList<>();
         List<String> held = new ArrayList<>();
         TickRanges taken = new TickRanges();
         boolean isInDoubt = false;
-        for (Map.Entry<Integer, ArchiveFolder> history : archive.folders().entrySet()) {
-            Served served = Served.read(archive, history.getKey(), history.getValue(), id, asked, false);
-            Origin origin = served.origin();
+        for (History history : lineage.histories()) {
+            Origin origin = history.origin();
+            Served served = Served.read(history, id, asked, Math.max(origin.servedFrom(), origin.firstTick()));
             boolean leadsUp = asked.first() < origin.servedFrom() && origin.firstTick() < origin.servedFrom();
             for (Run both :
                     origin.contested().within(asked.first(), asked.last()).runs()) {
@@ -151,7 +153,9 @@ record Ride(Query query, List<Leg> legs) {
                         .formatted(served.number(), origin.servedFrom()));
             }
         }
-        if (isInDoubt || (serving.isEmpty() && !held.isEmpty())) {
+        List<String> disputes = addCopies(serving, lineage, id, asked);
+        held.addAll(disputes);
+        if (isInDoubt || !disputes.isEmpty() || (serving.isEmpty() && !held.isEmpty())) {
             throw new BadInputException(
                     ("the cluster was restored or replaced, and it is not known which history served all of %s: %s."
                                     + " Ask for the ticks of one, or name it with --history")
@@ -161,10 +165,39 @@ record Ride(Query query, List<Leg> legs) {
         return serving;
     }
 
+    /**
+     * Copies stand in for the ticks that no history has served. Gives each copy that differs from what another history has:
+     * a second owner that the archive never met shows in no other way.
+     */
+    private static List<String> addCopies(List<Served> serving, Lineage lineage, long id, Run asked) throws IOException {
+        List<String> disputes = new ArrayList<>();
+        for (History copier : lineage.histories()) {
+            TickRanges copied = lineage.copiedBy(copier, asked);
+            for (Served other : serving) {
+                for (Run both : copied.within(other.ticks()).runs()) {
+                    TickRanges differing = copier.holdings(both).differingFrom(other.history().holdings(both)).within(both.first(), both.last());
+                    if (!differing.isEmpty()) {
+                        disputes.add("history %d has other positions than history %d in %s"
+                                .formatted(copier.number(), other.number(), differing.span()));
+                    }
+                }
+                copied = copied.without(other.ticks());
+            }
+            for (Run run : copied.runs()) {
+                Served copy = Served.read(copier, id, run, run.first());
+                if (!copy.ticks().isEmpty()) {
+                    serving.add(copy);
+                }
+            }
+        }
+        return disputes;
+    }
+
     /** A tick that no history has is asked of the one before, which then says what it lacks. */
     private static List<Leg> legs(Archive archive, List<Served> serving, Run ticks, Measure measure)
             throws IOException {
         List<Leg> legs = new ArrayList<>();
+        Lineage lineage = Lineage.of(archive);
         long first = ticks.first();
         for (int i = 0; i < serving.size() && first <= ticks.last(); i++) {
             Served served = serving.get(i);
@@ -182,7 +215,7 @@ record Ride(Query query, List<Leg> legs) {
                 throw new BadInputException("%s is missing %s, which history %d did not serve"
                         .formatted(archive.path(), others.getFirst(), served.number()));
             }
-            legs.add(new Leg(served.folder(), leg, Evidence.forResults(archive, served.folder(), leg, measure)));
+            legs.add(new Leg(served.history().folder(), leg, new Evidence(lineage, served.history(), leg, measure)));
             first = last + 1;
         }
         return legs;

@@ -25,6 +25,9 @@ final class ShardFollower {
     private final PositionWriter present;
     private final PositionWriter holes;
 
+    /** Earlier ticks are copies. Any that are missed are reported with their owner's history. */
+    private final long ownFrom;
+
     /** The first tick that is not written, awaited or missed. */
     private long next;
 
@@ -48,8 +51,8 @@ final class ShardFollower {
         long last = Math.max(series.lastTick(true).orElse(-1), heldThrough);
         last = awaited.runs().stream().mapToLong(Run::last).reduce(last, Math::max);
         Origin origin = folder.origin();
-        next = Math.max(
-                last + 1, Math.max(origin.knownFrom(), origin.oldestNeededBy(origin.keptFrom(), Measure.TRAIL)));
+        next = Math.max(last + 1, origin.wholeFrom());
+        ownFrom = origin.firstTick();
         hasBegun = last >= 0 || shared.succeedsAnother();
     }
 
@@ -115,8 +118,8 @@ final class ShardFollower {
     }
 
     private void miss(Run ticks) {
-        if (hasBegun) {
-            report.say(missed(ticks));
+        if (hasBegun && ticks.last() >= ownFrom) {
+            report.say(missed(new Run(Math.max(ownFrom, ticks.first()), ticks.last())));
         }
     }
 

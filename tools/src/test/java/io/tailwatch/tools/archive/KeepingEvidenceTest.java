@@ -1,4 +1,6 @@
 package io.tailwatch.tools.archive;
+import java.util.function.Consumer;
+import io.tailwatch.model.wire.LogDescription;
 
 import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -326,36 +328,86 @@ class KeepingEvidenceTest extends ArchiverFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-force-hid-copied-ticks.md", withExceptions = AssertionError.class)
     void takesTheTicksThatAForcedSuccessorHadCopied() throws Exception {
         start();
         closeAndAwait(first, 1, 40);
         stop();
         MockCluster forced = successor(town, WINDOW, 100, 100);
         forced.hadCopied = tick -> tick <= 70;
+        forced.copies = new LogDescription.Copies(0, true);
         atAddress = forced;
 
         start();
         closeAndAwait(forced, 2, 110);
 
-        assertThatCode(() -> assertRight(10, 70)).doesNotThrowAnyException();
+        assertRight(10, 70);
+        assertRefused(60, 110, "missing ticks 71 to 99");
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bug-archive-away-for-two-switches.md", withExceptions = AssertionError.class)
-    void takesTheCopiesOfAPredecessorThatItNeverMet() throws Exception {
+    /** The second cluster owned ticks 50 to 99, and is gone. */
+    private MockCluster missTwoSwitches(long archived, Consumer<MockCluster> change) throws Exception {
         start();
-        closeAndAwait(first, 1, 40);
+        closeAndAwait(first, 1, archived);
         stop();
         MockCluster third = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
         third.takeOver(successor(town, WINDOW, 50, 0), 100, 0);
+        third.copies = new LogDescription.Copies(0, true);
         third.queries = first.queries;
+        change.accept(third);
         atAddress = third;
-
         start();
         closeAndAwait(third, 2, 110);
+        return third;
+    }
 
-        assertThatCode(() -> assertRight(10, 110)).doesNotThrowAnyException();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 41})
+    void takesTheCopiesOfAPredecessorThatItNeverMet(int oldestCopy) throws Exception {
+        var _ = missTwoSwitches(40, third -> third.marks = (_, tick) -> tick < oldestCopy ? Mark.GONE : Mark.WHOLE);
+        assertRight(10, 110);
+        assertRight(42, 45);
+        assertThat(said).noneMatch(line -> line.contains("Missed"));
+    }
+
+    @Test
+    void saysWhichTicksNoCopyHas() throws Exception {
+        MockCluster third = missTwoSwitches(40, it -> it.marks = (_, tick) -> tick < 60 ? Mark.GONE : Mark.WHOLE);
+        assertRefused(10, 110, "missing ticks 41 to 59");
+        assertRight(80, 110);
+        third.awaitRound();
+        third.closed = 500;
+        awaitSaying("Missed ticks 41 to 59");
+    }
+
+    @Test
+    void theCopiesOfAnUnmetClusterWithOtherRoadsAreReadOnlyByName() throws Exception {
+        var _ = missTwoSwitches(40, third -> third.copies = new LogDescription.Copies(0, false));
+        assertRefused(60, 90, "missing ticks 60 to 90");
+        assertThat(incident(OptionalInt.of(2), 60, 90).results()).hasSize(31);
+    }
+
+    @Test
+    void aCopyThatShowsAnUnmetSecondOwnerIsNotPassedOver() throws Exception {
+        var _ = missTwoSwitches(60, third -> third.positions = tick -> tick < 50 ? Town.traffic(tick) : new PositionBatch.Builder(tick).build());
+        assertRight(10, 49);
+        assertRefused(40, 60, "history 2 has other positions than history 1 in ticks 50 to 60");
+    }
+
+    @Test
+    void aCopyFillsTheHoleOfAShardThatWasAwayAtItsOwner() throws Exception {
+        first.marks = (shard, tick) -> shard == 1 && tick >= 20 && tick <= 30 ? Mark.AWAY : Mark.WHOLE;
+        var _ = missTwoSwitches(40, _ -> {});
+        assertRight(10, 110);
+    }
+
+    @Test
+    void anArchiveThatBeginsAfterASwitchTakesTheCopiesToo() throws Exception {
+        MockCluster next = successor(town, WINDOW, 100, 0);
+        next.copies = new LogDescription.Copies(0, true);
+        atAddress = next;
+        start();
+        closeAndAwait(next, 1, 110);
+        assertRight(10, 110);
     }
 
     @Test

@@ -35,6 +35,7 @@ final class MockCluster {
     volatile String clock = "wall";
     volatile String predecessor;
     volatile LogDescription.Tenure tenure = new LogDescription.Tenure("owning", 0L, 0L, null);
+    volatile LogDescription.Copies copies;
     volatile long closed = -1;
     volatile long oldestTick;
     volatile long tickMs = 1000;
@@ -95,7 +96,7 @@ final class MockCluster {
                 oldestTick,
                 tenure,
                 servers,
-                Collections.nCopies(shards, null));
+                Collections.nCopies(shards, null), copies);
     }
 
     /** @param isHere whether the address still leads to this cluster */

@@ -70,7 +70,8 @@ public final class LogRoutes {
                 Math.max(keptFrom, Math.min(tenure.knownFrom(), fixedThrough + 1)),
                 tenure.shown(),
                 List.copyOf(urls.values()),
-                leaders));
+                leaders,
+                copy == null ? null : new LogDescription.Copies(tenure.firstKnownFrom(0), copy.alike())));
     }
 
     private Tenure knownTenure() {
