@@ -16,6 +16,7 @@ paths:
       parameters:
         - {name: from, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
         - {name: until, in: query, description: The last tick., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: partial, in: query, description: "Also gives what surviving servers hold of a lost generation's ticks. Each such tick ends with the count 0xFFFFFFFC.", schema: {type: boolean, default: false}}
       responses:
         '200':
           description: >
@@ -78,6 +79,12 @@ paths:
                   tenure: {$ref: '#/components/schemas/Tenure'}
                   servers: {type: array, items: {type: string}}
                   leaders: {type: array, items: {type: [string, 'null']}, description: The URL of each shard's leader.}
+                  copies:
+                    type: [object, 'null']
+                    description: What a cluster that has been a standby has from before its first tick.
+                    properties:
+                      from: {type: integer, format: int64, description: It has no earlier tick whole.}
+                      alike: {type: boolean, description: Whether its predecessor had its graph and window.}
         default: {$ref: '#/components/responses/Error'}
   /v1/log/shards/{shard}:
     get:
@@ -88,6 +95,7 @@ paths:
         - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
         - {name: from, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
         - {name: until, in: query, description: The last tick., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: partial, in: query, description: "Also gives what surviving servers hold of a lost generation's ticks. Each such tick ends with the count 0xFFFFFFFC.", schema: {type: boolean, default: false}}
       responses:
         '200':
           description: >

@@ -85,6 +85,9 @@ final class IncidentCommand implements Callable<Integer> {
             description = "If two clusters served these ticks: which of the archive's histories to read, from 1.")
     private @Nullable Integer history;
 
+    @Option(names = "--partial", description = "Uses what there is of missing ticks, and marks the results that need them as incomplete.")
+    private boolean partial;
+
     @Override
     public Integer call() throws IOException {
         if (from < 0 || until < from || until > 1L << 62) {
@@ -115,6 +118,7 @@ final class IncidentCommand implements Callable<Integer> {
         System.out.print(summary(results, findings.sightings()));
         System.out.printf("The thinnest tick that these results depend on had %d positions.%n", findings.fewest());
         System.out.print(warning(findings.holes()));
+        incident.gaps().forEach(gap -> System.out.printf("The archive lacks all or part of %s. Results that need them are incomplete, and may miss a follower.%n", gap));
         return 0;
     }
 
@@ -125,7 +129,7 @@ final class IncidentCommand implements Callable<Integer> {
                 throw new BadInputException(
                         "a query has its own k and measure: to choose others, give --rider in place of --query");
             }
-            return new Incident(new Archive(archive), number, graphs, query, from, until);
+            return new Incident(new Archive(archive), number, graphs, query, from, until, partial);
         }
         if (query != null || rider == null) {
             throw new BadInputException("give either --query or --rider");
@@ -133,7 +137,7 @@ final class IncidentCommand implements Callable<Integer> {
         ClusterSettings.requireRange("--rider", rider, 0, Long.MAX_VALUE);
         ClusterSettings.requireRange("--k", k, 1, Query.MAX_K);
         Query supposed = Query.of(0, rider, k == null ? Query.DEFAULT_K : k).by(Names.measure(measure));
-        return new Incident(new Archive(archive), number, graphs, supposed, from, until);
+        return new Incident(new Archive(archive), number, graphs, supposed, from, until, partial);
     }
 
     private static String summary(List<Result> results, List<Sighting> sightings) {

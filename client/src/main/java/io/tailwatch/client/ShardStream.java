@@ -31,6 +31,7 @@ public final class ShardStream implements AutoCloseable {
     private final int shard;
     private final long untilTick;
     private final List<URI> servers;
+    private boolean takesParts;
     private int turn;
     private long nextTick;
     private @Nullable Open open;
@@ -44,6 +45,11 @@ public final class ShardStream implements AutoCloseable {
         servers = reader.serversOf(cluster);
         int leader = servers.indexOf(cluster.leaders().get(shard));
         turn = leader < 0 ? shard : leader;
+    }
+
+    /** Asks for what is left of the ticks of a lost generation. Call it first. Release 0.5.0 refuses such a stream. */
+    public void takeParts() {
+        takesParts = true;
     }
 
     /** The first tick that the next call gives, or stands for. */
@@ -83,7 +89,7 @@ public final class ShardStream implements AutoCloseable {
     private @Nullable Reply connect(URI server) throws IOException {
         String until = untilTick == Query.FOREVER ? "" : "&until=" + untilTick;
         StreamConnection connection = reader.http.openExport(
-                server.resolve("/v1/log/shards/" + shard + "?from=" + nextTick + until),
+                server.resolve("/v1/log/shards/" + shard + "?from=" + nextTick + until + (takesParts ? "&partial=true" : "")),
                 LONGEST_DELAY.plusMillis(cluster.tickMs()));
         try {
             if (connection.status() != 200) {

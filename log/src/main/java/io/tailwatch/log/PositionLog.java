@@ -153,6 +153,14 @@ public interface PositionLog {
         return readTick(shard, tick);
     }
 
+    /**
+     * What the servers that are up hold of a tick whose generation has been succeeded. It may lack acknowledged positions, and
+     * have some that were never acknowledged. It fails with {@link AwayException}, through the last tick of which they hold none.
+     */
+    default CompletableFuture<TickPositions> readPart(int shard, long tick) {
+        return CompletableFuture.failedFuture(new AwayException("nothing is left of tick " + tick, Long.MAX_VALUE));
+    }
+
     /** Of {@link #readTickUnlessAway}. A standby waits for the newest ticks, and there are few of those. Catching up yields. */
     default Priority priorityOfReading(long tick) {
         return Priority.BACKGROUND;

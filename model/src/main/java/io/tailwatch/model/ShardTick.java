@@ -15,7 +15,9 @@ public record ShardTick(long tick, Mark mark, List<PositionBatch> batches) {
         /** The replicas that have it cannot be read now. Ask again later. */
         AWAY,
         /** It has left the log, or this cluster never had it. */
-        GONE;
+        GONE,
+        /** What is left of a tick that is away, for a reader that asks. It may lack acknowledged positions, and have others. */
+        PART;
 
         public boolean isWhole() {
             return this == WHOLE || this == LEAPT;

@@ -27,7 +27,8 @@ public enum Topic {
     IS_RETIRED(false),
     BRIDGED(false),
     BULK_BRIDGED(true),
-    COPY_REPORT(false);
+    COPY_REPORT(false),
+    READ_REMAINS(true);
 
     private final boolean bulk;
 

@@ -65,45 +65,15 @@ public final class StoppedControlLog {
 
     /** Gives the checkpoint's state, unless the log is there from its start, and then each entry up to any damage. */
     public Extent read(Consumer<byte[]> checkpoint, Consumer<byte[]> entries) throws IOException {
-        LogPlace end = readCheckpoint(checkpoint);
-        long writtenMillis = Files.getLastModifiedTime(replica.checkpoint()).toMillis();
-        for (Segment segment : replica.segments()) {
-            if (segment.last() <= end.index()) {
-                continue;
-            }
-            writtenMillis = Math.max(
-                    writtenMillis, Files.getLastModifiedTime(segment.file()).toMillis());
-            List<LogEntryProto> found = new ArrayList<>();
-            boolean endsCleanly = LogTail.read(segment.file(), found::add);
-            for (LogEntryProto entry : found) {
-                // A power cut can bring back entries that were cut off.
-                if (entry.getIndex() <= end.index() || entry.getIndex() > segment.last()) {
-                    continue;
-                }
-                if (entry.getIndex() != end.index() + 1) {
-                    return new Extent(end, "the entries before " + segment.file() + " are missing", writtenMillis);
-                }
-                end = new LogPlace(entry.getTerm(), entry.getIndex());
-                if (entry.hasStateMachineLogEntry()) {
-                    entries.accept(entry.getStateMachineLogEntry().getLogData().toByteArray());
-                }
-            }
-            if (segment.last() == Long.MAX_VALUE ? !endsCleanly : end.index() < segment.last()) {
-                return new Extent(end, segment.file() + " is damaged", writtenMillis);
-            }
-        }
+        StoredLog log = new StoredLog(replica);
+        log.checkpoint().ifPresent(saved -> checkpoint.accept(saved.state()));
+        Extent read = log.readAfter(0, (_, entry) -> {
+            entries.accept(entry);
+            return true;
+        });
         long committed = ledger.at("/marks/" + Groups.CONTROL + "/committed").asLong();
-        return new Extent(
-                end,
-                committed > end.index() ? "the end of the log in " + replica.root() + " is missing" : null,
-                writtenMillis);
-    }
-
-    private LogPlace readCheckpoint(Consumer<byte[]> state) throws IOException {
-        Snapshot snapshot = Snapshot.decode(DurableFiles.read(replica.checkpoint()));
-        if (snapshot.at().getIndex() > 0) {
-            state.accept(snapshot.state());
-        }
-        return new LogPlace(snapshot.at().getTerm(), snapshot.at().getIndex());
+        return read.damage() == null && committed > read.end().index()
+                ? new Extent(read.end(), "the end of the log in " + replica.root() + " is missing", read.writtenMillis())
+                : read;
     }
 }

@@ -212,6 +212,9 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public CompletableFuture<TickPositions> readTick(int shard, long tick) {
+        if (shard == 1 && tick <= secondShardIsAwayThrough) {
+            return CompletableFuture.failedFuture(new AwayException("away", secondShardIsAwayThrough));
+        }
         long keptFrom = book.fixedThrough() - Schedule.KEPT_TICKS + (shard == 0 ? 0 : secondShardDropsSoonerBy);
         return tick < keptFrom
                 ? CompletableFuture.failedFuture(new ExpiredException("tick " + tick + " has left the log", keptFrom))
@@ -219,11 +222,12 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
                         .thenApplyAsync(_ -> shard == 0 ? savedAt(tick) : new TickPositions(new long[0], new long[0]));
     }
 
+    /** One vehicle is left of every tenth tick. */
     @Override
-    public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
-        return shard == 1 && tick <= secondShardIsAwayThrough
-                ? CompletableFuture.failedFuture(new AwayException("away", secondShardIsAwayThrough))
-                : readTick(shard, tick);
+    public CompletableFuture<TickPositions> readPart(int shard, long tick) {
+        return tick % 10 == 0
+                ? CompletableFuture.completedFuture(new TickPositions(new long[] {9}, new long[] {0}))
+                : CompletableFuture.failedFuture(new AwayException("nothing is left", tick / 10 * 10 + 9));
     }
 
     private synchronized TickPositions savedAt(long tick) {

@@ -1,4 +1,7 @@
 package io.tailwatch.log.assembly;
+import org.jspecify.annotations.Nullable;
+import io.tailwatch.log.replica.Remains;
+import io.tailwatch.log.read.PartReads;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
@@ -65,12 +68,20 @@ import java.util.stream.Stream;
  * of a few more.
  */
 public final class ShardedLog implements PositionLog {
-    /** What the log needs of the disk, besides its Raft groups. */
-    public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfGroup) {
+    /**
+     * What the log needs of the disk, besides its Raft groups.
+     *
+     * @param dataDir null if the groups keep no files
+     */
+    public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfGroup, @Nullable Path dataDir) {
+        public Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfGroup) {
+            this(disk, scratchOfGroup, null);
+        }
+
         public static Storage in(Path dataDir, Executor writeBack) {
             return new Storage(
                     () -> DiskWatch.Disk.of(dataDir),
-                    group -> new ScratchFiles(dataDir.resolve("scratch").resolve("group-" + group), writeBack));
+                    group -> new ScratchFiles(dataDir.resolve("scratch").resolve("group-" + group), writeBack), dataDir);
         }
     }
 
@@ -104,6 +115,7 @@ public final class ShardedLog implements PositionLog {
     private final VehicleReads vehicleReads;
     private final PathReader reader;
     private final PathService service;
+    private final PartReads partReads;
 
     private volatile boolean starting = true;
     private volatile long searchedThrough = -1;
@@ -142,6 +154,7 @@ public final class ShardedLog implements PositionLog {
         vehicleReads = new VehicleReads(parts, leaders, config.window());
         reader = new PathReader(shards, absence, peers, loop);
         service = new PathService(replicas, absence, clock, platform, loop);
+        partReads = new PartReads(parts);
     }
 
     /** A fresh replica of one generation of a shard. It takes the place of any earlier one. */
@@ -164,6 +177,10 @@ public final class ShardedLog implements PositionLog {
         });
         parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
         parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
+        if (storage.dataDir() != null) {
+            partReads.serve(new Remains(storage.dataDir(), config.clusterId(),
+                    () -> new ShardMachine(config, plane, Scratch.NONE, heap.newSpareShare(), parts.platform(), () -> {})));
+        }
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var standby = new Standby(parts, new Window(config.window()), () -> searchedThrough);
         parts.loop().every(TEND_READS, () -> {
@@ -267,6 +284,11 @@ public final class ShardedLog implements PositionLog {
                 ? PathQuestion.newestPositions(shard, tick)
                 : PathQuestion.positions(shard, tick);
         return ask(question, reader::readUnlessAway, PathQuestion::positionsIn);
+    }
+
+    @Override
+    public CompletableFuture<TickPositions> readPart(int shard, long tick) {
+        return partReads.read(shard, tick);
     }
 
     @Override

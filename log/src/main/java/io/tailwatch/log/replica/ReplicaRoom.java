@@ -24,6 +24,9 @@ public final class ReplicaRoom {
     /** A replica that does not fit is tried again every few seconds, so its lack is renewed well within this time. */
     private static final long LACK_NANOS = Duration.ofMinutes(1).toNanos();
 
+    /** In place of a group. */
+    private static final int SPARE = -1;
+
     private final long heapBytes;
     private final LongSupplier nanos;
     private final IntPredicate hasSuccessor;
@@ -31,7 +34,7 @@ public final class ReplicaRoom {
     private final Map<Integer, Long> lackedAt = new ConcurrentSkipListMap<>();
 
     public ReplicaRoom(long heapBytes, LongSupplier nanos, IntPredicate hasSuccessor) {
-        this.hasSuccessor = hasSuccessor;
+        this.hasSuccessor = group -> group == SPARE || hasSuccessor.test(group);
         this.heapBytes = heapBytes;
         this.nanos = nanos;
     }
@@ -46,6 +49,11 @@ public final class ReplicaRoom {
         var share = new Share(group);
         shares.put(group, share);
         return share;
+    }
+
+    /** For one machine at a time that is no replica. It gives way to all, and pushes out none. */
+    public Share newSpareShare() {
+        return newShare(SPARE);
     }
 
     public synchronized void dropForgotten(Generations generations) {
@@ -123,7 +131,7 @@ public final class ReplicaRoom {
 
         private boolean findsRoom() {
             long most = bytesIn(heapBytes);
-            if (hasLacked(group)) {
+            if (group == SPARE || hasLacked(group)) {
                 return holds(most - most / 8);
             }
             return holds(most) || holdsWithoutThePast(most) || (refusal == null && pushOutTheLargestFor(this));

@@ -59,6 +59,10 @@ public final class Retention {
         return keepFrom;
     }
 
+    void dropBefore(long tick) {
+        keepFrom = Math.max(keepFrom, tick);
+    }
+
     /**
      * Takes each entry's seal. An outage is covered by one seal however long it lasts, and later ones come a tick
      * apart. So the outcomes that could be asked for when it began stay until a minute's worth of seals have followed.

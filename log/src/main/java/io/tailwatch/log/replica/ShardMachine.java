@@ -269,6 +269,12 @@ public final class ShardMachine implements Machine {
         return Entry.read(new ByteReader(entryBytes, from));
     }
 
+    /** Only for a machine that is no replica, since all of those must agree. */
+    void expireBefore(long tick) {
+        retention.dropBefore(tick);
+        dropExpired();
+    }
+
     private void dropExpired() {
         long keepFrom = retention.keepFrom();
         if (keepFrom > table.retainedFrom()) {

@@ -31,6 +31,7 @@ public final class ShardTickCodec {
     private static int codeOf(Mark mark) {
         return switch (mark) {
             case WHOLE -> 0;
+            case PART -> 0xFFFFFFFC;
             case LEAPT -> 0xFFFFFFFD;
             case AWAY -> 0xFFFFFFFE;
             case GONE -> 0xFFFFFFFF;
@@ -83,7 +84,7 @@ public final class ShardTickCodec {
                 continue;
             }
             for (Mark mark : Mark.values()) {
-                boolean fits = mark.isWhole() ? tick == expectedTick : tick >= expectedTick && batches.isEmpty();
+                boolean fits = mark.isWhole() || mark == Mark.PART ? tick == expectedTick : tick >= expectedTick && batches.isEmpty();
                 if (count == codeOf(mark) && fits) {
                     return new ShardTick(tick, mark, batches);
                 }

@@ -24,7 +24,7 @@ record ArchiveFolder(Path path) {
     /** Format 1 has a digest after the tick. */
     private static final int EXPIRED_FORMAT = 2;
 
-    private static final Pattern NAME = Pattern.compile("(|queries\\.|shard-\\d+\\.)(\\d{19})\\.ticks");
+    private static final Pattern NAME = Pattern.compile("(|queries\\.|(?:shard|part)-\\d+\\.)(\\d{19})\\.ticks");
 
     /** The folder's files at one moment. */
     record Listing(Map<String, Series> byName) {

@@ -29,7 +29,7 @@ final class Census {
         for (ArchiveFolder folder : archive.folders().values()) {
             Map<Long, Integer> sums = new HashMap<>();
             for (Map.Entry<String, Series> series : folder.list().byName().entrySet()) {
-                if (!series.getKey().equals(Series.QUERIES)) {
+                if (!series.getKey().equals(Series.QUERIES) && !Series.hasParts(series.getKey())) {
                     count(series.getValue()).forEach((tick, count) -> sums.merge(tick, count, Integer::sum));
                 }
             }

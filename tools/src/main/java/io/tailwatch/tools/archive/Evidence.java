@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The positions that one cluster's results of some ticks are made from. Making it refuses unless the archive has them all. */
+/** The positions that one cluster's results of some ticks are made from. Making it refuses unless the archive has them all, or gaps are allowed. */
 final class Evidence {
     /** Some ticks, and the history in which they are read. */
     private record Source(History history, ArchiveFolder.Listing files, Holdings holdings, Run ticks) {}
@@ -26,18 +26,18 @@ final class Evidence {
     private TickRanges lacking;
 
     /** A tick that the history lacks is read in an earlier one that owned it, or in a later one's copy. */
-    Evidence(Lineage lineage, History history, Run ticks, Measure measure) throws IOException {
+    Evidence(Lineage lineage, History history, Run ticks, Measure measure, boolean allowsGaps) throws IOException {
         Origin origin = history.origin();
         Run needed = new Run(origin.oldestNeededBy(ticks.first(), measure), ticks.last());
         lacking = TickRanges.of(needed.first(), needed.last());
         take(history, lacking);
-        long firstTick = origin.firstTick();
+        List<History> owners = new ArrayList<>(List.of(history));
         for (History earlier : lineage.before(history)) {
             if (!earlier.origin().graph().equals(origin.graph())) {
                 break;
             }
-            take(earlier, TickRanges.of(0, firstTick - 1).without(earlier.origin().contested()));
-            firstTick = earlier.origin().firstTick();
+            take(earlier, TickRanges.of(0, owners.getLast().origin().firstTick() - 1).without(earlier.origin().contested()));
+            owners.add(earlier);
         }
         for (History later : lineage.histories()) {
             List<History> line = lineage.before(later);
@@ -47,13 +47,33 @@ final class Evidence {
                 take(later, lineage.standsInFor(later).within(0, successor.origin().firstTick() - 1).without(origin.contested()));
             }
         }
-        sources.sort(Comparator.comparingLong(source -> source.ticks().first()));
-        if (!lacking.isEmpty()) {
-            Run gap = lacking.runs().getFirst();
-            throw new BadInputException("%s is missing %s, and these results need %s"
-                    .formatted(history.folder().path(), history.holdings(gap).firstGap(gap.first(), gap.last()).orElseGet(gap::toString), needed));
+        if (!lacking.isEmpty() && !allowsGaps) {
+            throw missing(history, lacking.runs().getFirst(), needed);
         }
         sources.forEach(source -> requireNoUnseenStop(source, ticks));
+        TickRanges rest = lacking;
+        for (History owner : owners) {
+            TickRanges its = rest.within(owner.origin().firstTick(), owner.origin().lastTick());
+            for (Run gap : its.runs()) {
+                sources.add(new Source(owner, owner.folder().list(), owner.holdings(gap), gap));
+            }
+            rest = rest.without(its);
+        }
+        for (Run gap : rest.runs()) {
+            sources.add(new Source(history, history.folder().list(), history.holdings(gap), gap));
+        }
+        sources.sort(Comparator.comparingLong(source -> source.ticks().first()));
+    }
+
+    private static BadInputException missing(History history, Run gap, Run needed) throws IOException {
+        return new BadInputException("%s is missing %s, and these results need %s%s"
+                .formatted(history.folder().path(), history.holdings(gap).firstGap(gap.first(), gap.last()).orElseGet(gap::toString), needed,
+                        Parts.areIn(history.folder().list(), gap) ? ". It has what the surviving servers held of them, which --partial reads" : ""));
+    }
+
+    /** The needed ticks that no history has whole. */
+    TickRanges gaps() {
+        return lacking;
     }
 
     private void take(History history, TickRanges allowed) throws IOException {
@@ -102,7 +122,7 @@ final class Evidence {
         }
     }
 
-    private static void read(Source source, long fromTick, long untilTick, Consumer<PositionBatch> visitor) throws IOException {
+    private void read(Source source, long fromTick, long untilTick, Consumer<PositionBatch> visitor) throws IOException {
         List<SeriesReader> shards = new ArrayList<>();
         try (SeriesReader whole = new SeriesReader(source.files().get(Series.WHOLE_TICKS))) {
             for (int shard = 0; shard < Math.max(1, source.history().origin().shards()); shard++) {
@@ -119,14 +139,19 @@ final class Evidence {
         }
     }
 
-    private static PositionBatch join(Source source, List<SeriesReader> shards, long tick) {
-        return PositionBatch.join(
-                tick,
-                Parallel.map(
-                        shards.size(),
-                        shard -> shards.get(shard)
-                                .read(tick)
-                                .orElseThrow(() -> new IOException(
-                                        "files of " + source.history().folder().path() + " changed while they were read"))));
+    private PositionBatch join(Source source, List<SeriesReader> shards, long tick) {
+        return PositionBatch.join(tick, Parallel.map(shards.size(), shard -> {
+            Optional<PositionBatch> whole = shards.get(shard).read(tick);
+            return whole.isPresent() ? whole.get() : part(source, shard, tick);
+        }));
+    }
+
+    private PositionBatch part(Source source, int shard, long tick) throws IOException {
+        if (!lacking.contains(tick)) {
+            throw new IOException("files of " + source.history().folder().path() + " changed while they were read");
+        }
+        try (SeriesReader parts = new SeriesReader(source.files().get(Series.ofParts(shard)))) {
+            return parts.read(tick).orElseGet(() -> new PositionBatch.Builder(tick).build());
+        }
     }
 }

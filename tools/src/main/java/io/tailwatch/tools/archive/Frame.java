@@ -41,15 +41,19 @@ record Frame(byte kind, long tick, byte[] contents) {
         return List.of(Json.read(Deflation.undo(contents), WireQuery[].class));
     }
 
-    /** Gives the bytes written. */
-    int writeTo(FileChannel file) throws IOException {
+    ByteBuffer bytes() {
         ByteBuffer bytes = ByteBuffer.allocate(ENVELOPE_BYTES + HEAD_BYTES + contents.length);
         bytes.putInt(HEAD_BYTES + contents.length)
                 .putInt(0)
                 .put(kind)
                 .putLong(tick)
                 .put(contents);
-        bytes.putInt(Integer.BYTES, checksum(bytes.array(), ENVELOPE_BYTES)).flip();
+        return bytes.putInt(Integer.BYTES, checksum(bytes.array(), ENVELOPE_BYTES)).flip();
+    }
+
+    /** Gives the bytes written. */
+    int writeTo(FileChannel file) throws IOException {
+        ByteBuffer bytes = bytes();
         while (bytes.hasRemaining()) {
             file.write(bytes);
         }

@@ -1,4 +1,5 @@
 package io.tailwatch.tools.archive;
+import io.tailwatch.model.Status;
 
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
@@ -53,14 +54,20 @@ public final class Incident {
     public Incident(
             Archive archive, OptionalInt history, List<Path> graphFolders, long id, long fromTick, long untilTick)
             throws IOException {
-        this(archive, Ride.find(archive, history, id, new Run(fromTick, untilTick)), true, graphFolders);
+        this(archive, history, graphFolders, id, fromTick, untilTick, false);
+    }
+
+    /** @param allowsGaps whether results that need a tick which is not whole are given, as incomplete */
+    public Incident(Archive archive, OptionalInt history, List<Path> graphFolders, long id, long fromTick, long untilTick, boolean allowsGaps)
+            throws IOException {
+        this(archive, Ride.find(archive, history, id, new Run(fromTick, untilTick), allowsGaps), true, graphFolders);
     }
 
     /** What this query would have given in those ticks, had it stood. */
     public Incident(
-            Archive archive, OptionalInt history, List<Path> graphFolders, Query query, long fromTick, long untilTick)
+            Archive archive, OptionalInt history, List<Path> graphFolders, Query query, long fromTick, long untilTick, boolean allowsGaps)
             throws IOException {
-        this(archive, Ride.supposing(archive, history, query, new Run(fromTick, untilTick)), false, graphFolders);
+        this(archive, Ride.supposing(archive, history, query, new Run(fromTick, untilTick), allowsGaps), false, graphFolders);
     }
 
     private Incident(Archive archive, Ride ride, boolean stood, List<Path> graphFolders) throws IOException {
@@ -141,11 +148,24 @@ public final class Incident {
         part.evidence().read(part.origin().oldestNeededBy(stretch.first(), query.measure()), stretch.last(), tick -> {
             scores.add(tick);
             if (tick.tick() >= stretch.first()) {
-                results.add(scores.result());
+                results.add(marked(part, scores.result()));
                 afterEach.run();
             }
         });
         return results;
+    }
+
+    private Result marked(Part part, Result result) {
+        long oldest = part.origin().oldestNeededBy(result.tick(), query.measure());
+        return part.evidence().gaps().within(oldest, result.tick()).isEmpty() ? result
+                : new Result(result.query(), result.tick(), Status.INCOMPLETE, result.riderSilentTicks(), result.vehicles(), result.scoresDm(), result.silentTicks(), result.lagTicks());
+    }
+
+    /** The ticks that the results need and the archive does not have whole, in words. */
+    public List<String> gaps() {
+        TickRanges gaps = new TickRanges();
+        parts.forEach(part -> gaps.addAll(part.evidence().gaps()));
+        return gaps.runs().stream().map(Run::toString).toList();
     }
 
     public Findings findings(List<Result> results) throws IOException {

@@ -50,16 +50,16 @@ record Ride(Query query, List<Leg> legs) {
     }
 
     /** For a query that never stood, and so has every tick. */
-    static Ride supposing(Archive archive, OptionalInt history, Query query, Run asked) throws IOException {
+    static Ride supposing(Archive archive, OptionalInt history, Query query, Run asked, boolean allowsGaps) throws IOException {
         List<Served> serving = serving(archive, history, NO_ID, asked);
         if (serving.isEmpty()) {
             throw new BadInputException("%s is missing %s".formatted(archive.path(), asked));
         }
-        return new Ride(query, legs(archive, serving, asked, query.measure()));
+        return new Ride(query, legs(archive, serving, asked, query.measure(), allowsGaps));
     }
 
     /** The one query that had the id. It keeps to the ticks in which that stood. */
-    static Ride find(Archive archive, OptionalInt history, long id, Run asked) throws IOException {
+    static Ride find(Archive archive, OptionalInt history, long id, Run asked, boolean allowsGaps) throws IOException {
         List<Served> serving = serving(archive, history, id, asked);
         Map<Key, StandingQuery> lives = new HashMap<>();
         Map<Key, TickRanges> seenStanding = new HashMap<>();
@@ -96,7 +96,7 @@ record Ride(Query query, List<Leg> legs) {
         Run ticks = new Run(
                 Math.max(asked.first(), life.firstTick()),
                 Math.min(asked.last(), Math.max(life.lastTick(), seen.span().last())));
-        List<Leg> legs = legs(archive, serving, ticks, life.query().measure());
+        List<Leg> legs = legs(archive, serving, ticks, life.query().measure(), allowsGaps);
         List<Run> unseen =
                 TickRanges.of(ticks.first(), ticks.last()).without(seen).runs();
         if (!unseen.isEmpty()) {
@@ -194,7 +194,7 @@ record Ride(Query query, List<Leg> legs) {
     }
 
     /** A tick that no history has is asked of the one before, which then says what it lacks. */
-    private static List<Leg> legs(Archive archive, List<Served> serving, Run ticks, Measure measure)
+    private static List<Leg> legs(Archive archive, List<Served> serving, Run ticks, Measure measure, boolean allowsGaps)
             throws IOException {
         List<Leg> legs = new ArrayList<>();
         Lineage lineage = Lineage.of(archive);
@@ -215,7 +215,7 @@ record Ride(Query query, List<Leg> legs) {
                 throw new BadInputException("%s is missing %s, which history %d did not serve"
                         .formatted(archive.path(), others.getFirst(), served.number()));
             }
-            legs.add(new Leg(served.history().folder(), leg, new Evidence(lineage, served.history(), leg, measure)));
+            legs.add(new Leg(served.history().folder(), leg, new Evidence(lineage, served.history(), leg, measure, allowsGaps)));
             first = last + 1;
         }
         return legs;

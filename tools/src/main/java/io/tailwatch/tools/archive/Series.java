@@ -27,6 +27,15 @@ record Series(NavigableMap<Long, Path> files) {
         return "shard-" + shard + ".";
     }
 
+    /** See {@link Parts}. */
+    static String ofParts(int shard) {
+        return "part-" + shard + ".";
+    }
+
+    static boolean hasParts(String series) {
+        return series.startsWith("part-");
+    }
+
     interface FrameVisitor {
         void visit(Frame frame) throws IOException;
     }

@@ -16,6 +16,12 @@ import java.util.function.LongConsumer;
 
 /** Keeps one shard's ticks as they come. One thread follows the present, and another asks again for what was away. */
 final class ShardFollower {
+    /** Rounds between two requests for the parts of a hole, which cost the servers a replay. Another replica may have come back. */
+    private static final int ROUNDS_AFTER_PARTS = 30;
+
+    private static final int ROUNDS_AFTER_NONE = 5;
+
+    private final ArchiveFolder folder;
     private final int shard;
     private final Contact contact;
     private final Report report;
@@ -39,6 +45,7 @@ final class ShardFollower {
     ShardFollower(
             ArchiveFolder folder, ArchiveFolder.Listing files, int shard, long heldThrough, Following.Shared shared)
             throws IOException {
+        this.folder = folder;
         this.shard = shard;
         contact = shared.contact();
         report = shared.report();
@@ -98,7 +105,7 @@ final class ShardFollower {
                 stops.told(first, tick.get());
                 switch (mark) {
                     case GONE -> goneThrough = tick.get().tick();
-                    case AWAY -> awayThrough = tick.get().tick();
+                    case AWAY, PART -> awayThrough = tick.get().tick();
                     case WHOLE, LEAPT -> {
                         write(found, present, tick.get());
                         hasBegun = true;
@@ -134,11 +141,14 @@ final class ShardFollower {
 
     /** Until the cluster has handed over, and none is left. */
     void fillHoles() throws IOException, InterruptedException {
-        while (!hasEnded || !awaited.runs().isEmpty()) {
+        for (int roundsToParts = 0; !hasEnded || !awaited.runs().isEmpty(); roundsToParts = Math.max(0, roundsToParts - 1)) {
             contact.awaitRenewal();
+            List<Run> runs = awaited.runs();
+            boolean takesParts = roundsToParts == 0 && !runs.isEmpty();
+            roundsToParts = takesParts ? ROUNDS_AFTER_NONE : roundsToParts;
             try {
-                for (Run hole : awaited.runs()) {
-                    fill(contact.latest(), hole);
+                for (Run hole : runs) {
+                    roundsToParts = fill(contact.latest(), hole, takesParts) ? ROUNDS_AFTER_PARTS : roundsToParts;
                 }
             } catch (ClientException _) {
                 // They stay awaited. The thread of the present reports lasting trouble.
@@ -146,10 +156,16 @@ final class ShardFollower {
         }
     }
 
-    private void fill(Contact.Found found, Run hole) throws IOException, InterruptedException {
+    /** Says whether it was given any part. */
+    private boolean fill(Contact.Found found, Run hole, boolean takesParts) throws IOException, InterruptedException {
         TickRanges got = new TickRanges();
         TickRanges gone = new TickRanges();
+        TickRanges newParts = new TickRanges();
+        boolean hasParts = false;
         try (ShardStream stream = found.reader().open(found.log(), shard, hole.first(), hole.last())) {
+            if (takesParts) {
+                stream.takeParts();
+            }
             for (long first = hole.first(); first <= hole.last(); first = stream.nextTick()) {
                 Optional<ShardTick> tick = stream.next();
                 if (tick.isEmpty()) {
@@ -160,6 +176,11 @@ final class ShardFollower {
                     got.add(first, first);
                 } else if (tick.get().mark() == Mark.GONE) {
                     gone.add(first, tick.get().tick());
+                } else if (tick.get().mark() == Mark.PART) {
+                    hasParts = true;
+                    if (Parts.keep(folder, shard, PositionBatch.join(first, tick.get().batches()))) {
+                        newParts.add(first, first);
+                    }
                 }
             }
         } finally {
@@ -169,7 +190,9 @@ final class ShardFollower {
             }
             got.runs().forEach(run -> report.say("Got %s of shard %d, which had been away".formatted(run, shard)));
             gone.runs().forEach(run -> report.say(missed(run)));
+            newParts.runs().forEach(run -> report.say("Kept what is left of %s of shard %d, which may be only a part".formatted(run, shard)));
         }
+        return hasParts;
     }
 
     private String missed(Run ticks) {

@@ -170,7 +170,7 @@ class IncidentTest {
 
     private Incident supposing(Query query, long from, long until) throws IOException {
         return new Incident(
-                new Archive(archive.path()), OptionalInt.empty(), List.of(town.folder()), query, from, until);
+                new Archive(archive.path()), OptionalInt.empty(), List.of(town.folder()), query, from, until, false);
     }
 
     @Test

@@ -1,4 +1,5 @@
 package io.tailwatch.tools.archive;
+import io.tailwatch.model.Status;
 import java.util.function.Consumer;
 import io.tailwatch.model.wire.LogDescription;
 
@@ -408,6 +409,27 @@ class KeepingEvidenceTest extends ArchiverFixture {
         start();
         closeAndAwait(next, 1, 110);
         assertRight(10, 110);
+    }
+
+    @Test
+    void keepsWhatIsLeftOfALostGenerationAndNeverCallsItWhole() throws Exception {
+        first.marks = (shard, tick) -> shard != 1 || tick < 30 || tick > 40 ? Mark.WHOLE : tick < 38 ? Mark.PART : Mark.AWAY;
+        start();
+        closeAndAwait(first, 1, 70);
+        awaitSaying("Kept what is left of ticks 30 to 37 of shard 1");
+
+        assertRefused(10, 70, "missing ticks 30 to 40 of shard 1");
+        assertRefused(10, 35, "which --partial reads");
+        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 70, true);
+        List<Result> results = partial.results();
+        assertThat(partial.gaps()).containsExactly("ticks 30 to 40");
+        assertThat(results).allMatch(result -> (result.status() == Status.INCOMPLETE) == (result.tick() >= 30 && result.tick() <= 40 + 2 * WINDOW - 2));
+
+        first.marks = (_, _) -> Mark.WHOLE;
+        awaitSaying("Got ticks 30 to 40");
+        assertRight(10, 70);
+        Result whole = incident(OptionalInt.empty(), 37, 37).results().getFirst();
+        assertThat(results.get(27).sameAnswer(whole)).isTrue();
     }
 
     @Test

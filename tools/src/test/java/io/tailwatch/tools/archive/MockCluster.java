@@ -156,7 +156,7 @@ final class MockCluster {
                 throw new IOException("breaks the connection");
             }
             if (isClosed && !hasHandedOver(tick)) {
-                out.write(encode(shard, tick++));
+                out.write(encode(shard, tick++, range.length > 2));
             } else {
                 out.flush();
                 LockSupport.parkNanos(5_000_000);
@@ -170,10 +170,11 @@ final class MockCluster {
         return now.hasHandedOver() && tick >= now.limit().tick();
     }
 
-    private byte[] encode(int shard, long tick) {
+    private byte[] encode(int shard, long tick, boolean takesParts) {
         Mark mark = tick < tenure.knownFrom() && !hadCopied.test(tick) ? Mark.GONE : marks.apply(shard, tick);
+        mark = mark == Mark.PART && !takesParts ? Mark.AWAY : mark;
         PositionBatch all = positions.apply(tick);
-        int[] own = IntStream.range(0, mark == Mark.WHOLE ? all.size() : 0)
+        int[] own = IntStream.range(0, mark == Mark.WHOLE || mark == Mark.PART ? all.size() : 0)
                 .filter(i -> all.vehicles()[i] % shards == shard)
                 .toArray();
         return ShardTickCodec.encode(

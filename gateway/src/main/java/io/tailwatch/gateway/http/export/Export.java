@@ -1,4 +1,5 @@
 package io.tailwatch.gateway.http.export;
+import io.tailwatch.gateway.http.request.Numbers;
 
 import io.netty.buffer.Unpooled;
 import io.tailwatch.gateway.http.connections.Connections;
@@ -62,6 +63,10 @@ abstract class Export {
 
     final GatewayParts parts;
     final HttpServerResponse response;
+
+    /** Whether the client takes what is left of a lost generation's ticks. */
+    final boolean takesParts;
+
     private final RoutingContext request;
     private final Context eventLoop;
     private volatile OptionalLong untakenSinceNanos = OptionalLong.empty();
@@ -71,6 +76,7 @@ abstract class Export {
         this.parts = parts;
         this.request = request;
         response = request.response();
+        takesParts = Numbers.flag("partial", request.request().getParam("partial"));
         eventLoop = request.vertx().getOrCreateContext();
     }
 

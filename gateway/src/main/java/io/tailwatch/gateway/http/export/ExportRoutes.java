@@ -1,4 +1,6 @@
 package io.tailwatch.gateway.http.export;
+import io.tailwatch.transport.Failures;
+import io.tailwatch.log.PositionLog;
 
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
@@ -14,7 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Streams the saved positions of sealed ticks. A tick is given whole, or not at all. */
+/** Streams the saved positions of sealed ticks. A tick is given whole or not at all, unless the client takes parts. */
 public final class ExportRoutes {
     /** Each holds a connection that is neither idle nor a stream, and so counts against no other limit. */
     static final int MOST_WAITING = 32;
@@ -65,6 +67,9 @@ public final class ExportRoutes {
         private long tick;
         private int shard;
         private boolean admitted;
+
+        /** The newest tick of which a shard was away. */
+        private long partialTick = -1;
 
         WholeTicks(RoutingContext request) {
             super(ExportRoutes.this.parts, request);
@@ -119,7 +124,20 @@ public final class ExportRoutes {
         }
 
         private void read(int wanted, Consumer<TickPositions> next) {
-            after(parts.log().readTick(wanted, tick), next, this::fail);
+            after(parts.log().readTick(wanted, tick), next, failOrIfAway(() -> {
+                partialTick = tick;
+                after(parts.log().readPart(wanted, tick), next, failOrIfAway(() -> next.accept(new TickPositions(new long[0], new long[0]))));
+            }));
+        }
+
+        private Consumer<Throwable> failOrIfAway(Runnable instead) {
+            return failure -> {
+                if (takesParts && Failures.cause(failure) instanceof PositionLog.AwayException) {
+                    instead.run();
+                } else {
+                    fail(failure);
+                }
+            };
         }
 
         private void readNext() {
@@ -130,7 +148,7 @@ public final class ExportRoutes {
             }
         }
 
-        /** After a tick's last batch comes an empty one, which says that the tick is whole. */
+        /** After a tick's last batch comes its mark. That of a whole tick is an empty batch. */
         private void send(TickPositions saved) {
             requireSettled(tick);
             requireKnown();
@@ -138,9 +156,10 @@ public final class ExportRoutes {
             int count = saved.points().length;
             shard = (shard + 1) % parts.config().shards();
             boolean endsTick = shard == 0;
+            ShardTick.Mark mark = partialTick == tick ? ShardTick.Mark.PART : ShardTick.Mark.WHOLE;
             CompletableFuture<byte[]> encoded = CompletableFuture.supplyAsync(
                     () -> endsTick
-                            ? ShardTickCodec.encode(read, count, byEdgeId(saved), ShardTick.Mark.WHOLE)
+                            ? ShardTickCodec.encode(read, count, byEdgeId(saved), mark)
                             : ShardTickCodec.encode(read, count, byEdgeId(saved)),
                     parts.platform().workers(Priority.BACKGROUND));
             after(

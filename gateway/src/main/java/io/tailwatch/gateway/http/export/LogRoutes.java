@@ -139,7 +139,7 @@ public final class LogRoutes {
             if (tick > lastTick()) {
                 response.end();
             } else if (!skipsUnknown()) {
-                after(parts.log().readTickUnlessAway(shard, tick), this::send, this::skip);
+                after(parts.log().readTickUnlessAway(shard, tick), saved -> send(saved, saved.leapt() ? Mark.LEAPT : Mark.WHOLE), this::sendPartOrSkip);
             }
         }
 
@@ -153,7 +153,7 @@ public final class LogRoutes {
             return true;
         }
 
-        private void send(TickPositions saved) {
+        private void send(TickPositions saved, Mark mark) {
             requireSettled(tick);
             if (skipsUnknown()) {
                 return;
@@ -161,9 +161,23 @@ public final class LogRoutes {
             long read = tick;
             CompletableFuture<byte[]> encoded = CompletableFuture.supplyAsync(
                     () -> ShardTickCodec.encode(
-                            read, saved.points().length, byEdgeId(saved), saved.leapt() ? Mark.LEAPT : Mark.WHOLE),
+                            read, saved.points().length, byEdgeId(saved), mark),
                     parts.platform().workers(parts.log().priorityOfReading(read)));
             after(encoded, bytes -> writeThrough(read, bytes), this::fail);
+        }
+
+        private void sendPartOrSkip(Throwable failure) {
+            if (takesParts && Failures.cause(failure) instanceof PositionLog.AwayException away) {
+                after(parts.log().readPart(shard, tick), left -> send(left, Mark.PART), cause -> {
+                    if (Failures.cause(cause) instanceof PositionLog.AwayException none) {
+                        skipThrough(Math.min(away.throughTick(), none.throughTick()), Mark.AWAY);
+                    } else {
+                        fail(cause);
+                    }
+                });
+            } else {
+                skip(failure);
+            }
         }
 
         private void skip(Throwable failure) {

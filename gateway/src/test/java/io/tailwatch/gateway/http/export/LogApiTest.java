@@ -1,4 +1,6 @@
 package io.tailwatch.gateway.http.export;
+import java.io.ByteArrayInputStream;
+import io.tailwatch.model.wire.ShardTickCodec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -92,6 +94,33 @@ class LogApiTest {
     }
 
     @Test
+    void givesWhatIsLeftOfALostGenerationOnlyOnRequestAndMarksIt() throws InterruptedException, IOException {
+        api.cluster.book.fix(1000);
+        api.cluster.secondShardIsAwayThrough = 991;
+
+        assertThat(ticksOf("/v1/log/shards/1?from=985&until=992&partial=true", 985))
+                .containsExactly("989 AWAY 0", "990 PART 1", "991 AWAY 0", "992 WHOLE 0");
+        assertThat(ticksOf("/v1/positions?from=990&until=992&partial=true", 990))
+                .containsExactly("990 PART 1", "991 PART 0", "992 WHOLE 0");
+        assertThat(read(1, 985, 992)).containsExactly("991 AWAY", "992 WHOLE");
+        api.get("/v1/positions?from=990").assertRefused(503, "away");
+    }
+
+    private List<String> ticksOf(String path, long from) throws IOException {
+        List<String> ticks = new ArrayList<>();
+        try (InputStream in = api.uri(path).toURL().openStream()) {
+            var body = new ByteArrayInputStream(in.readAllBytes());
+            var codec = new ShardTickCodec(body);
+            for (long next = from; body.available() > 0; ) {
+                ShardTick tick = codec.read(next);
+                ticks.add(tick.tick() + " " + tick.mark() + " " + tick.batches().size());
+                next = tick.tick() + 1;
+            }
+        }
+        return ticks;
+    }
+
+    @Test
     void whatASuccessorNeverGotIsNotPassedOffAsEmpty() throws InterruptedException {
         api.cluster.book.fix(20);
         api.cluster.book.tenure = new Tenure(Tenure.Role.OWNING, 10, 10, null);
@@ -113,6 +142,7 @@ class LogApiTest {
         forceAt20WithCopiesOf11And12();
 
         assertThat(read(0, 5, 20)).containsExactly("10 GONE", "11 WHOLE", "12 WHOLE", "19 GONE", "20 WHOLE");
+        assertThat(reader.describe().copies()).isEqualTo(new LogDescription.Copies(11, true));
     }
 
     @Test

@@ -1,0 +1,111 @@
+package io.tailwatch.log.read;
+import io.tailwatch.runtime.Priority;
+import io.tailwatch.runtime.Futures;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.ByteReader;
+
+import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.LogPlace;
+import io.tailwatch.log.PositionLog.AwayException;
+import io.tailwatch.log.PositionLog.TickPositions;
+import io.tailwatch.log.batch.PackedPositions;
+import io.tailwatch.log.replica.Remains;
+import io.tailwatch.log.replica.Remains.Part;
+import io.tailwatch.log.shards.LogParts;
+import io.tailwatch.log.shards.Shards;
+import io.tailwatch.transport.Topic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Both sides of reading a lost generation's {@link Remains}. Every server is asked, since only a leader knows who has files. */
+public final class PartReads {
+    private static final Logger LOG = LoggerFactory.getLogger(PartReads.class);
+
+    /** Under the time for which a stream's reader waits, so that one hung disk hides no other. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private static final int MOST_WAITING = 64;
+
+    /** The earliest tick, from the replica that is furthest. */
+    private static final Comparator<Part> BEST_FIRST =
+            Comparator.comparingLong(Part::tick).thenComparing(Part::readThrough, Comparator.reverseOrder());
+
+    private final LogParts parts;
+    private final Semaphore places = new Semaphore(MOST_WAITING);
+
+    public PartReads(LogParts parts) {
+        this.parts = parts;
+    }
+
+    public void serve(Remains remains) {
+        Executor disk = parts.platform().newDiskLoop("log-remains");
+        parts.peers().serve(Topic.READ_REMAINS, (_, request) -> {
+            var in = new ByteReader(request);
+            int group = in.unsignedInt();
+            long tick = in.signed();
+            long deadline = parts.nanos() + TIMEOUT.toNanos();
+            if (!places.tryAcquire()) {
+                return CompletableFuture.completedFuture(write(Part.NONE));
+            }
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                        places.release();
+                        return write(parts.nanos() - deadline > 0 ? Part.NONE : readHere(remains, group, tick));
+                    },
+                    disk);
+        });
+    }
+
+    private Part readHere(Remains remains, int group, long tick) {
+        try {
+            return remains.read(group, tick, parts.shards().generations());
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot read tick {} in the files of {}: {}", tick, Groups.name(group), e.toString());
+            return Part.NONE;
+        }
+    }
+
+    public CompletableFuture<TickPositions> read(int shard, long tick) {
+        int group = parts.shards().groupAt(shard, tick);
+        boolean isSucceeded = group != Shards.FORGOTTEN && parts.shards().generations().hasSuccessor(group);
+        byte[] request = new ByteWriter(16).unsigned(Math.max(0, group)).signed(tick).toArray();
+        List<CompletableFuture<Part>> answers = parts.liveness().members().stream()
+                .filter(member -> isSucceeded && parts.liveness().isUp(member.id()))
+                .map(member -> parts.peers()
+                        .callRepeatable(member.id(), Topic.READ_REMAINS, request, TIMEOUT)
+                        .handle((reply, failure) -> failure == null ? partIn(reply) : Part.NONE))
+                .toList();
+        return Futures.all(answers)
+                .thenApplyAsync(
+                        all -> positionsOf(all.stream().min(BEST_FIRST).orElse(Part.NONE), tick),
+                        parts.platform().workers(Priority.BACKGROUND));
+    }
+
+    private static TickPositions positionsOf(Part part, long tick) {
+        if (part.tick() != tick) {
+            throw new AwayException("no server that answers has positions of tick " + tick, part.tick() - 1);
+        }
+        int count = PackedPositions.countOf(part.batches());
+        var all = new TickPositions(new long[count], new long[count]);
+        PackedPositions.unpackAll(part.batches(), all.vehicles(), all.points());
+        return all;
+    }
+
+    private static byte[] write(Part part) {
+        ByteWriter out = part.readThrough().write(new ByteWriter(32).signed(part.tick()));
+        part.batches().forEach(batch -> batch.write(out));
+        return out.toArray();
+    }
+
+    private static Part partIn(byte[] reply) {
+        var in = new ByteReader(reply);
+        return new Part(in.signed(), LogPlace.read(in), PackedPositions.readAll(in));
+    }
+}

@@ -1,0 +1,77 @@
+package io.tailwatch.log.assembly;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.transport.links.LocalNetworks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.lease.Generations;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.ShardLine;
+import io.tailwatch.log.lease.Tenure;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A shard's replicas on real disks, after a power cut that its leader does not survive. */
+@Timeout(120)
+class RemainsTest {
+    private static final long LAST = 45;
+
+    private final Map<Long, Map<Long, Long>> acknowledged = new TreeMap<>();
+
+    @Test
+    void theSurvivorsGiveEveryAcknowledgedPositionThoughOneOfThemWasBehind(@TempDir Path folder) {
+        try (var cluster = new LogCluster(folder, 3, 1, Schedule.MANUAL)) {
+            int lost = cluster.leader(0);
+            int behind = (lost + 1) % 3;
+            int ahead = (lost + 2) % 3;
+            for (long tick = 0; tick < 40; tick++) {
+                save(cluster.log(lost), tick, tick);
+                cluster.closeTicks(tick, tick);
+            }
+            save(cluster.log(lost), LAST, 0);
+            cluster.stop(behind);
+            save(cluster.log(lost), LAST, 100);
+            List.of(ahead, lost).forEach(cluster::stop);
+
+            List.of(behind, ahead).forEach(cluster::start);
+            LocalNetworks.await("the survivors meet", () -> cluster.server(behind).liveness().isUp(ahead));
+            ShardedLog log = cluster.log(behind);
+            assertThatThrownBy(() -> read(log, 5)).as("while the shard may return").hasCauseInstanceOf(PositionLog.AwayException.class);
+            ShardLine renewed = ShardLine.FIRST.suspending(0, LAST).renewing(0, List.of(), LAST);
+            cluster.server(behind).clock().grant(new Lease(100, Generations.FIRST.changing(0, _ -> renewed), Tenure.FOUNDER));
+
+            // A server that is slow to answer is left out, and its reader asks again.
+            LocalNetworks.await("every position", () -> LongStream.concat(acknowledged.keySet().stream().mapToLong(tick -> tick), LongStream.of(20, 3))
+                    .allMatch(tick -> log.readPart(0, tick).handle((part, _) -> part != null && byVehicle(part).equals(acknowledged.get(tick))).join()));
+            assertThatThrownBy(() -> read(log, 40)).hasCauseInstanceOf(PositionLog.AwayException.class);
+        }
+    }
+
+    private void save(PositionLog log, long tick, long firstVehicle) {
+        long[] vehicles = LongStream.range(firstVehicle, firstVehicle + 20).toArray();
+        long[] points = LongStream.of(vehicles).map(vehicle -> vehicle + tick).toArray();
+        LocalNetworks.await("an acknowledgement", () -> log.save(tick, vehicles, points).join()[0] == Outcome.ACCEPTED.code());
+        acknowledged.computeIfAbsent(tick, _ -> new TreeMap<>()).putAll(byVehicle(new PositionLog.TickPositions(vehicles, points)));
+    }
+
+    private static Map<Long, Long> read(PositionLog log, long tick) {
+        return byVehicle(log.readPart(0, tick).join());
+    }
+
+    private static Map<Long, Long> byVehicle(PositionLog.TickPositions positions) {
+        Map<Long, Long> points = new TreeMap<>();
+        for (int i = 0; i < positions.points().length; i++) {
+            assertThat(points.put(positions.vehicles()[i], positions.points()[i])).isNull();
+        }
+        return points;
+    }
+}
