@@ -115,7 +115,7 @@ final class Routes {
                 .handler(access.withServerPassOr(Right.EXPORT, audit.ofStream(log::stream)));
         api.post("/v1/queries", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::post))));
-        api.get("/v1/queries", "after", "limit").handler(access.with(Right.QUERY, json(audit.of(listing::standing))));
+        api.get("/v1/queries", "after", "limit").handler(access.with(Right.QUERY, json(audit.ofRead(listing::standing))));
         api.get("/v1/queries/history", "from", "after", "limit")
                 .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
         api.get("/v1/log/queries", "since").handler(access.withServerPassOr(Right.EXPORT, queryFile::get));
@@ -134,11 +134,11 @@ final class Routes {
         api.get("/v1/feeds/:feed/results", StreamRoutes.parameters())
                 .handler(results::inTurn)
                 .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
-        api.get("/v1/feeds/:feed/queries", "limit").handler(access.with(Right.QUERY, json(audit.of(queries::ofFeed))));
+        api.get("/v1/feeds/:feed/queries", "limit").handler(access.with(Right.QUERY, json(audit.ofRead(queries::ofFeed))));
         api.delete("/v1/feeds/:feed/queries", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
         api.get("/v1/vehicles/:id/path", "coordinates")
-                .handler(access.withQueryTokenOr(Right.VEHICLES, json(audit.of(granted.ifListed(positions::path)))));
+                .handler(access.withQueryTokenOr(Right.VEHICLES, json(audit.ofRead(granted.ifListed(positions::path)))));
         api.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
         api.post("/v1/founding").handler(access.with(Right.ADMIN, json(audit.of(operator::agreeToFound))));
         api.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));

@@ -1,4 +1,6 @@
 package io.tailwatch.gateway.http.access;
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.BufferedOutputStream;
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * One kind of the audit log's files. Each writer, which is usually a token, has files of its own, named for it and for
- * when they began. They are deleted by age, and beyond the writer's own room. So a writer loses no line to another.
+ * when they began. They are deleted by age. Each writer has a room of its own, and so loses no line to another.
  * One thread's.
  */
 final class AuditFiles {
@@ -47,13 +49,14 @@ final class AuditFiles {
 
     private static final class OpenFile {
         final Path path;
+        final OutputStream unbuffered;
         final OutputStream out;
         long bytes;
 
         OpenFile(Path path) throws IOException {
             this.path = path;
-            out = new BufferedOutputStream(
-                    Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND), 64 << 10);
+            unbuffered = Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            out = new BufferedOutputStream(unbuffered, 64 << 10);
         }
     }
 
@@ -63,6 +66,14 @@ final class AuditFiles {
     private final String suffix;
     private final long fileBytes;
 
+    /** Null if a writer's oldest files make way for its newest. */
+    private final @Nullable BooleanSupplier mayOutgrowRoom;
+
+    /** Of the closed files, by what their names begin with. */
+    private final Map<String, Long> taken = new HashMap<>();
+
+    private boolean hasRefused;
+
     /** Earlier releases' files name no writer. */
     private final Pattern name;
 
@@ -71,7 +82,14 @@ final class AuditFiles {
     private boolean isTimeConfirmed = true;
     private boolean awaitsTime;
 
+    /** For lines of which only the newest are kept. */
     AuditFiles(Path folder, String suffix, long fileBytes) {
+        this(folder, suffix, fileBytes, null);
+    }
+
+    /** For lines that no later one may push out. A writer that has filled its room, and may not outgrow it, is refused. */
+    AuditFiles(Path folder, String suffix, long fileBytes, @Nullable BooleanSupplier mayOutgrowRoom) {
+        this.mayOutgrowRoom = mayOutgrowRoom;
         this.folder = folder;
         this.suffix = suffix;
         this.fileBytes = fileBytes;
@@ -88,6 +106,7 @@ final class AuditFiles {
         OpenFile file = open.get(writer);
         if (file == null) {
             DurableFiles.createFolder(folder);
+            requireRoom(writer);
             awaitsTime |= !isTimeConfirmed;
             file = new OpenFile(folder.resolve(
                     asFileName(writer) + (isTimeConfirmed ? "." : UNCONFIRMED) + TIME.format(now) + suffix));
@@ -106,6 +125,28 @@ final class AuditFiles {
         }
     }
 
+    private void requireRoom(String writer) throws IOException {
+        long bytes = Stream.of(".", UNCONFIRMED).mapToLong(mark -> taken.getOrDefault(asFileName(writer) + mark, 0L)).sum();
+        if (mayOutgrowRoom != null && bytes >= FULL_FILES * fileBytes && !mayOutgrowRoom.getAsBoolean()) {
+            hasRefused = true;
+            throw new IOException("the files of token " + writer + " fill its room; move some elsewhere");
+        }
+    }
+
+    /** Hands the writer's lines to the system. A file that fails may end in half a line, so it gets no more. */
+    void flush(String writer) throws IOException {
+        OpenFile file = open.get(writer);
+        if (file != null) {
+            try {
+                file.out.flush();
+            } catch (IOException e) {
+                open.remove(writer);
+                file.unbuffered.close();
+                throw e;
+            }
+        }
+    }
+
     /** A token's name may be any text. One that has to be changed gets a hash, to keep it apart from others. */
     private static String asFileName(String writer) {
         String plain = writer.substring(0, Math.min(writer.length(), MAX_WRITER_CHARS))
@@ -115,8 +156,12 @@ final class AuditFiles {
 
     void flush(Instant now) throws IOException {
         endPeriodIfOver(now);
-        for (OpenFile file : open.values()) {
-            file.out.flush();
+        if (hasRefused) {
+            hasRefused = false;
+            deleteOld(now);
+        }
+        for (String writer : List.copyOf(open.keySet())) {
+            flush(writer);
         }
     }
 
@@ -154,19 +199,19 @@ final class AuditFiles {
             dateUnconfirmed(now);
         }
         String oldestKept = TIME.format(now.minus(KEPT).plus(PERIOD));
-        Map<String, Long> taken = new HashMap<>();
+        taken.clear();
         for (ClosedFile file : closedFiles().reversed()) {
             if ((isTimeConfirmed && file.began.compareTo(oldestKept) < 0)
-                    || taken.merge(file.writer, file.bytes, Long::sum) > FULL_FILES * fileBytes) {
+                    || (taken.merge(file.writer, file.bytes, Long::sum) > FULL_FILES * fileBytes && mayOutgrowRoom == null)) {
                 Files.delete(file.path);
             }
         }
     }
 
-    /** Their age counts from now. */
+    /** Their age counts from now, and they keep their order. */
     private void dateUnconfirmed(Instant now) throws IOException {
         Instant date = now;
-        for (ClosedFile file : closedFiles()) {
+        for (ClosedFile file : closedFiles().reversed()) {
             if (file.writer.endsWith(UNCONFIRMED)) {
                 Path dated;
                 do {

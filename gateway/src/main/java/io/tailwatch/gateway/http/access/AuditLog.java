@@ -28,12 +28,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Records who changed or read what through this gateway. A slow or full disk costs lines, and never a request. */
+/** Records who changed or read what through this gateway. A slow or full disk stops listings and reads of paths. Other requests go on without a line. */
 public final class AuditLog {
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     private static final int FORMAT = 1;
     private static final String CONCERNS = "audit";
     private static final Duration FLUSH = Duration.ofSeconds(1);
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
     /** For each token. A line counts once, and again for each query that it lists. */
     private static final long MAX_WAITING = 100_000;
@@ -75,8 +76,8 @@ public final class AuditLog {
 
     /** Each has room of its own, on disk and in the queue, so that a flood of one kind pushes out no other. */
     private record Series(AuditFiles files, Map<String, AtomicLong> waitingByWriter) {
-        Series(Path folder, String suffix, long fileBytes) {
-            this(new AuditFiles(folder, suffix, fileBytes), new ConcurrentHashMap<>());
+        Series(AuditFiles files) {
+            this(files, new ConcurrentHashMap<>());
         }
     }
 
@@ -89,16 +90,17 @@ public final class AuditLog {
     private final Counter lost;
     private final Map<String, Line> conflictsByWriter = new ConcurrentHashMap<>();
     private volatile AtomicIntegerArray phoneLines = new AtomicIntegerArray(PHONE_COUNTERS);
+    private volatile boolean isHung;
     private boolean failing;
 
     public AuditLog(GatewayParts parts) {
         this.parts = parts;
-        done = new Series(parts.auditFolder(), ".jsonl", 32 << 20);
-        byPhones = new Series(parts.auditFolder(), ".phones.jsonl", 4 << 20);
-        refused = new Series(parts.auditFolder(), ".refused.jsonl", 1 << 20);
         room = new AuditRoom(
                 parts.auditFolder(),
                 () -> DiskRoom.of(parts.liveness(), parts.self().id()));
+        done = new Series(new AuditFiles(parts.auditFolder(), ".jsonl", 32 << 20, room::isAmple));
+        byPhones = new Series(new AuditFiles(parts.auditFolder(), ".phones.jsonl", 4 << 20));
+        refused = new Series(new AuditFiles(parts.auditFolder(), ".refused.jsonl", 1 << 20));
         lost = Counter.builder("tailwatch.audit.failures")
                 .description("Times that the audit log could not be written, each of which may have lost lines")
                 .register(parts.registry());
@@ -121,6 +123,37 @@ public final class AuditLog {
                         failure == null
                                 ? 200
                                 : Refusal.of(Failures.cause(failure)).status()));
+    }
+
+    /** The same, but gives no answer unless its line is written. A phone reads only what the line of its token allowed. */
+    public Replies.Endpoint ofRead(Replies.Endpoint endpoint) {
+        return request -> Access.grantOf(request) != null ? of(endpoint).answer(request) : endpoint.answer(request)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        note(request, Refusal.of(Failures.cause(failure)).status());
+                    }
+                })
+                .thenCompose(answer -> writeAtOnce(lineOf(request, 200, request.get(CONCERNS, List.of()))).thenApply(isWritten -> {
+                    if (!isWritten) {
+                        throw new Refusal(503, "this server cannot write this read into its audit log; try another server");
+                    }
+                    return answer;
+                }));
+    }
+
+    /** Once one has waited in vain, the others do not wait until the disk answers again, since each holds its answer. */
+    private CompletableFuture<Boolean> writeAtOnce(Line line) {
+        var written = new CompletableFuture<Boolean>();
+        String writer = writerOf(line);
+        if (isHung || !enqueue(done, writer, line, () -> written.complete(attempt(done, appending(writer, line)) && attempt(done, (files, _) -> files.flush(writer))))) {
+            written.complete(false);
+        }
+        return written.orTimeout(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS).exceptionally(_ -> {
+            lost.increment();
+            isHung = true;
+            loop.execute(() -> isHung = false);
+            return false;
+        });
     }
 
     /** For a stream, which may never end: records its refusal or its start. */
@@ -148,7 +181,9 @@ public final class AuditLog {
     void note(RoutingContext request, @Nullable Integer status) {
         boolean didNothing = status != null && status >= 400 && status != 500 && status != 504;
         Line line = lineOf(request, status, didNothing ? List.of() : request.get(CONCERNS, List.of()));
-        enqueue(didNothing ? refused : line.tokenForQuery() == null ? done : byPhones, line);
+        Series series = didNothing ? refused : line.tokenForQuery() == null ? done : byPhones;
+        String writer = writerOf(line);
+        var _ = enqueue(series, writer, line, () -> attempt(series, appending(writer, line)));
     }
 
     /** Honest senders have conflicts too, so a token's make one line a second. */
@@ -196,19 +231,19 @@ public final class AuditLog {
         return token + (lines < QUIET_PHONE_LINES ? "+phone" : "+busy-phone");
     }
 
-    private void enqueue(Series series, Line line) {
-        String writer = writerOf(line);
+    private boolean enqueue(Series series, String writer, Line line, Runnable write) {
         AtomicLong waiting = series.waitingByWriter().computeIfAbsent(writer, _ -> new AtomicLong());
         int weight = 1 + line.queries().size();
         if (waiting.addAndGet(weight) > MAX_WAITING) {
             waiting.addAndGet(-weight);
             lost.increment();
-            return;
+            return false;
         }
         loop.execute(() -> {
             waiting.addAndGet(-weight);
-            attempt(series, appending(writer, line));
+            write.run();
         });
+        return true;
     }
 
     /** Completes once the lines so far are in their file. */
@@ -240,12 +275,13 @@ public final class AuditLog {
         List.of(done, byPhones, refused).forEach(series -> attempt(series, step));
     }
 
-    private void attempt(Series series, Step step) {
+    private boolean attempt(Series series, Step step) {
         try {
             boolean wasConfirmed = isTimeConfirmed();
             Instant now = now();
             series.files().trustTime(wasConfirmed && isTimeConfirmed());
             step.run(series.files(), now);
+            return true;
         } catch (IOException e) {
             lost.increment();
             if (!failing) {
@@ -255,6 +291,7 @@ public final class AuditLog {
                         e.toString());
             }
             failing = true;
+            return false;
         }
     }
 }

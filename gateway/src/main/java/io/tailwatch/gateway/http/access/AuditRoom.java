@@ -32,6 +32,12 @@ final class AuditRoom {
         granted -= bytes;
     }
 
+    /** Whether a token may take more than its own room. */
+    boolean isAmple() {
+        DiskWatch.Disk disk = DiskWatch.Disk.of(folder);
+        return disk.free() > disk.total() / 2;
+    }
+
     /** Others fill the disk too. */
     void forget() {
         granted = 0;

@@ -1,4 +1,5 @@
 package io.tailwatch.gateway.http.access;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -365,33 +366,55 @@ class AuditLogTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-reads-without-an-audit-line.md")
     void aTokenCannotPushOutItsOwnLines() throws IOException {
-        AuditFiles files = new AuditFiles(folder, ".jsonl", 100);
+        var isAmple = new AtomicBoolean(true);
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 100, isAmple::get);
         for (int line = 1000; line < 3000; line++) {
             files.append("desk", START.plusMillis(line), Integer.toString(line).getBytes(UTF_8));
         }
+        isAmple.set(false);
+        Instant later = START.plusSeconds(5);
+        assertThatThrownBy(() -> files.append("desk", later, new byte[1])).hasMessageContaining("fill its room");
+        files.append("other", later, "other".getBytes(UTF_8));
         files.close();
+        assertThat(lines(folder)).hasSize(2001).contains("1000", "other");
 
-        assertThat(lines(folder)).contains("1000");
+        try (Stream<Path> all = Files.list(folder)) {
+            for (Path moved : all.toList()) {
+                Files.delete(moved);
+            }
+        }
+        files.flush(later);
+        files.append("desk", later, "again".getBytes(UTF_8));
+        files.close();
+        assertThat(lines(folder)).containsExactly("again");
     }
 
     @Test
-    @ExpectedToFail("journal/bug-reads-without-an-audit-line.md")
+    void filesKeepTheirOrderWhenTheTimeIsConfirmed() throws IOException {
+        AuditFiles files = new AuditFiles(folder, ".jsonl", 1);
+        files.trustTime(false);
+        for (int line = 0; line < 3; line++) {
+            files.append("desk", START.plusSeconds(line), Integer.toString(line).getBytes(UTF_8));
+        }
+        files.trustTime(true);
+        files.flush(START.plusSeconds(9));
+
+        assertThat(lines(folder)).containsExactly("0", "1", "2");
+    }
+
+    @Test
     void noRiderIsReadWhileNoLineCanBeWritten() throws IOException {
         try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
             Files.createFile(api.parts.auditFolder());
-            api.get("/v1/queries");
-            TestGateway.await(
-                    "it has failed",
-                    () -> api.parts
-                                    .registry()
-                                    .get("tailwatch.audit.failures")
-                                    .counter()
-                                    .count()
-                            > 0);
+            for (String read : List.of("/v1/queries", "/v1/feeds/default/queries", "/v1/vehicles/9/path")) {
+                api.get(read).assertRefused(503, "audit");
+            }
+            assertThat(api.get("/v1/queries/history").json().has("queries")).isTrue();
 
-            api.get("/v1/queries").assertRefused(503, "audit");
+            Files.delete(api.parts.auditFolder());
+            assertThat(api.get("/v1/queries").json().has("queries")).isTrue();
+            assertThat(lines(api.parts.auditFolder())).anyMatch(line -> line.contains("\"GET /v1/queries\""));
         }
     }
 }
