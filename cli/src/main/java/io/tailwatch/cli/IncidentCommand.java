@@ -85,7 +85,9 @@ final class IncidentCommand implements Callable<Integer> {
             description = "If two clusters served these ticks: which of the archive's histories to read, from 1.")
     private @Nullable Integer history;
 
-    @Option(names = "--partial", description = "Uses what there is of missing ticks, and marks the results that need them as incomplete.")
+    @Option(
+            names = "--partial",
+            description = "Uses what there is of missing ticks, and marks the results that need them as incomplete.")
     private boolean partial;
 
     @Override
@@ -118,7 +120,10 @@ final class IncidentCommand implements Callable<Integer> {
         System.out.print(summary(results, findings.sightings()));
         System.out.printf("The thinnest tick that these results depend on had %d positions.%n", findings.fewest());
         System.out.print(warning(findings.holes()));
-        incident.gaps().forEach(gap -> System.out.printf("The archive lacks all or part of %s. Results that need them are incomplete, and may miss a follower.%n", gap));
+        incident.gaps()
+                .forEach(gap -> System.out.printf(
+                        "The archive lacks all or part of %s. Results that need them are incomplete, and may miss a follower.%n",
+                        gap));
         return 0;
     }
 

@@ -89,7 +89,8 @@ public final class ShardStream implements AutoCloseable {
     private @Nullable Reply connect(URI server) throws IOException {
         String until = untilTick == Query.FOREVER ? "" : "&until=" + untilTick;
         StreamConnection connection = reader.http.openExport(
-                server.resolve("/v1/log/shards/" + shard + "?from=" + nextTick + until + (takesParts ? "&partial=true" : "")),
+                server.resolve(
+                        "/v1/log/shards/" + shard + "?from=" + nextTick + until + (takesParts ? "&partial=true" : "")),
                 LONGEST_DELAY.plusMillis(cluster.tickMs()));
         try {
             if (connection.status() != 200) {

@@ -6,13 +6,9 @@ import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +69,8 @@ public final class StoppedControlLog {
         });
         long committed = ledger.at("/marks/" + Groups.CONTROL + "/committed").asLong();
         return read.damage() == null && committed > read.end().index()
-                ? new Extent(read.end(), "the end of the log in " + replica.root() + " is missing", read.writtenMillis())
+                ? new Extent(
+                        read.end(), "the end of the log in " + replica.root() + " is missing", read.writtenMillis())
                 : read;
     }
 }

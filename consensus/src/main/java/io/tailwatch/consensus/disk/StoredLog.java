@@ -41,7 +41,8 @@ public final class StoredLog {
 
     /** Gives each entry that follows both the checkpoint and that index, up to any damage. */
     public Extent readAfter(long index, Reader entries) throws IOException {
-        LogPlace end = new LogPlace(snapshot.at().getTerm(), Math.max(index, snapshot.at().getIndex()));
+        LogPlace end = new LogPlace(
+                snapshot.at().getTerm(), Math.max(index, snapshot.at().getIndex()));
         long writtenMillis = Files.getLastModifiedTime(replica.checkpoint()).toMillis();
         for (Segment segment : replica.segments()) {
             if (segment.last() <= end.index()) {
@@ -60,8 +61,11 @@ public final class StoredLog {
                     return new Extent(end, "the entries before " + segment.file() + " are missing", writtenMillis);
                 }
                 end = new LogPlace(entry.getTerm(), entry.getIndex());
-                if (entry.hasStateMachineLogEntry() && !entries.take(end.index(), entry.getStateMachineLogEntry().getLogData().toByteArray())) {
- return new Extent(end, null, writtenMillis);
+                if (entry.hasStateMachineLogEntry()
+                        && !entries.take(
+                                end.index(),
+                                entry.getStateMachineLogEntry().getLogData().toByteArray())) {
+                    return new Extent(end, null, writtenMillis);
                 }
             }
             if (segment.last() == Long.MAX_VALUE ? !endsCleanly : end.index() < segment.last()) {

@@ -109,13 +109,15 @@ final class Routes {
         }
         Api api = new Api(router);
         api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
-        api.get("/v1/positions", "from", "until", "partial").handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
+        api.get("/v1/positions", "from", "until", "partial")
+                .handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
         api.get("/v1/log").handler(access.withServerPassOr(Right.EXPORT, json(audit.of(_ -> log.describe()))));
         api.get("/v1/log/shards/:shard", "from", "until", "partial")
                 .handler(access.withServerPassOr(Right.EXPORT, audit.ofStream(log::stream)));
         api.post("/v1/queries", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::post))));
-        api.get("/v1/queries", "after", "limit").handler(access.with(Right.QUERY, json(audit.ofRead(listing::standing))));
+        api.get("/v1/queries", "after", "limit")
+                .handler(access.with(Right.QUERY, json(audit.ofRead(listing::standing))));
         api.get("/v1/queries/history", "from", "after", "limit")
                 .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
         api.get("/v1/log/queries", "since").handler(access.withServerPassOr(Right.EXPORT, queryFile::get));
@@ -134,11 +136,13 @@ final class Routes {
         api.get("/v1/feeds/:feed/results", StreamRoutes.parameters())
                 .handler(results::inTurn)
                 .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
-        api.get("/v1/feeds/:feed/queries", "limit").handler(access.with(Right.QUERY, json(audit.ofRead(queries::ofFeed))));
+        api.get("/v1/feeds/:feed/queries", "limit")
+                .handler(access.with(Right.QUERY, json(audit.ofRead(queries::ofFeed))));
         api.delete("/v1/feeds/:feed/queries", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
         api.get("/v1/vehicles/:id/path", "coordinates")
-                .handler(access.withQueryTokenOr(Right.VEHICLES, json(audit.ofRead(granted.ifListed(positions::path)))));
+                .handler(
+                        access.withQueryTokenOr(Right.VEHICLES, json(audit.ofRead(granted.ifListed(positions::path)))));
         api.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
         api.post("/v1/founding").handler(access.with(Right.ADMIN, json(audit.of(operator::agreeToFound))));
         api.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));

@@ -1,7 +1,4 @@
 package io.tailwatch.log.assembly;
-import org.jspecify.annotations.Nullable;
-import io.tailwatch.log.replica.Remains;
-import io.tailwatch.log.read.PartReads;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
@@ -21,12 +18,14 @@ import io.tailwatch.log.leader.ShardLeader;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.log.read.Absence;
+import io.tailwatch.log.read.PartReads;
 import io.tailwatch.log.read.PathQuestion;
 import io.tailwatch.log.read.PathReader;
 import io.tailwatch.log.read.PathService;
 import io.tailwatch.log.read.Standby;
 import io.tailwatch.log.read.VehicleReads;
 import io.tailwatch.log.replica.LocalReplicas;
+import io.tailwatch.log.replica.Remains;
 import io.tailwatch.log.replica.ReplicaRoom;
 import io.tailwatch.log.replica.Retention;
 import io.tailwatch.log.replica.ScratchFiles;
@@ -62,6 +61,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The position log as one server takes part in it: as a gateway to every shard, as the leader of some, and as a replica
@@ -73,7 +73,10 @@ public final class ShardedLog implements PositionLog {
      *
      * @param dataDir null if the groups keep no files
      */
-    public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfGroup, @Nullable Path dataDir) {
+    public record Storage(
+            Supplier<DiskWatch.Disk> disk,
+            IntFunction<Scratch> scratchOfGroup,
+            @Nullable Path dataDir) {
         public Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfGroup) {
             this(disk, scratchOfGroup, null);
         }
@@ -81,7 +84,8 @@ public final class ShardedLog implements PositionLog {
         public static Storage in(Path dataDir, Executor writeBack) {
             return new Storage(
                     () -> DiskWatch.Disk.of(dataDir),
-                    group -> new ScratchFiles(dataDir.resolve("scratch").resolve("group-" + group), writeBack), dataDir);
+                    group -> new ScratchFiles(dataDir.resolve("scratch").resolve("group-" + group), writeBack),
+                    dataDir);
         }
     }
 
@@ -178,8 +182,11 @@ public final class ShardedLog implements PositionLog {
         parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
         parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
         if (storage.dataDir() != null) {
-            partReads.serve(new Remains(storage.dataDir(), config.clusterId(),
-                    () -> new ShardMachine(config, plane, Scratch.NONE, heap.newSpareShare(), parts.platform(), () -> {})));
+            partReads.serve(new Remains(
+                    storage.dataDir(),
+                    config.clusterId(),
+                    () -> new ShardMachine(
+                            config, plane, Scratch.NONE, heap.newSpareShare(), parts.platform(), () -> {})));
         }
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var standby = new Standby(parts, new Window(config.window()), () -> searchedThrough);

@@ -1,8 +1,4 @@
 package io.tailwatch.log.read;
-import io.tailwatch.runtime.Priority;
-import io.tailwatch.runtime.Futures;
-import io.tailwatch.model.wire.ByteWriter;
-import io.tailwatch.model.wire.ByteReader;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.LogPlace;
@@ -13,6 +9,10 @@ import io.tailwatch.log.replica.Remains;
 import io.tailwatch.log.replica.Remains.Part;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Shards;
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.runtime.Futures;
+import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Topic;
 import java.io.IOException;
 import java.time.Duration;
@@ -74,8 +74,10 @@ public final class PartReads {
 
     public CompletableFuture<TickPositions> read(int shard, long tick) {
         int group = parts.shards().groupAt(shard, tick);
-        boolean isSucceeded = group != Shards.FORGOTTEN && parts.shards().generations().hasSuccessor(group);
-        byte[] request = new ByteWriter(16).unsigned(Math.max(0, group)).signed(tick).toArray();
+        boolean isSucceeded =
+                group != Shards.FORGOTTEN && parts.shards().generations().hasSuccessor(group);
+        byte[] request =
+                new ByteWriter(16).unsigned(Math.max(0, group)).signed(tick).toArray();
         List<CompletableFuture<Part>> answers = parts.liveness().members().stream()
                 .filter(member -> isSucceeded && parts.liveness().isUp(member.id()))
                 .map(member -> parts.peers()

@@ -57,7 +57,8 @@ public final class Remains {
             return Part.NONE;
         }
         // They are kept only after a success, since a leader may have rewritten the log's end.
-        NavigableMap<Long, Checkpoint> starts = shortcuts.containsKey(group) ? shortcuts.remove(group) : new TreeMap<>();
+        NavigableMap<Long, Checkpoint> starts =
+                shortcuts.containsKey(group) ? shortcuts.remove(group) : new TreeMap<>();
         ShardMachine machine = newMachine.get();
         try {
             Part part = replay(log.get(), machine, fromTick, starts);
@@ -73,10 +74,12 @@ public final class Remains {
         }
     }
 
-    private static Part replay(StoredLog log, ShardMachine machine, long fromTick, NavigableMap<Long, Checkpoint> starts)
+    private static Part replay(
+            StoredLog log, ShardMachine machine, long fromTick, NavigableMap<Long, Checkpoint> starts)
             throws IOException {
         Optional<Checkpoint> start = Stream.concat(
-                        log.checkpoint().stream(), Stream.ofNullable(starts.floorEntry(fromTick)).map(Map.Entry::getValue))
+                        log.checkpoint().stream(),
+                        Stream.ofNullable(starts.floorEntry(fromTick)).map(Map.Entry::getValue))
                 .max(Comparator.comparingLong(Checkpoint::index));
         start.ifPresent(machine::restore);
         machine.expireBefore(fromTick);

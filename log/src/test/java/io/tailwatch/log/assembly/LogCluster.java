@@ -135,7 +135,8 @@ final class LogCluster implements AutoCloseable {
                 VehicleRoom.UNLIMITED,
                 new ShardedLog.Storage(
                         () -> new DiskWatch.Disk(free.get(), DISK_BYTES),
-                        _ -> new ScratchFiles(_ -> {}, () -> openScratch(id)), networks.dataDir(id)));
+                        _ -> new ScratchFiles(_ -> {}, () -> openScratch(id)),
+                        networks.dataDir(id)));
         groups.start(group -> group == Groups.CONTROL ? new Idle() : log.newMachine(group));
         log.start();
         running.put(id, new Server(network.liveness(), groups, log, clock, free));

@@ -1,7 +1,4 @@
 package io.tailwatch.log.assembly;
-import io.tailwatch.model.Schedule;
-import io.tailwatch.model.Outcome;
-import io.tailwatch.transport.links.LocalNetworks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +8,9 @@ import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.Outcome;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.links.LocalNetworks;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -43,15 +43,27 @@ class RemainsTest {
             List.of(ahead, lost).forEach(cluster::stop);
 
             List.of(behind, ahead).forEach(cluster::start);
-            LocalNetworks.await("the survivors meet", () -> cluster.server(behind).liveness().isUp(ahead));
+            LocalNetworks.await(
+                    "the survivors meet",
+                    () -> cluster.server(behind).liveness().isUp(ahead));
             ShardedLog log = cluster.log(behind);
-            assertThatThrownBy(() -> read(log, 5)).as("while the shard may return").hasCauseInstanceOf(PositionLog.AwayException.class);
+            assertThatThrownBy(() -> read(log, 5))
+                    .as("while the shard may return")
+                    .hasCauseInstanceOf(PositionLog.AwayException.class);
             ShardLine renewed = ShardLine.FIRST.suspending(0, LAST).renewing(0, List.of(), LAST);
-            cluster.server(behind).clock().grant(new Lease(100, Generations.FIRST.changing(0, _ -> renewed), Tenure.FOUNDER));
+            cluster.server(behind)
+                    .clock()
+                    .grant(new Lease(100, Generations.FIRST.changing(0, _ -> renewed), Tenure.FOUNDER));
 
             // A server that is slow to answer is left out, and its reader asks again.
-            LocalNetworks.await("every position", () -> LongStream.concat(acknowledged.keySet().stream().mapToLong(tick -> tick), LongStream.of(20, 3))
-                    .allMatch(tick -> log.readPart(0, tick).handle((part, _) -> part != null && byVehicle(part).equals(acknowledged.get(tick))).join()));
+            LocalNetworks.await(
+                    "every position",
+                    () -> LongStream.concat(
+                                    acknowledged.keySet().stream().mapToLong(tick -> tick), LongStream.of(20, 3))
+                            .allMatch(tick -> log.readPart(0, tick)
+                                    .handle((part, _) ->
+                                            part != null && byVehicle(part).equals(acknowledged.get(tick)))
+                                    .join()));
             assertThatThrownBy(() -> read(log, 40)).hasCauseInstanceOf(PositionLog.AwayException.class);
         }
     }
@@ -59,8 +71,11 @@ class RemainsTest {
     private void save(PositionLog log, long tick, long firstVehicle) {
         long[] vehicles = LongStream.range(firstVehicle, firstVehicle + 20).toArray();
         long[] points = LongStream.of(vehicles).map(vehicle -> vehicle + tick).toArray();
-        LocalNetworks.await("an acknowledgement", () -> log.save(tick, vehicles, points).join()[0] == Outcome.ACCEPTED.code());
-        acknowledged.computeIfAbsent(tick, _ -> new TreeMap<>()).putAll(byVehicle(new PositionLog.TickPositions(vehicles, points)));
+        LocalNetworks.await(
+                "an acknowledgement", () -> log.save(tick, vehicles, points).join()[0] == Outcome.ACCEPTED.code());
+        acknowledged
+                .computeIfAbsent(tick, _ -> new TreeMap<>())
+                .putAll(byVehicle(new PositionLog.TickPositions(vehicles, points)));
     }
 
     private static Map<Long, Long> read(PositionLog log, long tick) {
@@ -70,7 +85,8 @@ class RemainsTest {
     private static Map<Long, Long> byVehicle(PositionLog.TickPositions positions) {
         Map<Long, Long> points = new TreeMap<>();
         for (int i = 0; i < positions.points().length; i++) {
-            assertThat(points.put(positions.vehicles()[i], positions.points()[i])).isNull();
+            assertThat(points.put(positions.vehicles()[i], positions.points()[i]))
+                    .isNull();
         }
         return points;
     }

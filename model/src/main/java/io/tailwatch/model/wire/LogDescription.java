@@ -34,9 +34,42 @@ public record LogDescription(
         List<@Nullable URI> leaders,
         @Nullable Copies copies) {
     /** Of a cluster that has never been a standby. */
-    public LogDescription(int format, String cluster, String lineage, @Nullable String predecessor, String history, String graph, int shards, int window, long tickMs, long closeDelayMs, String clock, long fixedThrough, long oldestTick, Tenure tenure, List<URI> servers, List<@Nullable URI> leaders) {
- this(format, cluster, lineage, predecessor, history, graph, shards, window, tickMs, closeDelayMs, clock, fixedThrough, oldestTick, tenure, servers, leaders, null);
- }
+    public LogDescription(
+            int format,
+            String cluster,
+            String lineage,
+            @Nullable String predecessor,
+            String history,
+            String graph,
+            int shards,
+            int window,
+            long tickMs,
+            long closeDelayMs,
+            String clock,
+            long fixedThrough,
+            long oldestTick,
+            Tenure tenure,
+            List<URI> servers,
+            List<@Nullable URI> leaders) {
+        this(
+                format,
+                cluster,
+                lineage,
+                predecessor,
+                history,
+                graph,
+                shards,
+                window,
+                tickMs,
+                closeDelayMs,
+                clock,
+                fixedThrough,
+                oldestTick,
+                tenure,
+                servers,
+                leaders,
+                null);
+    }
 
     /**
      * The ticks before its first that it has from the clusters before it.

@@ -84,7 +84,9 @@ public final class ShardTickCodec {
                 continue;
             }
             for (Mark mark : Mark.values()) {
-                boolean fits = mark.isWhole() || mark == Mark.PART ? tick == expectedTick : tick >= expectedTick && batches.isEmpty();
+                boolean fits = (mark.isWhole() || mark == Mark.PART)
+                        ? tick == expectedTick
+                        : tick >= expectedTick && batches.isEmpty();
                 if (count == codeOf(mark) && fits) {
                     return new ShardTick(tick, mark, batches);
                 }

@@ -1,19 +1,18 @@
 package io.tailwatch.tools.archive;
-import java.util.Comparator;
-import io.tailwatch.tools.archive.Lineage.History;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.tools.archive.Lineage.History;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The positions that one cluster's results of some ticks are made from. Making it refuses unless the archive has them all, or gaps are allowed. */
 final class Evidence {
@@ -36,7 +35,10 @@ final class Evidence {
             if (!earlier.origin().graph().equals(origin.graph())) {
                 break;
             }
-            take(earlier, TickRanges.of(0, owners.getLast().origin().firstTick() - 1).without(earlier.origin().contested()));
+            take(
+                    earlier,
+                    TickRanges.of(0, owners.getLast().origin().firstTick() - 1)
+                            .without(earlier.origin().contested()));
             owners.add(earlier);
         }
         for (History later : lineage.histories()) {
@@ -44,7 +46,11 @@ final class Evidence {
             int steps = line.stream().map(History::number).toList().indexOf(history.number());
             if (steps >= 0 && later.origin().graph().equals(origin.graph())) {
                 History successor = steps == 0 ? later : line.get(steps - 1);
-                take(later, lineage.standsInFor(later).within(0, successor.origin().firstTick() - 1).without(origin.contested()));
+                take(
+                        later,
+                        lineage.standsInFor(later)
+                                .within(0, successor.origin().firstTick() - 1)
+                                .without(origin.contested()));
             }
         }
         if (!lacking.isEmpty() && !allowsGaps) {
@@ -53,7 +59,8 @@ final class Evidence {
         sources.forEach(source -> requireNoUnseenStop(source, ticks));
         TickRanges rest = lacking;
         for (History owner : owners) {
-            TickRanges its = rest.within(owner.origin().firstTick(), owner.origin().lastTick());
+            TickRanges its =
+                    rest.within(owner.origin().firstTick(), owner.origin().lastTick());
             for (Run gap : its.runs()) {
                 sources.add(new Source(owner, owner.folder().list(), owner.holdings(gap), gap));
             }
@@ -67,8 +74,13 @@ final class Evidence {
 
     private static BadInputException missing(History history, Run gap, Run needed) throws IOException {
         return new BadInputException("%s is missing %s, and these results need %s%s"
-                .formatted(history.folder().path(), history.holdings(gap).firstGap(gap.first(), gap.last()).orElseGet(gap::toString), needed,
-                        Parts.areIn(history.folder().list(), gap) ? ". It has what the surviving servers held of them, which --partial reads" : ""));
+                .formatted(
+                        history.folder().path(),
+                        history.holdings(gap).firstGap(gap.first(), gap.last()).orElseGet(gap::toString),
+                        needed,
+                        Parts.areIn(history.folder().list(), gap)
+                                ? ". It has what the surviving servers held of them, which --partial reads"
+                                : ""));
     }
 
     /** The needed ticks that no history has whole. */
@@ -88,8 +100,10 @@ final class Evidence {
     }
 
     private static void requireNoUnseenStop(Source source, Run ticks) {
-        Optional<Run> stop = source.holdings().firstUnseenStop(
-                Math.max(ticks.first(), source.ticks().first()), Math.min(ticks.last(), source.ticks().last()));
+        Optional<Run> stop = source.holdings()
+                .firstUnseenStop(
+                        Math.max(ticks.first(), source.ticks().first()),
+                        Math.min(ticks.last(), source.ticks().last()));
         if (stop.isPresent()) {
             throw new BadInputException(
                     ("no shard was running in %s, and the archive did not see them stop. If the servers' disks were rolled"
@@ -118,11 +132,16 @@ final class Evidence {
     /** Visits every one of these ticks, in order. From any thread. */
     void read(long fromTick, long untilTick, Consumer<PositionBatch> visitor) throws IOException {
         for (Source source : sources) {
-            read(source, Math.max(fromTick, source.ticks().first()), Math.min(untilTick, source.ticks().last()), visitor);
+            read(
+                    source,
+                    Math.max(fromTick, source.ticks().first()),
+                    Math.min(untilTick, source.ticks().last()),
+                    visitor);
         }
     }
 
-    private void read(Source source, long fromTick, long untilTick, Consumer<PositionBatch> visitor) throws IOException {
+    private void read(Source source, long fromTick, long untilTick, Consumer<PositionBatch> visitor)
+            throws IOException {
         List<SeriesReader> shards = new ArrayList<>();
         try (SeriesReader whole = new SeriesReader(source.files().get(Series.WHOLE_TICKS))) {
             for (int shard = 0; shard < Math.max(1, source.history().origin().shards()); shard++) {

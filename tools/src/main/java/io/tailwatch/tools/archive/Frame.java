@@ -48,7 +48,8 @@ record Frame(byte kind, long tick, byte[] contents) {
                 .put(kind)
                 .putLong(tick)
                 .put(contents);
-        return bytes.putInt(Integer.BYTES, checksum(bytes.array(), ENVELOPE_BYTES)).flip();
+        return bytes.putInt(Integer.BYTES, checksum(bytes.array(), ENVELOPE_BYTES))
+                .flip();
     }
 
     /** Gives the bytes written. */

@@ -1,12 +1,12 @@
 package io.tailwatch.tools.archive;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

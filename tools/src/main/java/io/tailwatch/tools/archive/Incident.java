@@ -1,5 +1,4 @@
 package io.tailwatch.tools.archive;
-import io.tailwatch.model.Status;
 
 import io.tailwatch.client.Sighting;
 import io.tailwatch.model.BadInputException;
@@ -8,6 +7,7 @@ import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndexes;
@@ -58,16 +58,33 @@ public final class Incident {
     }
 
     /** @param allowsGaps whether results that need a tick which is not whole are given, as incomplete */
-    public Incident(Archive archive, OptionalInt history, List<Path> graphFolders, long id, long fromTick, long untilTick, boolean allowsGaps)
+    public Incident(
+            Archive archive,
+            OptionalInt history,
+            List<Path> graphFolders,
+            long id,
+            long fromTick,
+            long untilTick,
+            boolean allowsGaps)
             throws IOException {
         this(archive, Ride.find(archive, history, id, new Run(fromTick, untilTick), allowsGaps), true, graphFolders);
     }
 
     /** What this query would have given in those ticks, had it stood. */
     public Incident(
-            Archive archive, OptionalInt history, List<Path> graphFolders, Query query, long fromTick, long untilTick, boolean allowsGaps)
+            Archive archive,
+            OptionalInt history,
+            List<Path> graphFolders,
+            Query query,
+            long fromTick,
+            long untilTick,
+            boolean allowsGaps)
             throws IOException {
-        this(archive, Ride.supposing(archive, history, query, new Run(fromTick, untilTick), allowsGaps), false, graphFolders);
+        this(
+                archive,
+                Ride.supposing(archive, history, query, new Run(fromTick, untilTick), allowsGaps),
+                false,
+                graphFolders);
     }
 
     private Incident(Archive archive, Ride ride, boolean stood, List<Path> graphFolders) throws IOException {
@@ -157,8 +174,17 @@ public final class Incident {
 
     private Result marked(Part part, Result result) {
         long oldest = part.origin().oldestNeededBy(result.tick(), query.measure());
-        return part.evidence().gaps().within(oldest, result.tick()).isEmpty() ? result
-                : new Result(result.query(), result.tick(), Status.INCOMPLETE, result.riderSilentTicks(), result.vehicles(), result.scoresDm(), result.silentTicks(), result.lagTicks());
+        return part.evidence().gaps().within(oldest, result.tick()).isEmpty()
+                ? result
+                : new Result(
+                        result.query(),
+                        result.tick(),
+                        Status.INCOMPLETE,
+                        result.riderSilentTicks(),
+                        result.vehicles(),
+                        result.scoresDm(),
+                        result.silentTicks(),
+                        result.lagTicks());
     }
 
     /** The ticks that the results need and the archive does not have whole, in words. */

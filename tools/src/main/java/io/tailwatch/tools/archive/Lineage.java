@@ -19,7 +19,8 @@ record Lineage(List<History> histories) {
     static Lineage of(Archive archive) throws IOException {
         List<History> histories = new ArrayList<>();
         for (Map.Entry<Integer, ArchiveFolder> each : archive.folders().entrySet()) {
-            histories.add(new History(each.getKey(), each.getValue(), each.getValue().origin()));
+            histories.add(
+                    new History(each.getKey(), each.getValue(), each.getValue().origin()));
         }
         return new Lineage(histories);
     }
@@ -27,7 +28,9 @@ record Lineage(List<History> histories) {
     /** Those that led to it, the latest first. */
     List<History> before(History history) {
         List<History> line = new ArrayList<>();
-        for (var next = justBefore(history.origin()); next.isPresent(); next = justBefore(next.get().origin())) {
+        for (var next = justBefore(history.origin());
+                next.isPresent();
+                next = justBefore(next.get().origin())) {
             line.add(next.get());
         }
         return line;
@@ -42,7 +45,8 @@ record Lineage(List<History> histories) {
         return earlier.stream()
                 .filter(other -> origin.succeeds(other.origin())
                         || (origin.copies() != null
-                                && (!metPredecessor || other.origin().clusterId().equals(origin.clusterId()))))
+                                && (!metPredecessor
+                                        || other.origin().clusterId().equals(origin.clusterId()))))
                 .max(Comparator.comparingLong((History other) -> other.origin().firstTick())
                         .thenComparingInt(History::number));
     }
@@ -71,6 +75,8 @@ record Lineage(List<History> histories) {
     /** Those of some ticks that it has whole, and stands in for. */
     TickRanges copiedBy(History copier, Run ticks) throws IOException {
         TickRanges wanted = standsInFor(copier).within(ticks.first(), ticks.last());
-        return wanted.isEmpty() ? wanted : copier.holdings(wanted.span()).whole().within(wanted);
+        return wanted.isEmpty()
+                ? wanted
+                : copier.holdings(wanted.span()).whole().within(wanted);
     }
 }

@@ -1,9 +1,8 @@
 package io.tailwatch.tools.archive;
-import java.util.stream.Stream;
-import io.tailwatch.tools.archive.Lineage.History;
 
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.LogDescription.Limit;
+import io.tailwatch.tools.archive.Lineage.History;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.net.URI;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The histories whose clusters are still looked for. One is closed only when each tick is written or reported as missed. */
 final class OpenHistories {
@@ -94,7 +94,8 @@ final class OpenHistories {
                     .runs()
                     .forEach(run -> missed.add(run.first(), run.last()));
         }
-        Stream<Origin> itsTenures = origins().values().stream().filter(other -> other.clusterId().equals(origin.clusterId()));
+        Stream<Origin> itsTenures =
+                origins().values().stream().filter(other -> other.clusterId().equals(origin.clusterId()));
         missed.add(whole + 1, Math.min(origin.lastTick(), lastBeforeAnyOf(itsTenures, origin.firstTick())));
         for (Run run : uncopied(missed.within(unreported))) {
             boolean isEndless = origin.handover() == null && run.last() == origin.lastTick();
@@ -107,12 +108,18 @@ final class OpenHistories {
         long last = lastBeforeAnyOf(all.stream(), handover.tick());
         for (Run run : uncopied(TickRanges.of(handover.tick(), last))) {
             report.say("Missed the ticks of cluster %s, from tick %d%s, since it was never found"
-                    .formatted(handover.successor(), run.first(), run.last() == Long.MAX_VALUE - 1 ? "" : " to " + run.last()));
+                    .formatted(
+                            handover.successor(),
+                            run.first(),
+                            run.last() == Long.MAX_VALUE - 1 ? "" : " to " + run.last()));
         }
     }
 
     private static long lastBeforeAnyOf(Stream<Origin> tenures, long fromTick) {
-        return tenures.mapToLong(Origin::firstTick).filter(first -> first > fromTick).reduce(Long.MAX_VALUE, Math::min) - 1;
+        return tenures.mapToLong(Origin::firstTick)
+                        .filter(first -> first > fromTick)
+                        .reduce(Long.MAX_VALUE, Math::min)
+                - 1;
     }
 
     private List<Run> uncopied(TickRanges ticks) throws IOException {

@@ -1,8 +1,8 @@
 package io.tailwatch.tools.archive;
-import io.tailwatch.model.wire.LogDescription.Copies;
 
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.LogDescription.Copies;
 import io.tailwatch.model.wire.LogDescription.Limit;
 import java.net.URI;
 import java.util.List;
@@ -43,7 +43,7 @@ record Origin(
         @Nullable Limit handover,
         long lastServed,
         @Nullable List<URI> addresses,
- @Nullable Copies copies) {
+        @Nullable Copies copies) {
     static final int FORMAT = 5;
 
     /** Of a cluster that has taken over, or was the first. */
@@ -66,14 +66,19 @@ record Origin(
                 Objects.requireNonNull(tenure.knownFrom()),
                 tenure.hasHandedOver() ? tenure.limit() : null,
                 tenure.hasHandedOver() ? log.fixedThrough() : 0,
-                null, log.copies());
+                null,
+                log.copies());
     }
 
     /** Servers' views lag by different amounts, so only a later one is taken. */
     Origin updatedBy(LogDescription log) {
         Copies now = log.copies();
         Origin told = of(log, servedFrom, clockWentBack)
-                .with(addresses, now == null || copies == null ? now : new Copies(Math.min(copies.from(), now.from()), now.alike()));
+                .with(
+                        addresses,
+                        now == null || copies == null
+                                ? now
+                                : new Copies(Math.min(copies.from(), now.from()), now.alike()));
         return told.knownFrom >= knownFrom && (told.handover != null || handover == null) ? told : this;
     }
 
@@ -99,7 +104,8 @@ record Origin(
                 knownFrom,
                 handover,
                 lastServed,
-                found, copied);
+                found,
+                copied);
     }
 
     /** No earlier tick is whole. */

@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,11 @@ final class Parts {
                 }
             }
         }
-        DurableFiles.replace(file, new Frame(Frame.POSITIONS, part.tick(), new TickCodec().encode(part)).bytes().array());
+        DurableFiles.replace(
+                file,
+                new Frame(Frame.POSITIONS, part.tick(), new TickCodec().encode(part))
+                        .bytes()
+                        .array());
         return true;
     }
 
@@ -29,6 +34,9 @@ final class Parts {
     static boolean areIn(ArchiveFolder.Listing files, TickRanges.Run ticks) {
         return files.byName().entrySet().stream()
                 .anyMatch(series -> Series.hasParts(series.getKey())
-                        && !series.getValue().files().subMap(ticks.first(), true, ticks.last(), true).isEmpty());
+                        && !series.getValue()
+                                .files()
+                                .subMap(ticks.first(), true, ticks.last(), true)
+                                .isEmpty());
     }
 }

@@ -1,10 +1,10 @@
 package io.tailwatch.tools.archive;
-import io.tailwatch.tools.archive.Lineage.History;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.tools.archive.Lineage.History;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -50,7 +50,8 @@ record Ride(Query query, List<Leg> legs) {
     }
 
     /** For a query that never stood, and so has every tick. */
-    static Ride supposing(Archive archive, OptionalInt history, Query query, Run asked, boolean allowsGaps) throws IOException {
+    static Ride supposing(Archive archive, OptionalInt history, Query query, Run asked, boolean allowsGaps)
+            throws IOException {
         List<Served> serving = serving(archive, history, NO_ID, asked);
         if (serving.isEmpty()) {
             throw new BadInputException("%s is missing %s".formatted(archive.path(), asked));
@@ -169,13 +170,16 @@ record Ride(Query query, List<Leg> legs) {
      * Copies stand in for the ticks that no history has served. Gives each copy that differs from what another history has:
      * a second owner that the archive never met shows in no other way.
      */
-    private static List<String> addCopies(List<Served> serving, Lineage lineage, long id, Run asked) throws IOException {
+    private static List<String> addCopies(List<Served> serving, Lineage lineage, long id, Run asked)
+            throws IOException {
         List<String> disputes = new ArrayList<>();
         for (History copier : lineage.histories()) {
             TickRanges copied = lineage.copiedBy(copier, asked);
             for (Served other : serving) {
                 for (Run both : copied.within(other.ticks()).runs()) {
-                    TickRanges differing = copier.holdings(both).differingFrom(other.history().holdings(both)).within(both.first(), both.last());
+                    TickRanges differing = copier.holdings(both)
+                            .differingFrom(other.history().holdings(both))
+                            .within(both.first(), both.last());
                     if (!differing.isEmpty()) {
                         disputes.add("history %d has other positions than history %d in %s"
                                 .formatted(copier.number(), other.number(), differing.span()));
@@ -215,7 +219,8 @@ record Ride(Query query, List<Leg> legs) {
                 throw new BadInputException("%s is missing %s, which history %d did not serve"
                         .formatted(archive.path(), others.getFirst(), served.number()));
             }
-            legs.add(new Leg(served.history().folder(), leg, new Evidence(lineage, served.history(), leg, measure, allowsGaps)));
+            legs.add(new Leg(
+                    served.history().folder(), leg, new Evidence(lineage, served.history(), leg, measure, allowsGaps)));
             first = last + 1;
         }
         return legs;

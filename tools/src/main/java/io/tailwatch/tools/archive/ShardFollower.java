@@ -2,7 +2,6 @@ package io.tailwatch.tools.archive;
 
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ShardStream;
-import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.ShardTick;
@@ -141,7 +140,9 @@ final class ShardFollower {
 
     /** Until the cluster has handed over, and none is left. */
     void fillHoles() throws IOException, InterruptedException {
-        for (int roundsToParts = 0; !hasEnded || !awaited.runs().isEmpty(); roundsToParts = Math.max(0, roundsToParts - 1)) {
+        for (int roundsToParts = 0;
+                !hasEnded || !awaited.runs().isEmpty();
+                roundsToParts = Math.max(0, roundsToParts - 1)) {
             contact.awaitRenewal();
             List<Run> runs = awaited.runs();
             boolean takesParts = roundsToParts == 0 && !runs.isEmpty();
@@ -178,7 +179,8 @@ final class ShardFollower {
                     gone.add(first, tick.get().tick());
                 } else if (tick.get().mark() == Mark.PART) {
                     hasParts = true;
-                    if (Parts.keep(folder, shard, PositionBatch.join(first, tick.get().batches()))) {
+                    if (Parts.keep(
+                            folder, shard, PositionBatch.join(first, tick.get().batches()))) {
                         newParts.add(first, first);
                     }
                 }
@@ -190,7 +192,9 @@ final class ShardFollower {
             }
             got.runs().forEach(run -> report.say("Got %s of shard %d, which had been away".formatted(run, shard)));
             gone.runs().forEach(run -> report.say(missed(run)));
-            newParts.runs().forEach(run -> report.say("Kept what is left of %s of shard %d, which may be only a part".formatted(run, shard)));
+            newParts.runs()
+                    .forEach(run -> report.say(
+                            "Kept what is left of %s of shard %d, which may be only a part".formatted(run, shard)));
         }
         return hasParts;
     }

@@ -1,18 +1,16 @@
 package io.tailwatch.tools.archive;
-import io.tailwatch.model.Status;
-import java.util.function.Consumer;
-import io.tailwatch.model.wire.LogDescription;
 
 import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LogDescription;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -24,11 +22,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive has every tick or says which it lacks, deletes none on one clock's word, and hides no doubt. */
 class KeepingEvidenceTest extends ArchiverFixture {
@@ -389,7 +387,10 @@ class KeepingEvidenceTest extends ArchiverFixture {
 
     @Test
     void aCopyThatShowsAnUnmetSecondOwnerIsNotPassedOver() throws Exception {
-        var _ = missTwoSwitches(60, third -> third.positions = tick -> tick < 50 ? Town.traffic(tick) : new PositionBatch.Builder(tick).build());
+        var _ = missTwoSwitches(
+                60,
+                third -> third.positions =
+                        tick -> tick < 50 ? Town.traffic(tick) : new PositionBatch.Builder(tick).build());
         assertRight(10, 49);
         assertRefused(40, 60, "history 2 has other positions than history 1 in ticks 50 to 60");
     }
@@ -413,7 +414,8 @@ class KeepingEvidenceTest extends ArchiverFixture {
 
     @Test
     void keepsWhatIsLeftOfALostGenerationAndNeverCallsItWhole() throws Exception {
-        first.marks = (shard, tick) -> shard != 1 || tick < 30 || tick > 40 ? Mark.WHOLE : tick < 38 ? Mark.PART : Mark.AWAY;
+        first.marks =
+                (shard, tick) -> shard != 1 || tick < 30 || tick > 40 ? Mark.WHOLE : tick < 38 ? Mark.PART : Mark.AWAY;
         start();
         closeAndAwait(first, 1, 70);
         awaitSaying("Kept what is left of ticks 30 to 37 of shard 1");
@@ -423,7 +425,9 @@ class KeepingEvidenceTest extends ArchiverFixture {
         Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 70, true);
         List<Result> results = partial.results();
         assertThat(partial.gaps()).containsExactly("ticks 30 to 40");
-        assertThat(results).allMatch(result -> (result.status() == Status.INCOMPLETE) == (result.tick() >= 30 && result.tick() <= 40 + 2 * WINDOW - 2));
+        assertThat(results)
+                .allMatch(result -> (result.status() == Status.INCOMPLETE)
+                        == (result.tick() >= 30 && result.tick() <= 40 + 2 * WINDOW - 2));
 
         first.marks = (_, _) -> Mark.WHOLE;
         awaitSaying("Got ticks 30 to 40");

@@ -96,7 +96,8 @@ final class MockCluster {
                 oldestTick,
                 tenure,
                 servers,
-                Collections.nCopies(shards, null), copies);
+                Collections.nCopies(shards, null),
+                copies);
     }
 
     /** @param isHere whether the address still leads to this cluster */

@@ -1,6 +1,4 @@
 package io.tailwatch.gateway.http.access;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
 
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.BufferedOutputStream;
@@ -19,10 +17,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One kind of the audit log's files. Each writer, which is usually a token, has files of its own, named for it and for
@@ -126,7 +126,9 @@ final class AuditFiles {
     }
 
     private void requireRoom(String writer) throws IOException {
-        long bytes = Stream.of(".", UNCONFIRMED).mapToLong(mark -> taken.getOrDefault(asFileName(writer) + mark, 0L)).sum();
+        long bytes = Stream.of(".", UNCONFIRMED)
+                .mapToLong(mark -> taken.getOrDefault(asFileName(writer) + mark, 0L))
+                .sum();
         if (mayOutgrowRoom != null && bytes >= FULL_FILES * fileBytes && !mayOutgrowRoom.getAsBoolean()) {
             hasRefused = true;
             throw new IOException("the files of token " + writer + " fill its room; move some elsewhere");
@@ -202,7 +204,8 @@ final class AuditFiles {
         taken.clear();
         for (ClosedFile file : closedFiles().reversed()) {
             if ((isTimeConfirmed && file.began.compareTo(oldestKept) < 0)
-                    || (taken.merge(file.writer, file.bytes, Long::sum) > FULL_FILES * fileBytes && mayOutgrowRoom == null)) {
+                    || (taken.merge(file.writer, file.bytes, Long::sum) > FULL_FILES * fileBytes
+                            && mayOutgrowRoom == null)) {
                 Files.delete(file.path);
             }
         }

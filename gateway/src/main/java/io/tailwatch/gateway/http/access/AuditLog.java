@@ -13,7 +13,6 @@ import io.tailwatch.transport.Failures;
 import io.vertx.core.Handler;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -127,25 +127,38 @@ public final class AuditLog {
 
     /** The same, but gives no answer unless its line is written. A phone reads only what the line of its token allowed. */
     public Replies.Endpoint ofRead(Replies.Endpoint endpoint) {
-        return request -> Access.grantOf(request) != null ? of(endpoint).answer(request) : endpoint.answer(request)
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        note(request, Refusal.of(Failures.cause(failure)).status());
-                    }
-                })
-                .thenCompose(answer -> writeAtOnce(lineOf(request, 200, request.get(CONCERNS, List.of()))).thenApply(isWritten -> {
-                    if (!isWritten) {
-                        throw new Refusal(503, "this server cannot write this read into its audit log; try another server");
-                    }
-                    return answer;
-                }));
+        return request -> Access.grantOf(request) != null
+                ? of(endpoint).answer(request)
+                : endpoint.answer(request)
+                        .whenComplete((_, failure) -> {
+                            if (failure != null) {
+                                note(
+                                        request,
+                                        Refusal.of(Failures.cause(failure)).status());
+                            }
+                        })
+                        .thenCompose(answer -> writeAtOnce(lineOf(request, 200, request.get(CONCERNS, List.of())))
+                                .thenApply(isWritten -> {
+                                    if (!isWritten) {
+                                        throw new Refusal(
+                                                503,
+                                                "this server cannot write this read into its audit log; try another server");
+                                    }
+                                    return answer;
+                                }));
     }
 
     /** Once one has waited in vain, the others do not wait until the disk answers again, since each holds its answer. */
     private CompletableFuture<Boolean> writeAtOnce(Line line) {
         var written = new CompletableFuture<Boolean>();
         String writer = writerOf(line);
-        if (isHung || !enqueue(done, writer, line, () -> written.complete(attempt(done, appending(writer, line)) && attempt(done, (files, _) -> files.flush(writer))))) {
+        if (isHung
+                || !enqueue(
+                        done,
+                        writer,
+                        line,
+                        () -> written.complete(attempt(done, appending(writer, line))
+                                && attempt(done, (files, _) -> files.flush(writer))))) {
             written.complete(false);
         }
         return written.orTimeout(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS).exceptionally(_ -> {

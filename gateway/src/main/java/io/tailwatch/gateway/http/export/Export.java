@@ -1,9 +1,9 @@
 package io.tailwatch.gateway.http.export;
-import io.tailwatch.gateway.http.request.Numbers;
 
 import io.netty.buffer.Unpooled;
 import io.tailwatch.gateway.http.connections.Connections;
 import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.gateway.http.request.Source;

@@ -1,15 +1,15 @@
 package io.tailwatch.gateway.http.export;
-import io.tailwatch.transport.Failures;
-import io.tailwatch.log.PositionLog;
 
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.PositionLog.TickPositions;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.ShardTickCodec;
 import io.tailwatch.runtime.Priority;
+import io.tailwatch.transport.Failures;
 import io.vertx.ext.web.RoutingContext;
 import java.util.HashSet;
 import java.util.Set;
@@ -126,7 +126,10 @@ public final class ExportRoutes {
         private void read(int wanted, Consumer<TickPositions> next) {
             after(parts.log().readTick(wanted, tick), next, failOrIfAway(() -> {
                 partialTick = tick;
-                after(parts.log().readPart(wanted, tick), next, failOrIfAway(() -> next.accept(new TickPositions(new long[0], new long[0]))));
+                after(
+                        parts.log().readPart(wanted, tick),
+                        next,
+                        failOrIfAway(() -> next.accept(new TickPositions(new long[0], new long[0]))));
             }));
         }
 

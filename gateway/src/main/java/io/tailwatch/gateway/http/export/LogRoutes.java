@@ -139,7 +139,10 @@ public final class LogRoutes {
             if (tick > lastTick()) {
                 response.end();
             } else if (!skipsUnknown()) {
-                after(parts.log().readTickUnlessAway(shard, tick), saved -> send(saved, saved.leapt() ? Mark.LEAPT : Mark.WHOLE), this::sendPartOrSkip);
+                after(
+                        parts.log().readTickUnlessAway(shard, tick),
+                        saved -> send(saved, saved.leapt() ? Mark.LEAPT : Mark.WHOLE),
+                        this::sendPartOrSkip);
             }
         }
 
@@ -160,8 +163,7 @@ public final class LogRoutes {
             }
             long read = tick;
             CompletableFuture<byte[]> encoded = CompletableFuture.supplyAsync(
-                    () -> ShardTickCodec.encode(
-                            read, saved.points().length, byEdgeId(saved), mark),
+                    () -> ShardTickCodec.encode(read, saved.points().length, byEdgeId(saved), mark),
                     parts.platform().workers(parts.log().priorityOfReading(read)));
             after(encoded, bytes -> writeThrough(read, bytes), this::fail);
         }

@@ -1,5 +1,4 @@
 package io.tailwatch.gateway.http.access;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -23,13 +22,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuditLogTest {
     private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");

@@ -1,6 +1,4 @@
 package io.tailwatch.gateway.http.export;
-import java.io.ByteArrayInputStream;
-import io.tailwatch.model.wire.ShardTickCodec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +13,9 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.ShardTickCodec;
 import io.tailwatch.roads.Point;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
