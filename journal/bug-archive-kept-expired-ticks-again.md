@@ -8,7 +8,7 @@
 
 **Fix.** When the last file of a history expires, the file `expired` notes its last tick. It also holds the digest by which an archive sees that the cluster has gone back, or other ticks under the same numbers would be skipped.
 
-**Not covered.** It is written after the files are deleted, since the disk may be full. A crash between the two leaves the old behaviour, once.
+**Not covered.** It is written before the files are deleted, unless the disk is too full for that. Only then can a crash between the two leave the old behaviour, once.
 
 **Cost.** A digest of every tick, in place of holding the newest in memory. Earlier releases ignore the file.
 

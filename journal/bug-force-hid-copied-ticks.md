@@ -1,6 +1,6 @@
 # After force, nobody could read the copied ticks or the first three own ones
 
-**Status:** fixed in part.
+**Status:** fixed.
 
 **Found by.** An independent check by a model that wrote none of the product.
 
@@ -9,8 +9,8 @@
 **Cause.** Force moved the one `known_from` to T + 3, since the old cluster might have taken those ticks too.
 
 **Fix.** With a lease it cannot have, so `known_from` is T. The span of whole copies is stored at the force, and exports and shards' streams give it.
-Still open: an archive that was behind begins at `known_from`, and so does not fetch those copies.
+`GET /v1/log` says where they begin, and [the archive takes them](bug-archive-away-for-two-switches.md).
 
 **Cost.** None.
 
-**Test.** `LogApiTest.aForcedSuccessorStillGivesWhatItHadCopied`. `KeepingEvidenceTest.takesTheTicksThatAForcedSuccessorHadCopied` is expected to fail.
+**Test.** `LogApiTest.aForcedSuccessorStillGivesWhatItHadCopied` and `KeepingEvidenceTest.takesTheTicksThatAForcedSuccessorHadCopied`.

@@ -48,7 +48,7 @@ export class IncidentView {
 
   /** The rider's whole way is faint. The window that ends at the chosen tick is drawn as the live view draws it. */
   #draw() {
-    const { from, window, tickMs, rider, matches } = this.#incident;
+    const { from, window, tickMs, rider, matches, incomplete } = this.#incident;
     const tick = from + Number(byId('incident-tick').value);
     const inWindow = ({ positions }) => positions.filter((position) => position.tick > tick - window && position.tick <= tick);
     const present = matches
@@ -58,7 +58,8 @@ export class IncidentView {
     const silence = rider.silences[tick - from];
     const silent = silence === null || silence >= ALARMING_SILENCE_TICKS;
     const howLong = silence === null ? `${window} ticks or more` : `${silence} ticks`;
-    setText('incident-silence', silent ? `RIDER SILENT for ${howLong}. The list is no all-clear.` : '');
+    const doubt = incomplete.has(tick) ? 'INCOMPLETE: the archive lacks positions, so a follower may be missing. ' : '';
+    setText('incident-silence', doubt + (silent ? `RIDER SILENT for ${howLong}. The list is no all-clear.` : ''));
     this.#layer.clearLayers();
     new PathLine({ color: '#fff', weight: 2, opacity: 0.35 }).setPositions(rider.positions).addTo(this.#layer);
     this.#drawPath(inWindow(rider), { color: '#fff', weight: 9, opacity: 0.85 }, element('span', silent ? '' : 'rider-dot'), 2000);
@@ -88,7 +89,7 @@ const mark = ({ rank, number }) => badge(rank, colour(number - 1));
 
 /** Throws if the text is no such file. The rider comes first in it, and then the longest listed. */
 function read(text) {
-  const { query_text: query, measure, from_tick: from, until_tick: until, window, tick_ms: tickMs, features } = JSON.parse(text);
+  const { query_text: query, measure, from_tick: from, until_tick: until, window, tick_ms: tickMs, incomplete_ticks: incomplete, features } = JSON.parse(text);
   const [rider, ...matches] = features.map(({ properties, geometry }, number) => ({
     number,
     vehicle: String(properties.vehicle_text),
@@ -100,5 +101,5 @@ function read(text) {
       .map(([lon, lat], i) => ({ tick: properties.ticks[i], lat, lon })),
   }));
   if (!rider || ![from, until, window].every(Number.isInteger)) throw new TypeError('not an incident');
-  return { query, measure, from, until, window, tickMs, rider, matches };
+  return { query, measure, from, until, window, tickMs, rider, matches, incomplete: new Set(incomplete) };
 }

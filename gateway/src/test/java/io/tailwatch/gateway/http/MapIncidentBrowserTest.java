@@ -66,6 +66,16 @@ class MapIncidentBrowserTest extends MapInBrowser {
     }
 
     @Test
+    void anIncompleteResultIsNotShownAsWhole(@TempDir Path folder) throws IOException {
+        api = new TestGateway(Schedule.MANUAL);
+        open("/?view=incident");
+        choose(Files.writeString(
+                folder.resolve("paths.geojson"), PATHS.replace("\"window\"", "\"incomplete_ticks\":[12],\"window\"")));
+
+        awaitText("#incident-silence", "INCOMPLETE");
+    }
+
+    @Test
     void aLiveAlarmNamesItsRiderAndLeavesTheIncidentsMapAlone(@TempDir Path folder) throws IOException {
         watchOnTheWallClock();
         publish(Status.EXACT, 0, 8);

@@ -22,6 +22,7 @@ final class Evidence {
     /** In the order of their ticks. */
     private final List<Source> sources = new ArrayList<>();
 
+    private final TickRanges unseenStops = new TickRanges();
     private TickRanges lacking;
 
     /** A tick that the history lacks is read in an earlier one that owned it, or in a later one's copy. */
@@ -56,7 +57,15 @@ final class Evidence {
         if (!lacking.isEmpty() && !allowsGaps) {
             throw missing(history, lacking.runs().getFirst(), needed);
         }
-        sources.forEach(source -> requireNoUnseenStop(source, ticks));
+        for (Source source : sources) {
+            unseenStops.addAll(source.holdings().unseenStops().within(source.ticks().first(), source.ticks().last()).within(ticks.first(), ticks.last()));
+        }
+        if (!unseenStops.isEmpty() && !allowsGaps) {
+            throw new BadInputException(
+                    ("no shard was running in %s, and the archive did not see them stop. If the servers' disks were rolled"
+                                    + " back, those ticks have lost their positions. Ask for the ticks before or after, or give --partial")
+                            .formatted(unseenStops.runs().getFirst()));
+        }
         TickRanges rest = lacking;
         for (History owner : owners) {
             TickRanges its =
@@ -83,9 +92,9 @@ final class Evidence {
                                 : ""));
     }
 
-    /** The needed ticks that no history has whole. */
+    /** The needed ticks that no history is known to have whole. */
     TickRanges gaps() {
-        return lacking;
+        return new TickRanges().addAll(lacking).addAll(unseenStops);
     }
 
     private void take(History history, TickRanges allowed) throws IOException {
@@ -96,19 +105,6 @@ final class Evidence {
             TickRanges taken = holdings.whole().within(wanted);
             taken.runs().forEach(run -> sources.add(new Source(history, files, holdings, run)));
             lacking = lacking.without(taken);
-        }
-    }
-
-    private static void requireNoUnseenStop(Source source, Run ticks) {
-        Optional<Run> stop = source.holdings()
-                .firstUnseenStop(
-                        Math.max(ticks.first(), source.ticks().first()),
-                        Math.min(ticks.last(), source.ticks().last()));
-        if (stop.isPresent()) {
-            throw new BadInputException(
-                    ("no shard was running in %s, and the archive did not see them stop. If the servers' disks were rolled"
-                                    + " back, those ticks have lost their positions. Ask for the ticks before or after")
-                            .formatted(stop.get()));
         }
     }
 

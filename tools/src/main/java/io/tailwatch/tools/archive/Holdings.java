@@ -92,10 +92,10 @@ final class Holdings {
     }
 
     /**
-     * The first run among these ticks in which all shards stood still, unseen by the archive. That was an outage, or else
+     * The ticks in which all shards stood still, unseen by the archive. That was an outage, or else
      * the servers' disks were rolled back and those ticks had positions and results.
      */
-    Optional<Run> firstUnseenStop(long fromTick, long untilTick) {
+    TickRanges unseenStops() {
         List<Run> stops = shards.stream().map(OfShard::leapt).reduce(TickRanges::within).orElseThrow().runs().stream()
                 .filter(stop -> stop.last() - stop.first() + 1 >= leastSuspectTicks())
                 .toList();
@@ -106,6 +106,6 @@ final class Holdings {
                 .filter(leap ->
                         stops.stream().anyMatch(stop -> leap.first() <= stop.first() && stop.last() <= leap.last()))
                 .forEach(leap -> suspect.add(leap.first(), leap.last()));
-        return suspect.within(fromTick, untilTick).runs().stream().findFirst();
+        return suspect;
     }
 }

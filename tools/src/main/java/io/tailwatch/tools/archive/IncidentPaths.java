@@ -1,4 +1,5 @@
 package io.tailwatch.tools.archive;
+import io.tailwatch.model.Status;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -106,6 +107,10 @@ final class IncidentPaths {
         collection.put("from_tick", rider.firstListed).put("until_tick", rider.lastListed);
         if (origin.wallClock()) {
             collection.put("tick_ms", origin.tickMs());
+        }
+        long[] incomplete = results.stream().filter(result -> result.status() == Status.INCOMPLETE).mapToLong(Result::tick).toArray();
+        if (incomplete.length > 0) {
+            collection.putPOJO("incomplete_ticks", incomplete);
         }
         ArrayNode features = collection.put("window", window).putArray("features");
         tracks.values().stream()

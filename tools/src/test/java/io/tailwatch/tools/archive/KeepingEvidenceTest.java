@@ -1,4 +1,5 @@
 package io.tailwatch.tools.archive;
+import java.nio.charset.StandardCharsets;
 
 import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -434,6 +435,17 @@ class KeepingEvidenceTest extends ArchiverFixture {
         assertRight(10, 70);
         Result whole = incident(OptionalInt.empty(), 37, 37).results().getFirst();
         assertThat(results.get(27).sameAnswer(whole)).isTrue();
+    }
+
+    @Test
+    void aStopThatItDidNotSeeCanBeReadAsIncomplete() throws Exception {
+        first.marks = (_, tick) -> tick >= 30 && tick <= 40 ? Mark.LEAPT : Mark.WHOLE;
+        start();
+        closeAndAwait(first, 1, 70);
+
+        assertRefused(10, 70, "no shard was running in ticks 30 to 40");
+        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 31, true);
+        assertThat(new String(partial.findings(partial.results()).geoJson(), StandardCharsets.UTF_8)).contains("\"incomplete_ticks\":[30,31]");
     }
 
     @Test

@@ -1,4 +1,5 @@
 package io.tailwatch.gateway.http.access;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -414,6 +415,18 @@ class AuditLogTest {
             Files.delete(api.parts.auditFolder());
             assertThat(api.get("/v1/queries").json().has("queries")).isTrue();
             assertThat(lines(api.parts.auditFolder())).anyMatch(line -> line.contains("\"GET /v1/queries\""));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-reads-without-an-audit-line.md", withExceptions = AssertionError.class)
+    void noResultIsReadWithoutALine() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            Files.createFile(api.parts.auditFolder());
+            api.send("PUT", "/v1/queries/7", "{'rider':5}");
+            try (Socket socket = api.sendRaw("GET /v1/queries/7/results?from=0", new byte[0], 1)) {
+                assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).isNotEqualTo("HTTP/1.1 200");
+            }
         }
     }
 }
