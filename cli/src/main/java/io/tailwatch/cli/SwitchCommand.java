@@ -32,7 +32,8 @@ final class SwitchCommand implements Callable<Integer> {
             names = "--force",
             description =
                     "Take over even if the other cluster does not answer, once its lease has run out. It needs an earlier"
-                            + " --allow-force; otherwise restore a backup. What was not copied is lost.")
+                            + " --allow-force; otherwise restore a backup. Positions that were not copied are lost."
+                            + " After a handover, it ends the wait for the other cluster's last ticks.")
     private boolean force;
 
     @Option(names = "--only-follow", description = "Only make a cluster that has handed over its successor's standby.")
@@ -40,8 +41,9 @@ final class SwitchCommand implements Callable<Integer> {
 
     @Option(
             names = "--allow-force",
-            description = "Only let this standby be forced later. From then on its owner stops within about 30 ticks"
-                    + " whenever the standby is dead or cut off.")
+            description =
+                    "Only let this standby be forced later. From then on its owner acknowledges no change of a query,"
+                            + " and stops within about 30 ticks, whenever the standby is dead or cut off.")
     private boolean allowForce;
 
     @Option(

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With keys and tokens, and a server of each cluster in this JVM. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -219,7 +218,6 @@ class SwitchCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Without TLS a cluster shows its successor no token", withExceptions = AssertionError.class)
     void withTokensAndNoTlsAnOldClusterFollowsItsSuccessor() throws Exception {
         Run.succeeding(folder, init("old", "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW)));
         Run.succeeding(folder, init("new", "--standby-of @/old"));
@@ -238,13 +236,36 @@ class SwitchCommandTest {
         try (var old = new LogReader(Credentials.clientOptions(cluster("old")))) {
             for (var report = old.order(order); report.stage() != Switch.Stage.FOLLOWING; report = old.order(order)) {
                 assertThat(report.detail()).doesNotContain("answered 401");
-                Thread.sleep(50);
-            }
-        }
+Thread.sleep(50);
+}
+}
+Run.succeeding(folder, "switch --to @/old");
     }
 
     @Test
-    void whatCannotBeFollowedIsRefused() {
+void aStandbyKeepsItsQueriesIfItsClusterIsFoundedAgain() throws Exception {
+RoadGraph graph = CityGenerator.generate(300, 1);
+Server old = start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(4711, 1, 1));
+Server standby = start("new", graph, "--standby-of @/old");
+Run.succeeding(folder, "switch --to @/new --only-follow");
+old.close();
+Files.move(folder.resolve("old-data"), folder.resolve("lost-data"));
+Files.createFile(Files.createDirectory(folder.resolve("old-data")).resolve("new-cluster"));
+start("old");
+connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(1, 1, 1));
+
+while (!Run.of(folder, "status --cluster @/new").out().contains("founded again")) {
+Thread.sleep(200);
+}
+standby.close();
+Run.succeeding(folder, "backup --cluster @/new --data @/new-data --out @/saved");
+
+assertThat(Files.readString(folder.resolve("saved"))).contains(":4711,");
+}
+
+@Test
+void whatCannotBeFollowedIsRefused() {
         Run.succeeding(folder, init("wall", "--window 4"));
         Run.succeeding(folder, init("manual", "--clock manual"));
 

@@ -73,13 +73,15 @@ public final class LogReader implements AutoCloseable {
                 body -> descriptionIn(body).cluster().equals(cluster)));
     }
 
-    /** Takes one step of a switch. It needs the right {@code admin}. */
+    /** Takes one step of a switch. It needs the right {@code admin}. One server's refusal is final. */
     public Switch.Report order(Switch.Order order) throws InterruptedException {
         Call call = Call.json("POST", Switch.PATH, order);
         List<URI> servers = options.servers();
-        Switch.Report report = Json.read(send(servers, call, ORDER_PATIENCE, any -> true), Switch.Report.class);
-        if (order.release() && report.stage() == Switch.Stage.STUCK) {
-            // The next server may have a way to the owner.
+        Switch.Report report = Json.read(
+                send(servers, call, ORDER_PATIENCE, any -> true, refusal -> refusal.status() == 400),
+                Switch.Report.class);
+        if (report.stage() == Switch.Stage.STUCK) {
+            // The next server may have a way to the other cluster.
             current = servers.get((servers.indexOf(current) + 1) % servers.size());
         }
         return report;
@@ -88,7 +90,7 @@ public final class LogReader implements AutoCloseable {
     /** Gives the tick from which the standby is to own all. It needs the right {@code admin}. */
     public long claim(LogDescription cluster, Switch.Claim claim) throws InterruptedException {
         Call call = Call.json("POST", Switch.CLAIM_PATH, claim);
-        return Json.read(send(serversOf(cluster), call, CLAIM_PATIENCE, any -> true), Switch.Limit.class)
+        return Json.read(send(serversOf(cluster), call, CLAIM_PATIENCE, any -> true, any -> false), Switch.Limit.class)
                 .tick();
     }
 
@@ -109,10 +111,11 @@ public final class LogReader implements AutoCloseable {
 
     private byte[] get(List<URI> servers, String path, Duration timeout, Predicate<byte[]> isWanted)
             throws InterruptedException {
-        return send(servers, Call.of("GET", path), timeout, isWanted);
+        return send(servers, Call.of("GET", path), timeout, isWanted, any -> false);
     }
 
-    private byte[] send(List<URI> servers, Call call, Duration timeout, Predicate<byte[]> isWanted)
+    private byte[] send(
+            List<URI> servers, Call call, Duration timeout, Predicate<byte[]> isWanted, Predicate<Reply> isFinal)
             throws InterruptedException {
         Backoff backoff = new Backoff(options.giveUpAfter());
         int first = Math.max(0, servers.indexOf(current));
@@ -126,6 +129,8 @@ public final class LogReader implements AutoCloseable {
                     return reply.body();
                 }
                 reply = ofAnotherCluster(server);
+            } else if (isFinal.test(reply)) {
+                throw reply.asException();
             }
             giveUpOrPause(reply, attempts, servers.size(), backoff);
         }

@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.model.wire.Json;
@@ -24,15 +25,38 @@ class ReleaseOrderTest {
     }
 
     private URI reporting(Stage stage) throws IOException {
+        return answering(200, stage);
+    }
+
+    private URI answering(int status, Stage stage) throws IOException {
         HttpServer mock = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         mock.createContext("/", exchange -> {
-            exchange.sendResponseHeaders(200, 0);
+            exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write(Json.write(new Switch.Report(stage, null, "")));
             exchange.close();
         });
         mock.start();
         mocks.add(mock);
         return URI.create("http://127.0.0.1:" + mock.getAddress().getPort());
+    }
+
+    @Test
+    void aRefusalIsFinalUnlessItIsAnotherClusters() throws Exception {
+        var release = new Switch.Order("old", true, true, false, true, false);
+        List<URI> servers =
+                List.of(answering(409, Stage.STUCK), answering(400, Stage.STUCK), reporting(Stage.RELEASED));
+        try (var log = new LogReader(ClientOptions.of(servers))) {
+            assertThatThrownBy(() -> log.order(release)).hasMessageContaining("answered 400");
+        }
+    }
+
+    @Test
+    void forceThatIsStuckAtOneServerIsRepeatedAtTheNext() throws Exception {
+        var force = new Switch.Order("new", true, false, false, false, false);
+        try (var log = new LogReader(ClientOptions.of(List.of(reporting(Stage.STUCK), reporting(Stage.DONE))))) {
+            assertThat(log.order(force).stage()).isEqualTo(Stage.STUCK);
+            assertThat(log.order(force).stage()).isEqualTo(Stage.DONE);
+        }
     }
 
     @Test

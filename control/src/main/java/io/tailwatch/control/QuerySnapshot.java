@@ -33,6 +33,12 @@ public final class QuerySnapshot {
         return state.version();
     }
 
+    /** No query has been changed after this version. */
+    public long lastChange() {
+        RecentChanges.Change newest = state.changes().byAge().lastIn(_ -> 0);
+        return Math.max(state.changes().forgotten(), newest == null ? 0 : newest.version());
+    }
+
     public long fixedThrough() {
         return state.clusterState().fixedThrough();
     }

@@ -35,7 +35,8 @@ public record Drain(Cause cause, Set<Work> givenUp) {
         FAILING_DISK("cannot write or read its disk"),
         LEFT_BEHIND("gets no news from the control group"),
         SLOW_LEADS("answers far later than the others"),
-        SLOW_REGION("runs far more slowly than the others");
+        SLOW_REGION("runs far more slowly than the others"),
+        NO_ROUTE("cannot reach the cluster that this one follows");
 
         private final String symptom;
 
@@ -53,9 +54,9 @@ public record Drain(Cause cause, Set<Work> givenUp) {
             return this == SLOW_LEADS || this == SLOW_REGION;
         }
 
-        /** Whether it is a fault, which no operator asked for. */
+        /** Whether it is a fault of the server's own, which no operator asked for. */
         public boolean isSickness() {
-            return this != NONE && this != STOPPING && this != RETIRING;
+            return this != NONE && this != STOPPING && this != RETIRING && this != NO_ROUTE;
         }
 
         /** Its name in the status and the metrics. */

@@ -11,8 +11,13 @@ import java.util.List;
  * @param number rises with each of that standby's enlistments
  * @param through the bound
  * @param agreed whether the owner is known to have committed it. Until then the standby cannot be forced.
+ * @param copied in the owner's log, the version through which the standby has every change of a query
  */
-public record Enlistment(String standby, List<String> urls, long number, long through, boolean agreed) {
+public record Enlistment(String standby, List<String> urls, long number, long through, boolean agreed, long copied) {
+    public Enlistment(String standby, List<String> urls, long number, long through, boolean agreed) {
+        this(standby, urls, number, through, agreed, 0);
+    }
+
     public boolean isSameAs(Enlistment other) {
         return standby.equals(other.standby) && number == other.number;
     }
@@ -24,6 +29,7 @@ public record Enlistment(String standby, List<String> urls, long number, long th
                 news.through >= through ? news.urls : urls,
                 number,
                 Math.max(through, news.through),
-                agreed || news.agreed);
+                agreed || news.agreed,
+                Math.max(copied, news.copied));
     }
 }

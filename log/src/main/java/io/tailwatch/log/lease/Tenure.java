@@ -96,6 +96,9 @@ public record Tenure(
     /** A confirmation says nothing of the successor once the limit is further back than this. Part of the log's format. */
     private static final int CONFIRMED_TICKS = 2;
 
+    /** Outlasts an election or a restart in the predecessor. */
+    private static final long HELD_MILLIS = 15_000;
+
     public static final Tenure FOUNDER = new Tenure(Role.OWNING, 0, 0, null);
     public static final Tenure SUCCESSOR = new Tenure(Role.FOLLOWING, TickClock.NEVER, TickClock.NEVER, null);
 
@@ -118,6 +121,23 @@ public record Tenure(
     /** Whether some of the other cluster's ticks are still to come. */
     public boolean copies() {
         return copy != null && copy.through() < firstTick - 1;
+    }
+
+    /** Whether it has taken over, and still lacks its predecessor's last ticks. */
+    public boolean awaitsLastTicks() {
+        return role != Role.FOLLOWING && copies();
+    }
+
+    /** When the last of those closes, here and there. */
+    public long lastCopyClosesMillis(Schedule own) {
+        return searchableMillis(own, firstTick - 1);
+    }
+
+    /** The last own tick that takes positions meanwhile. None can be sealed, and open ticks take heap. */
+    public long lastToHold(Schedule own) {
+        return awaitsLastTicks()
+                ? own.tickAt(lastCopyClosesMillis(own) + HELD_MILLIS) + Schedule.MAX_TICKS_AHEAD
+                : TickClock.NEVER;
     }
 
     /** The first tick, from that one on, of which it has every position. */
@@ -293,24 +313,29 @@ public record Tenure(
                 : this;
     }
 
+    /** A successor may be forced too: to do without the last ticks. */
     public boolean mayForce(long first) {
-        return role == Role.FOLLOWING && enlistment != null && enlistment.agreed() && first > enlistment.through();
+        return role == Role.FOLLOWING
+                ? enlistment != null && enlistment.agreed() && first > enlistment.through()
+                : copies() && first == firstTick;
     }
 
+    /** At force: what it has whole stays readable, and a successor awaits no more. */
     public Tenure keepingCopies() {
-        return copy == null
-                ? this
-                : withCopyOf(
-                        copy.source,
-                        was -> new Copy(
-                                was.source,
-                                was.urls,
-                                was.through,
-                                was.alike,
-                                was.feed,
-                                was.offMapTick,
-                                was.dropsOffMap,
-                                new Span(knownFrom, was.through)));
+        if (copy == null) {
+            return this;
+        }
+        var kept = new Copy(
+                copy.source,
+                copy.urls,
+                copy.through,
+                copy.alike,
+                copy.feed,
+                copy.offMapTick,
+                copy.dropsOffMap,
+                new Span(knownFrom, copy.through));
+        var next = new Tenure(role, firstTick, knownFrom, limit, kept, enlistment);
+        return awaitsLastTicks() ? next.copying(copy.source, firstTick - 1, firstTick, copy.alike, null) : next;
     }
 
     /** After a handover. The ticks before the first go on being copied. */

@@ -100,7 +100,8 @@ public final class TickClock {
 
     /** Wall clock: the last tick that a shard's group may accept or seal by that view. */
     public long lastLeased(Lease view, int group) {
-        long ofOwnTicks = view.fixedThrough() + leasedTicks(schedule);
+        long ofOwnTicks = Math.min(
+                view.fixedThrough() + leasedTicks(schedule), view.tenure().lastToHold(schedule));
         return Math.min(view.lastTick(group), Math.max(ofOwnTicks, view.tenure().firstTick() - 1));
     }
 

@@ -80,6 +80,7 @@ public final class Switch {
      *
      * @param number of its enlistment
      * @param enlists whether the owner is to begin that enlistment, if it has not
+     * @param copied the version through which it has every change of a query, or 0
      */
     public record Grant(
             String cluster,
@@ -87,10 +88,20 @@ public final class Switch {
             List<String> urls,
             long number,
             @Nullable Long through,
-            boolean enlists) {}
+            boolean enlists,
+            long copied) {}
 
-    /** Why the owner is not bound by that enlistment. Null if it is, or has been released. */
-    public record Answer(@Nullable String objection) {}
+    /**
+     * The owner's reply to a grant.
+     *
+     * @param objection why it is not bound by that enlistment. Null if it is, or has been released.
+     * @param lastChange the version of its newest change of a query
+     */
+    public record Answer(@Nullable String objection, long lastChange) {
+        public Answer(@Nullable String objection) {
+            this(objection, 0);
+        }
+    }
 
     /**
      * The answer to a claim.

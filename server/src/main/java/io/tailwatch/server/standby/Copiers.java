@@ -4,7 +4,6 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.Point;
 import io.tailwatch.runtime.Loop;
-import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Topic;
 import java.time.Duration;
 import java.util.Arrays;
@@ -15,8 +14,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
- * This server's share of the other cluster's shards. Each server works that out from who is up, so for a moment a shard
- * may have two copiers or none. On its loop.
+ * This server's share of the other cluster's shards. Each server works that out from who is up and reaches that cluster, so
+ * for a moment a shard may have two copiers or none. On its loop.
  */
 final class Copiers {
     /** Reports are repeated, so one that is lost needs no handling. */
@@ -52,14 +51,13 @@ final class Copiers {
         offTheMap.add(Arrays.stream(points).filter(point -> point == Point.NONE).count());
     }
 
-    void review(long copiedThrough) {
-        List<Integer> up = parts.liveness().members().stream()
-                .map(Member::id)
-                .filter(parts.liveness()::isUp)
+    void review(long copiedThrough, List<Integer> withoutRoute) {
+        List<Integer> able = Reach.serversUp(parts.liveness()).stream()
+                .filter(server -> !withoutRoute.contains(server))
                 .toList();
-        int place = up.indexOf(parts.peers().self());
+        int place = able.indexOf(parts.peers().self());
         for (int shard = 0; shard < source.get().description().shards(); shard++) {
-            boolean own = place >= 0 && shard % up.size() == place;
+            boolean own = place >= 0 && shard % able.size() == place;
             ShardCopier copier = byShard.get(shard);
             if (copier != null && (!own || copier.progress().through() < copiedThrough)) {
                 copier.close();

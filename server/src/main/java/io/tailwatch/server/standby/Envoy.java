@@ -1,6 +1,7 @@
 package io.tailwatch.server.standby;
 
 import io.tailwatch.gateway.http.access.ServerPass;
+import io.tailwatch.gateway.http.access.TokenPass;
 import io.tailwatch.gateway.http.tokens.TokenSource;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.server.standby.Exchange.Request;
@@ -51,7 +52,15 @@ public final class Envoy {
 
     Exchange call(URI server, Request request) throws IOException {
         if (own.keys == null) {
-            return Exchange.begin(server, request, null, given.contains(server) ? secretFor(request) : null);
+            String secret = secretFor(request);
+            // A given address may be a load balancer's, or lead to release 0.5.0.
+            return Exchange.begin(
+                    server,
+                    request,
+                    null,
+                    secret == null || given.contains(server)
+                            ? secret
+                            : TokenPass.issue(secret, cluster, server.toString(), nowMillis()));
         }
         KeyFiles.Loaded keys = own.keys.loaded();
         boolean withToken = knowsOnlyTokens;

@@ -109,7 +109,6 @@ public final class Follower {
     private record Arrival(long tick, long millis) {}
 
     static final Duration PERIOD = Duration.ofMillis(20);
-    private static final Duration DESCRIBE_EVERY = Duration.ofSeconds(1);
 
     /** Two commits and a few calls take no less with shorter ticks. */
     private static final long LEAST_LAG_ALLOWED_MILLIS = 250;
@@ -119,11 +118,14 @@ public final class Follower {
     private final Parts parts;
     private final Loop loop;
     private final Copiers copiers;
+    private final Lookout lookout;
+    private final LastTicks lastTicks;
+    private final Receipts receipts;
     private Loop.@Nullable Timer steps;
-    private @Nullable OtherCluster calls;
+
     private volatile @Nullable Source source;
     private volatile @Nullable Succession leading;
-    private volatile @Nullable String trouble;
+    private volatile @Nullable String objection;
     private volatile Arrival arrival = new Arrival(-1, 0);
     private boolean standingIn;
 
@@ -133,6 +135,9 @@ public final class Follower {
     public Follower(Parts parts, MeterRegistry registry) {
         this.parts = parts;
         loop = parts.platform.newLoop("follower");
+        lookout = new Lookout(parts, loop, this::hear);
+        lastTicks = new LastTicks(parts);
+        receipts = new Receipts(parts, new Waits(loop));
         copiers = new Copiers(parts, loop, () -> Objects.requireNonNull(source));
         parts.peers.serve(Topic.COPY_REPORT, (_, message) -> {
             Progress[] reports = Json.read(message, Progress[].class);
@@ -160,17 +165,21 @@ public final class Follower {
     }
 
     public void start() {
-        var successor = new SuccessorWatch(parts, loop);
-        parts.control
-                .view()
-                .onChange(() -> loop.execute(() -> {
-                    step();
-                    successor.review();
-                }));
+        parts.control.view().onChange(() -> loop.execute(this::step));
     }
 
     public Switchover switchover() {
-        return new Switchover(parts, this);
+        return new Switchover(parts, this, new Forcing(parts, lookout, new Waits(loop)), lastTicks);
+    }
+
+    /** Completes once no force can undo a change of a query that this server knows of. For any thread. */
+    public CompletableFuture<Void> whenChangesAreCopied() {
+        return receipts.whenCopied();
+    }
+
+    /** Whether this server cannot reach the source of the copies, though another can. For any thread. */
+    public boolean cannotCopy() {
+        return lookout.lacksRoute() && parts.tenure().copies();
     }
 
     /** Empty unless the cluster is a standby. For any thread. */
@@ -229,7 +238,21 @@ public final class Follower {
 
     /** For any thread. */
     public Optional<String> problem() {
-        return stranding().or(this::stall).or(this::offMap).or(this::givingUp).or(new HeldLease(parts)::problem);
+        return stranding()
+                .or(this::stall)
+                .or(this::offMap)
+                .or(this::givingUp)
+                .or(() -> lastTicks.problem(ownTrouble()))
+                .or(new HeldLease(parts)::problem)
+                .or(receipts::problem)
+                .or(() -> lostRoute().filter(_ -> cannotCopy()));
+    }
+
+    Optional<String> lostRoute() {
+        return lookout.trouble()
+                .filter(_ -> lookout.lacksRoute())
+                .map(cause -> "server %d cannot reach the other cluster, though other servers can: %s"
+                        .formatted(parts.peers.self(), cause));
     }
 
     Optional<String> offMap() {
@@ -256,8 +279,9 @@ public final class Follower {
                                 ownTrouble().map(text -> ": " + text).orElse("")));
     }
 
-    private Optional<String> ownTrouble() {
-        return Optional.ofNullable(trouble)
+    Optional<String> ownTrouble() {
+        return lookout.trouble()
+                .or(() -> Optional.ofNullable(objection))
                 .or(() -> Optional.ofNullable(leading).flatMap(Succession::trouble));
     }
 
@@ -296,14 +320,14 @@ public final class Follower {
     private void step() {
         Tenure tenure = parts.tenure();
         Tenure.Copy copy = tenure.copy();
+        lookout.review(tenure);
+        lastTicks.review(tenure);
         if (copy == null || !tenure.copies()) {
             rest();
             return;
         }
-        if (calls == null) {
-            calls = parts.abroad.others.at(copy.source(), copy.urls());
+        if (steps == null) {
             steps = loop.every(PERIOD, this::step);
-            describe(calls);
         }
         if (copy.through() > arrival.tick) {
             arrival = new Arrival(copy.through(), parts.liveness.nowMillis());
@@ -312,7 +336,7 @@ public final class Follower {
             firstKnownFrom = tenure.knownFrom();
         }
         if (source != null && copy.through() >= 0) {
-            copiers.review(copy.through());
+            copiers.review(copy.through(), lookout.withoutRoute());
         }
         if (parts.groups.leads(Groups.CONTROL) && parts.liveness.hasMajority()) {
             Succession own = Objects.requireNonNullElseGet(
@@ -324,21 +348,13 @@ public final class Follower {
         }
     }
 
-    private void describe(OtherCluster other) {
-        if (!other.equals(calls)) {
-            return;
+    private void hear(OtherCluster calls, LogDescription description) {
+        objection = objectionTo(description);
+        if (objection == null) {
+            var heard = new Source(calls, description, parts.liveness.nowMillis());
+            source = heard;
+            standInForTheLeader(heard);
         }
-        loop.when(other.describe(), (description, failure) -> {
-            if (other.equals(calls)) {
-                trouble = failure == null ? objectionTo(description) : Switchover.causeOf(failure);
-                if (trouble == null) {
-                    var heard = new Source(other, description, parts.liveness.nowMillis());
-                    source = heard;
-                    standInForTheLeader(heard);
-                }
-                loop.after(DESCRIBE_EVERY, () -> describe(other));
-            }
-        });
     }
 
     private void standInForTheLeader(Source heard) {
@@ -352,6 +368,13 @@ public final class Follower {
     }
 
     private @Nullable String objectionTo(LogDescription other) {
+        Tenure.Copy copy = parts.tenure().copy();
+        Tenure.Feed feed = copy == null ? null : copy.feed();
+        if (feed != null && !Source.isOfOneFounding(feed, other)) {
+            return ("cluster %s has been founded again, and this standby keeps what it had copied before. To save those queries,"
+                            + " stop it and run backup --data with its data folders. Then found a new standby")
+                    .formatted(other.cluster());
+        }
         var own = parts.config.schedule();
         return other.onManualClock() || own.manual() || other.tickMs() != own.tickMillis()
                 ? "both must have the wall clock, with ticks of one length"
@@ -359,14 +382,13 @@ public final class Follower {
     }
 
     private void rest() {
-        if (calls != null) {
-            Objects.requireNonNull(steps).cancel();
+        if (steps != null) {
+            steps.cancel();
+            steps = null;
             copiers.stop();
-            calls.close();
-            calls = null;
             source = null;
             leading = null;
-            trouble = null;
+            objection = null;
             firstKnownFrom = Long.MAX_VALUE;
         }
     }

@@ -9,15 +9,21 @@ import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.wire.Switch;
 import io.tailwatch.model.wire.Switch.Report;
 import io.tailwatch.model.wire.Switch.Stage;
-import io.tailwatch.transport.Failures;
+import io.tailwatch.server.standby.Reach.Reply;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The steps of the orders that allow force, use it, and rule it out again. For any thread. */
-record Forcing(Follower.Parts parts) {
+record Forcing(Follower.Parts parts, Lookout lookout, Waits waits) {
+    /** Longer than a call to a silent cluster takes, and shorter than a client waits for a report. */
+    private static final Duration PATIENCE = Duration.ofSeconds(8);
+
     CompletableFuture<Report> allow(Source source) {
         return parts.control()
                 .submit(new Command.AllowForce(parts.config().clusterId()))
@@ -29,25 +35,28 @@ record Forcing(Follower.Parts parts) {
                     }
                     return new Grants(parts, source.id(), source.calls())
                             .renew(own)
-                            .handle((answer, failure) -> {
-                                if (failure != null) {
-                                    return report(
-                                            Stage.STUCK, "the other cluster has not enlisted it: " + causeOf(failure));
-                                }
-                                if (answer.objection() != null) {
-                                    throw new BadInputException("cluster %s cannot enlist this standby: %s"
-                                            .formatted(source.id(), answer.objection()));
-                                }
-                                return report(
-                                        Stage.ENLISTED,
-                                        ("This standby may now be forced. If it dies or is cut off, cluster %s stops within %d ticks."
-                                                        + " Run switch --release before you stop it.")
-                                                .formatted(
-                                                        source.id(),
-                                                        Grants.ticksAhead(
-                                                                parts.config().schedule())));
-                            });
+                            .handle((answer, failure) -> failure == null
+                                    ? finishEnlisting(source, answer)
+                                    : CompletableFuture.completedFuture(report(
+                                            Stage.STUCK, "the other cluster has not enlisted it: " + causeOf(failure))))
+                            .thenCompose(report -> report);
                 });
+    }
+
+    /** What the owner acknowledged before it was bound may not be here yet. */
+    private CompletableFuture<Report> finishEnlisting(Source source, Switch.Answer answer) {
+        if (answer.objection() != null) {
+            throw new BadInputException(
+                    "cluster %s cannot enlist this standby: %s".formatted(source.id(), answer.objection()));
+        }
+        String terms =
+                ("This standby may now be forced. If it dies or is cut off, cluster %s acknowledges no change of a query,"
+                                + " and stops within %d ticks. Run switch --release before you stop it.")
+                        .formatted(source.id(), Grants.ticksAhead(parts.config().schedule()));
+        return waits.until(() -> parts.queries().snapshot().copiedThrough().orElse(-1) >= answer.lastChange(), PATIENCE)
+                .thenApply(copied -> copied
+                        ? report(Stage.ENLISTED, terms)
+                        : report(Stage.STUCK, "it is enlisted, but has not copied the newest queries"));
     }
 
     CompletableFuture<Report> releaseAsStandby(Tenure.Copy copy) {
@@ -68,34 +77,60 @@ record Forcing(Follower.Parts parts) {
 
     /** Only the operator can know that a silent standby has not been forced, and never will be. */
     CompletableFuture<Report> releaseAsOwner(Enlistment held, boolean onOperatorsWord) {
-        return parts.callOnce(held.standby(), held.urls(), OtherCluster::describe)
-                .handle((standby, failure) -> {
-                    if (failure == null) {
-                        throw new BadInputException(
-                                standby.tenure().firstTick() == null
-                                        ? "standby %s answers, so run switch --release with its folder"
-                                                .formatted(held.standby())
-                                        : "standby %s has taken over, so remove this cluster"
-                                                .formatted(held.standby()));
-                    }
-                    if (!(Failures.cause(failure) instanceof OtherCluster.Silence)) {
-                        throw new BadInputException(
-                                ("something answers at an address of standby %s, which may have taken over: %s."
-                                                + " If it has not, stop those servers first, and then give --release --force")
-                                        .formatted(held.standby(), causeOf(failure)));
-                    }
-                    if (!onOperatorsWord) {
-                        throw new BadInputException(
-                                ("standby %s cannot be asked: %s. Add --force only if it has not been"
-                                                + " forced and never will be, or there will be two owners")
-                                        .formatted(held.standby(), causeOf(failure)));
-                    }
-                    return new Command.Release(held.standby(), held.number());
-                })
-                .thenCompose(parts.control()::submit)
-                .thenApply(_ -> report(
-                        Stage.RELEASED,
-                        "This cluster goes on alone. Never force standby %s.".formatted(held.standby())));
+        long orderedMillis = parts.liveness().nowMillis();
+        Supplier<Poll> poll = () -> Poll.since(orderedMillis, held.standby(), parts.liveness());
+        return waits.until(() -> poll.get().isDecided(), PATIENCE).thenCompose(_ -> {
+            Poll words = poll.get();
+            refuseUnlessSilent(held.standby(), words);
+            if (!words.isDecided()) {
+                return CompletableFuture.completedFuture(report(
+                        Stage.STUCK,
+                        "servers %s have not said whether they reach standby %s"
+                                .formatted(words.awaited(), held.standby())));
+            }
+            if (!onOperatorsWord) {
+                throw new BadInputException(("standby %s cannot be asked: %s. Add --force only if it has not been"
+                                + " forced and never will be, or there will be two owners")
+                        .formatted(held.standby(), lookout.trouble().orElse("it is silent")));
+            }
+            return parts.control()
+                    .submit(new Command.Release(held.standby(), held.number()))
+                    .thenApply(_ -> report(
+                            Stage.RELEASED,
+                            "This cluster goes on alone. Never force standby %s.".formatted(held.standby())));
+        });
+    }
+
+    private void refuseUnlessSilent(String standby, Poll words) {
+        if (!words.saying(Reply.AS_OWNER).isEmpty()) {
+            throw new BadInputException("standby %s has taken over, so remove this cluster".formatted(standby));
+        }
+        if (!words.saying(Reply.AS_STANDBY).isEmpty()) {
+            throw new BadInputException(
+                    "standby %s answers, so run switch --release with its folder".formatted(standby));
+        }
+        List<Integer> refused = words.saying(Reply.FAULT);
+        if (!refused.isEmpty()) {
+            String cause = lookout.trouble()
+                    .filter(_ -> refused.contains(parts.peers().self()))
+                    .orElse("servers %s get an error there".formatted(refused));
+            throw new BadInputException(("something answers at an address of standby %s, which may have taken over: %s."
+                            + " If it has not, stop those servers first, and then give --release --force")
+                    .formatted(standby, cause));
+        }
+    }
+
+    /** A refusal is final, so a server leaves the order to others that reach the cluster if it does not. */
+    CompletableFuture<Report> refuseUnlessOthersReach(String cluster, Report stuck) {
+        long orderedMillis = parts.liveness().nowMillis();
+        Supplier<Poll> poll = () -> Poll.since(orderedMillis, cluster, parts.liveness());
+        return waits.until(() -> poll.get().awaited().isEmpty(), PATIENCE).thenApply(_ -> {
+            List<Integer> answered = poll.get().answered();
+            if (answered.isEmpty() || answered.contains(parts.peers().self())) {
+                throw notAllowed(stuck.detail());
+            }
+            return stuck;
+        });
     }
 
     /** An owner whose control group works can hand over in order. */
@@ -128,14 +163,14 @@ record Forcing(Follower.Parts parts) {
     /** The lease goes on while a standby gives ticks up, so it may lack more than the last ones. */
     private static String lossOf(Lease lease, Tenure.Copy copy) {
         long wholeFrom = Math.min(Follower.wholeFrom(lease), copy.through() + 1);
-        return "The positions and changes of queries that cluster %s took after tick %d may be lost%s."
+        return "The positions that cluster %s took after tick %d may be lost%s."
                 .formatted(
                         copy.source(),
                         copy.through(),
                         wholeFrom > 0 ? ", and so may all positions before tick " + wholeFrom : "");
     }
 
-    static BadInputException notAllowed(String trouble) {
+    private static BadInputException notAllowed(String trouble) {
         return new BadInputException(
                 trouble + ". It cannot be forced, since switch --allow-force has not enlisted it and"
                         + " the other cluster may still be serving. If that one is gone for good, stop the servers of both, run"

@@ -66,7 +66,13 @@ record Grants(Follower.Parts parts, String ownerId, OtherCluster owner) {
     /** Succeeds only if the owner's control group works. It commits what the answer teaches. */
     CompletableFuture<Switch.Answer> send(Enlistment own) {
         return owner.grant(new Switch.Grant(
-                        ownerId, own.standby(), parts.urls(), own.number(), own.through(), !own.agreed()))
+                        ownerId,
+                        own.standby(),
+                        parts.urls(),
+                        own.number(),
+                        own.through(),
+                        !own.agreed(),
+                        parts.queries().snapshot().copiedThrough().orElse(0)))
                 .thenCompose(answer -> learn(own, answer).thenApply(_ -> answer));
     }
 
@@ -91,7 +97,7 @@ record Grants(Follower.Parts parts, String ownerId, OtherCluster owner) {
                 return CompletableFuture.completedFuture(false);
             }
             return owner.grant(new Switch.Grant(
-                            ownerId, parts.config().clusterId(), parts.urls(), here.ownVersion(), null, false))
+                            ownerId, parts.config().clusterId(), parts.urls(), here.ownVersion(), null, false, 0))
                     .thenApply(_ -> true);
         });
     }

@@ -21,10 +21,12 @@ record HeldLease(Follower.Parts parts) {
                     .submit(new Command.Release(grant.standby(), grant.number()))
                     .thenApply(_ -> new Switch.Answer(null));
         }
-        var offered = new Enlistment(grant.standby(), grant.urls(), grant.number(), through, true);
+        var offered = new Enlistment(grant.standby(), grant.urls(), grant.number(), through, true, grant.copied());
         return parts.control()
                 .submit(new Command.Grant(offered, grant.enlists()))
-                .thenApply(_ -> new Switch.Answer(objectionTo(offered, grant.enlists())));
+                .thenApply(_ -> new Switch.Answer(
+                        objectionTo(offered, grant.enlists()),
+                        parts.queries().snapshot().lastChange()));
     }
 
     private @Nullable String objectionTo(Enlistment offered, boolean enlists) {

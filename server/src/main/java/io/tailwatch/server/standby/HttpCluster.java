@@ -74,7 +74,7 @@ public final class HttpCluster implements OtherCluster {
     }
 
     @Override
-    public CompletableFuture<InputStream> queries(OptionalLong since) {
+    public CompletableFuture<InputStream> queries(LogDescription cluster, OptionalLong since) {
         String path = "/v1/log/queries" + (since.isPresent() ? "?since=" + since.getAsLong() : "");
         return call(threads, () -> {
             Duration patience = since.isPresent() ? queryPatience : FOR_ALL_QUERIES;
@@ -82,6 +82,7 @@ public final class HttpCluster implements OtherCluster {
             Race.Attempt<Exchange> attempt = server -> {
                 Exchange exchange = envoy.call(server, new Request(path, null, patience));
                 exchange.require(ApiNames.CLUSTER_HEADER, envoy.cluster);
+                exchange.require(ApiNames.HISTORY_HEADER, cluster.history());
                 return exchange;
             };
             try (InputStream body = askAny(attempt, Exchange::abandon).body()) {

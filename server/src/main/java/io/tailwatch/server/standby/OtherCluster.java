@@ -36,8 +36,8 @@ public interface OtherCluster extends AutoCloseable {
 
     CompletableFuture<LogDescription> describe();
 
-    /** A {@link io.tailwatch.control.QueryFile} that has arrived in full, for the caller to close. */
-    CompletableFuture<InputStream> queries(OptionalLong since);
+    /** A {@link io.tailwatch.control.QueryFile} of that founding that has arrived in full, for the caller to close. */
+    CompletableFuture<InputStream> queries(LogDescription cluster, OptionalLong since);
 
     Feed read(LogDescription cluster, int shard, long fromTick);
 

@@ -1,6 +1,7 @@
 package io.tailwatch.server.standby;
 
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
@@ -101,7 +102,7 @@ final class ShardCopier {
                 }
                 save(read.tick(), batches);
             });
-        } else if (read.mark() == ShardTick.Mark.GONE || isOutOfPatience()) {
+        } else if (read.mark() == ShardTick.Mark.GONE || mayGiveUp(read.tick())) {
             advance(read.tick(), read.tick());
         } else {
             readAgain();
@@ -134,7 +135,7 @@ final class ShardCopier {
             List<Batch> left = unsaved.stream().flatMap(List::stream).toList();
             if (left.isEmpty()) {
                 save(tick, left);
-            } else if (isOutOfPatience()) {
+            } else if (mayGiveUp(tick)) {
                 advance(tick, tick);
             } else {
                 later(RETRY, () -> save(tick, left));
@@ -164,6 +165,14 @@ final class ShardCopier {
             }
         }
         return left == null ? List.of() : List.of(new Batch(batch.vehicles(), left, batch.leavesTheMap()));
+    }
+
+    /** A standby that gives a tick up only puts the switch off. A successor would lose it, so it waits while it has a place for it. */
+    private boolean mayGiveUp(long tick) {
+        Lease lease = parts.control().view().clusterState().lease();
+        boolean succeeds = lease.tenure().role() != Tenure.Role.FOLLOWING
+                || source.get().hasLimitFor(parts.config().clusterId());
+        return isOutOfPatience() && (!succeeds || tick < Follower.wholeFrom(lease));
     }
 
     /** Once it is, every tick that fails is given up at once, until one succeeds. */

@@ -1,6 +1,7 @@
 package io.tailwatch.server.standby;
 
 import io.tailwatch.control.Command;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.Switch;
@@ -19,6 +20,21 @@ record Source(OtherCluster calls, LogDescription description, long heardMillis) 
         return urls.isEmpty() || urls.equals(stored)
                 ? Optional.empty()
                 : Optional.of(new Command.Locate(cluster.cluster(), urls));
+    }
+
+    /** Names the founding, and the tenure within it. */
+    String nameOf(Tenure theirs) {
+        return description.history() + " " + theirs.shown().name();
+    }
+
+    static boolean isOfOneFounding(Tenure.Feed copied, LogDescription cluster) {
+        return copied.tenure().startsWith(cluster.history() + " ");
+    }
+
+    /** Whether it has named the tick at which that standby is to take over. */
+    boolean hasLimitFor(String standby) {
+        LogDescription.Limit limit = description.tenure().limit();
+        return limit != null && limit.successor().equals(standby);
     }
 
     /** Its versions are two clusters', so they do not say which queries have changed. */

@@ -6,6 +6,7 @@ import io.tailwatch.control.QueryCopy;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;
 import io.tailwatch.control.QueryLimit;
+import io.tailwatch.control.QuerySnapshot;
 import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
@@ -48,11 +49,8 @@ final class Succession {
     /** A limit is confirmed no sooner than this before it is settled, or than two ticks. */
     private static final long CONFIRM_MILLIS = 2000;
 
-    /** Waiting for the predecessor's last ticks costs only the ticks of the wait, and giving them up two windows. */
-    private static final long LAST_TICKS_MILLIS = 5000;
-
-    /** While the predecessor answers, they may only be waiting for an election there. */
-    private static final long LAST_TICKS_OF_THE_LIVING_MILLIS = 15_000;
+    /** While it may be forced, the reply to each change of a query waits for the next copy. */
+    private static final long ENLISTED_ASK_MILLIS = 100;
 
     private static final long RECOUNT_MILLIS = 10_000;
 
@@ -75,7 +73,7 @@ final class Succession {
     private long recountedMillis;
     private long grantedMillis;
     private long askedMillis;
-    private long owningSinceMillis = Long.MAX_VALUE;
+    private long toldOfChange;
     private volatile @Nullable String trouble;
 
     Succession(Follower.Parts parts, Loop loop, BooleanSupplier whole, Runnable onStep) {
@@ -97,10 +95,12 @@ final class Succession {
     /** @param source null while it has not answered */
     void step(Tenure tenure, Tenure.Copy copy, @Nullable Source source) {
         long now = parts.liveness().nowMillis();
+        if (source == null) {
+            return;
+        }
         if (tenure.role() != Tenure.Role.FOLLOWING) {
-            owningSinceMillis = Math.min(owningSinceMillis, now);
-            finish(tenure.firstTick() - 1, copy, source, now);
-        } else if (source != null) {
+            close(copy, source, tenure.firstTick() - 1, 0);
+        } else {
             Source.moveOf(source.description(), copy.urls()).ifPresent(move -> commit(Duty.LOCATING, move));
             tendLease(tenure.enlistment(), source, now);
             follow(copy, source, now);
@@ -132,9 +132,10 @@ final class Succession {
         QueryFile.Header header = copied;
         Tenure.Limit limit = header == null ? null : ownLimit(header.tenure());
         long untilSettled = limit == null ? Long.MAX_VALUE : (limit.tick() - 1) * schedule.tickMillis() - now;
+        long pause =
+                Math.min(schedule.tickMillis() / 2, parts.tenure().enlistment() == null ? 500 : ENLISTED_ASK_MILLIS);
         // Nobody takes a change of a query between the handover and the news of it.
-        if (now - askedMillis
-                        >= (untilSettled <= 0 ? Follower.PERIOD.toMillis() : Math.min(schedule.tickMillis() / 2, 500))
+        if (now - askedMillis >= (untilSettled <= 0 ? Follower.PERIOD.toMillis() : pause)
                 && !busy.contains(Duty.QUERIES)
                 && (header != null || source.description().tenure().firstTick() != null)) {
             askedMillis = now;
@@ -172,18 +173,6 @@ final class Succession {
         return limit != null && limit.successor().equals(parts.config().clusterId()) ? limit : null;
     }
 
-    private void finish(long lastTick, Tenure.Copy copy, @Nullable Source source, long now) {
-        Schedule schedule = source == null ? parts.config().schedule() : source.schedule();
-        if (source != null) {
-            close(copy, source, lastTick, 0);
-        }
-        boolean answers = source != null && now - source.heardMillis() < LAST_TICKS_MILLIS;
-        long patience = answers ? LAST_TICKS_OF_THE_LIVING_MILLIS : LAST_TICKS_MILLIS;
-        if (now - Math.max(owningSinceMillis, schedule.closeMillis(lastTick)) > patience) {
-            commit(Duty.TICKS, new Command.Copied(copy.source(), lastTick, lastTick + 1, copy.alike(), 0));
-        }
-    }
-
     private void close(Tenure.Copy copy, Source source, long lastTick, long lead) {
         ledger.next(copy, source.description().shards(), lastTick, isAlike(source), lead)
                 .ifPresent(next -> commit(Duty.TICKS, next));
@@ -200,6 +189,7 @@ final class Succession {
         recountedMillis = recounts ? askedMillis : recountedMillis;
         CompletableFuture<QueryFile.Header> copy = source.calls()
                 .queries(
+                        source.description(),
                         recounts
                                 ? OptionalLong.empty()
                                 : parts.queries().snapshot().copiedThrough())
@@ -213,9 +203,21 @@ final class Succession {
             lacksRoom = failure != null
                     && Failures.cause(failure) instanceof ChangeException refused
                     && refused.kind() == ChangeException.Kind.TOO_MANY;
+            sendReceipt(source);
             onStep.run();
         });
         return copy;
+    }
+
+    /** The next renewal of the lease makes up for one that is lost. */
+    private void sendReceipt(Source source) {
+        QuerySnapshot here = parts.queries().snapshot();
+        Enlistment own =
+                here.tenure().role() == Tenure.Role.FOLLOWING ? here.tenure().enlistment() : null;
+        if (own != null && own.agreed() && here.lastChange() > toldOfChange) {
+            toldOfChange = here.lastChange();
+            var _ = new Grants(parts, source.id(), source.calls()).send(own);
+        }
     }
 
     /** After news of another tenure a file of changes is refused, and the next one has all queries. */
@@ -225,8 +227,7 @@ final class Succession {
             throw new BadInputException(source.isNoOwner());
         }
         var feed = new Tenure.Feed(
-                source.description().history() + " " + header.tenure().shown().name(),
-                header.settings().closeDelayMs());
+                source.nameOf(header.tenure()), header.settings().closeDelayMs());
         Tenure.Copy copy = parts.tenure().copy();
         CompletableFuture<?> bound = copy != null && feed.equals(copy.feed())
                 ? CompletableFuture.completedFuture(null)

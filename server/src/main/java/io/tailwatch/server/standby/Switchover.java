@@ -7,10 +7,12 @@ import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
+import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.model.wire.Switch.Stage;
 import io.tailwatch.transport.Failures;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,11 +26,13 @@ public final class Switchover {
     private final Follower.Parts parts;
     private final Follower follower;
     private final Forcing forcing;
+    private final LastTicks lastTicks;
 
-    Switchover(Follower.Parts parts, Follower follower) {
+    Switchover(Follower.Parts parts, Follower follower, Forcing forcing, LastTicks lastTicks) {
         this.parts = parts;
         this.follower = follower;
-        forcing = new Forcing(parts);
+        this.forcing = forcing;
+        this.lastTicks = lastTicks;
     }
 
     /** The owner's side: sets a limit for a standby, or notes that it has confirmed that. Gives the limit's tick. */
@@ -78,8 +82,12 @@ public final class Switchover {
             if (order.release()) {
                 return release(tenure, order.force());
             }
+            Optional<String> lostRoute = follower.lostRoute().filter(_ -> tenure.role() != Tenure.Role.OWNING);
+            if (lostRoute.isPresent()) {
+                return CompletableFuture.completedFuture(report(Stage.STUCK, lostRoute.get()));
+            }
             return switch (tenure.role()) {
-                case OWNING -> CompletableFuture.completedFuture(owning(tenure, order));
+                case OWNING -> owning(tenure, order);
                 case HANDED_OVER -> follow(Objects.requireNonNull(tenure.limit()), order.force());
                 case FOLLOWING -> following(tenure, order);
             };
@@ -110,12 +118,10 @@ public final class Switchover {
         if (own != null && own.agreed()) {
             return forcing.forceUnlessAlive(copy, own, () -> claim(order));
         }
-        return claim(order).thenApply(report -> {
-            if (report.stage() == Stage.STUCK) {
-                throw Forcing.notAllowed(report.detail());
-            }
-            return report;
-        });
+        return claim(order)
+                .thenCompose(report -> report.stage() == Stage.STUCK
+                        ? forcing.refuseUnlessOthersReach(copy.source(), report)
+                        : CompletableFuture.completedFuture(report));
     }
 
     private static Tenure.Copy copyOf(Tenure following) {
@@ -127,15 +133,15 @@ public final class Switchover {
     }
 
     private void requireSelf(String cluster) {
-        if (parts.config().schedule().manual()) {
-            throw new BadInputException("a cluster on the manual clock takes part in no switch");
-        }
         if (!cluster.equals(parts.config().clusterId())) {
             throw new ChangeException(ChangeException.Kind.CONFLICT, "this is not cluster " + cluster);
         }
+        if (parts.config().schedule().manual()) {
+            throw new BadInputException("a cluster on the manual clock takes part in no switch");
+        }
     }
 
-    private Switch.Report owning(Tenure tenure, Switch.Order order) {
+    private CompletableFuture<Switch.Report> owning(Tenure tenure, Switch.Order order) {
         Tenure.Limit limit = tenure.limit();
         if (order.allowForce()) {
             throw new BadInputException("this cluster owns its ticks: give --allow-force the standby's folder");
@@ -153,9 +159,9 @@ public final class Switchover {
         }
         long first = tenure.firstTick();
         if (tenure.copies() || parts.nowTick() < first) {
-            return new Switch.Report(Stage.HANDING_OVER, first, "taking over at tick " + first);
+            return lastTicks.advance(first, order.force() && !order.onlyFollow(), follower.ownTrouble());
         }
-        return new Switch.Report(Stage.DONE, first, gapOf(parts));
+        return CompletableFuture.completedFuture(new Switch.Report(Stage.DONE, first, gapOf(parts)));
     }
 
     static String gapOf(Follower.Parts parts) {
@@ -176,25 +182,24 @@ public final class Switchover {
         }
         return parts.callOnce(limit.successor(), limit.urls(), OtherCluster::describe)
                 .handle((other, failure) -> {
-                    if (failure != null) {
-                        String silence = "its successor does not answer: " + causeOf(failure);
-                        if (force) {
-                            throw Forcing.notAllowed(silence);
-                        }
-                        return silence;
+                    if (failure == null) {
+                        return followIfTakenOver(limit, other.tenure());
                     }
-                    Long first = other.tenure().firstTick();
-                    return first != null
-                                    && first >= limit.tick()
-                                    && !other.tenure().copying()
-                            ? ""
-                            : "its successor has not taken over";
+                    Switch.Report stuck = report(Stage.STUCK, "its successor does not answer: " + causeOf(failure));
+                    return force
+                            ? forcing.refuseUnlessOthersReach(limit.successor(), stuck)
+                            : CompletableFuture.completedFuture(stuck);
                 })
-                .thenCompose(objection -> objection.isEmpty()
-                        ? parts.control()
-                                .submit(new Command.Follow(limit.tick(), limit.successor()))
-                                .thenApply(_ -> report(Stage.STARTING, "it follows its successor"))
-                        : CompletableFuture.completedFuture(report(Stage.STUCK, objection)));
+                .thenCompose(report -> report);
+    }
+
+    private CompletableFuture<Switch.Report> followIfTakenOver(Tenure.Limit limit, LogDescription.Tenure successor) {
+        Long first = successor.firstTick();
+        return first != null && first >= limit.tick() && !successor.copying()
+                ? parts.control()
+                        .submit(new Command.Follow(limit.tick(), limit.successor()))
+                        .thenApply(_ -> report(Stage.STARTING, "it follows its successor"))
+                : CompletableFuture.completedFuture(report(Stage.STUCK, "its successor has not taken over"));
     }
 
     private CompletableFuture<Switch.Report> claim(Switch.Order order) {

@@ -61,6 +61,7 @@ class DrainerTest {
                             () -> STATE,
                             () -> false,
                             () -> false,
+                            () -> false,
                             () -> {
                                 clientMoves++;
                                 return CompletableFuture.completedFuture(null);

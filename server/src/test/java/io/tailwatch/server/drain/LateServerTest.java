@@ -113,6 +113,7 @@ class LateServerTest {
                         () -> state,
                         () -> false,
                         () -> false,
+                        () -> false,
                         () -> CompletableFuture.completedFuture(null)))
                 .start();
         world.after(

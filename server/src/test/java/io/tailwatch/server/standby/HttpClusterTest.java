@@ -221,7 +221,7 @@ class HttpClusterTest {
         try (var old = reach(null, List.of(serve(null, refuse)), serve(null, refuse))) {
             assertThatThrownBy(old.describe()::get).hasMessageContaining("503");
         }
-        assertThat(shown).containsExactlyInAnyOrder("export", "nothing");
+        assertThat(shown).containsExactlyInAnyOrder("export", "pass");
     }
 
     @Test
@@ -290,6 +290,21 @@ class HttpClusterTest {
     }
 
     @Test
+    void theQueriesOfAnotherFoundingAreNotTaken() {
+        String server = serve(
+                null,
+                request -> request.response()
+                        .putHeader(ApiNames.CLUSTER_HEADER, "old")
+                        .putHeader(ApiNames.HISTORY_HEADER, "again")
+                        .end());
+
+        try (var old = reach(null, List.of(server))) {
+            assertThatThrownBy(old.queries(description(server), OptionalLong.empty())::get)
+                    .hasMessageContaining("another cluster");
+        }
+    }
+
+    @Test
     void aLongFileOfQueriesStaysOutOfTheHeap() throws Exception {
         long bytes = 128 << 20;
         Path file = folder.resolve("reply");
@@ -300,12 +315,14 @@ class HttpClusterTest {
                 null,
                 request -> request.response()
                         .putHeader(ApiNames.CLUSTER_HEADER, "old")
+                        .putHeader(ApiNames.HISTORY_HEADER, "h")
                         .sendFile(file.toString()));
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getTotalThreadAllocatedBytes();
 
         try (var old = reach(null, List.of(server));
-                InputStream reply = old.queries(OptionalLong.empty()).get()) {
+                InputStream reply =
+                        old.queries(description(server), OptionalLong.empty()).get()) {
             assertThat(reply.transferTo(OutputStream.nullOutputStream())).isEqualTo(bytes);
         }
         assertThat(threads.getTotalThreadAllocatedBytes() - before).isLessThan(bytes);

@@ -4,6 +4,7 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
 import io.tailwatch.gateway.http.queries.QueryJson;
+import io.tailwatch.gateway.http.request.Admin;
 import io.tailwatch.gateway.http.request.NamedQuery;
 import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
@@ -40,7 +41,8 @@ public record SimulatedGateway(
         Liveness liveness,
         PositionLog log,
         QueryBook book,
-        Streams streams) {
+        Streams streams,
+        Admin admin) {
 
     public static int statusOf(Throwable failure) {
         return Refusal.of(failure).status();
@@ -51,7 +53,7 @@ public record SimulatedGateway(
     }
 
     private Ownership ownership() {
-        return new Ownership(config, liveness, book);
+        return new Ownership(config, liveness, book, admin);
     }
 
     public CompletableFuture<?> save(PositionBatch batch) {

@@ -73,7 +73,8 @@ public final class SimulatedServer {
                 liveness,
                 seams.around(jvm, PositionLog.class, core.log()),
                 seams.around(jvm, QueryBook.class, core.queries()),
-                core.streams());
+                core.streams(),
+                core);
         running = new Running(jvm, eventLoop, peers.liveness(), core, gateway);
         core.start();
     }

@@ -12,7 +12,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Takes out of a history just what a takeover by force may lose: the queries that the old cluster changed after the last copy.
+ * Takes out of a history just what a takeover by force may lose: the queries that the old cluster changed after the last copy,
+ * and did not acknowledge.
  */
 final class Forfeit {
     private final long copiedMillis;
@@ -35,8 +36,7 @@ final class Forfeit {
         for (Event event : history) {
             switch (event) {
                 case Event.Put put
-                when put.exchange().isOk() && put.exchange().repliedMs() < copiedMillis ->
-                    copied.add(put.query().id());
+                when put.exchange().isOk() -> copied.add(put.query().id());
                 case Event.Put put
                 when mayBeLost(put.exchange()) && !copied.contains(put.query().id()) ->
                     changed.add(put.query().id());
@@ -49,7 +49,7 @@ final class Forfeit {
     }
 
     private boolean mayBeLost(Exchange change) {
-        return isOld(change) && !change.isRefusal() && change.repliedMs() >= copiedMillis;
+        return isOld(change) && !change.isOk() && !change.isRefusal() && change.repliedMs() >= copiedMillis;
     }
 
     private static boolean isOld(Exchange exchange) {

@@ -75,7 +75,7 @@ final class SimulatedOther implements OtherCluster {
     }
 
     @Override
-    public CompletableFuture<InputStream> queries(OptionalLong since) {
+    public CompletableFuture<InputStream> queries(LogDescription described, OptionalLong since) {
         return call(
                 2000,
                 server -> server.core().queries().sync().thenApply(_ -> {

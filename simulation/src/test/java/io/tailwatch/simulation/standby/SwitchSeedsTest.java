@@ -134,7 +134,6 @@ class SwitchSeedsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-refusal-taken-for-silence.md", withExceptions = AssertionError.class)
     void notEvenByTheOneServerThatCannotReachIt() {
         assertThat(TwoClusters.releasesAForcedStandby(0, true)).isFalse();
     }
@@ -142,14 +141,13 @@ class SwitchSeedsTest {
     @Test
     void aStandbyThatGivesUpTicksSaysSo() {
         assertThat(LongStream.range(0, 4)
-                        .mapToObj(TwoClusters::problemsOnGivingUpWithALostRoute)
+                        .mapToObj(TwoClusters::problemsOnGivingUpWithBrokenStreams)
                         .flatMap(List::stream))
                 .isNotEmpty()
                 .allMatch(problem -> problem.contains("has given up ticks"));
     }
 
     @Test
-    @ExpectedToFail(value = "No server takes on the copying of one that is up", withExceptions = AssertionError.class)
     void aStandbyKeepsUpThoughOneServerCannotReachTheOwner() {
         assertThat(TwoClusters.ticksBehindWithALostRoute(0)).isLessThan(10);
     }
@@ -171,9 +169,6 @@ class SwitchSeedsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A successor gives up last ticks that it cannot fetch",
-            withExceptions = AssertionError.class)
     void aCutBetweenTheSitesAtTheHandoverLosesNoTick() {
         assertThat(TwoClusters.losesTheLastTicksInACut(0, 20_000)).isFalse();
     }

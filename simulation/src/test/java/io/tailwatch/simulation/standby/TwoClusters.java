@@ -363,23 +363,26 @@ final class TwoClusters {
         return settled.knownFrom() == settled.firstTick();
     }
 
-    /** One server of an enlisted standby loses its way to the owner for good. */
-    private static TwoClusters withALostRoute(long seed, boolean ofTheLeader) {
-        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
-        new Clients(run.crew, 10).start();
-        run.allowForce();
+    /** The control leader of an enlisted standby loses its way to the owner for good. */
+    private static TwoClusters withALostRoute(long seed) {
+        TwoClusters run = enlisted(seed);
         SimulatedCluster standby = run.clusters.getLast();
         var lost = new SimulatedOther.Link();
         lost.cutUntilMillis = run.world.millis() + 10 * (long) SWITCH_MILLIS;
-        // The first server copies a shard, however few there are.
-        int victim = ofTheLeader ? standby.consensus.leaderOf(Groups.CONTROL) : 0;
-        run.ownLinks.put(standby.servers().get(victim).host, lost);
+        run.ownLinks.put(standby.server(standby.consensus.leaderOf(Groups.CONTROL)).host, lost);
+        return run;
+    }
+
+    private static TwoClusters enlisted(long seed) {
+        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
+        new Clients(run.crew, 10).start();
+        run.allowForce();
         return run;
     }
 
     /** Gives the fewest ticks that were left of the owner's lease, in a minute of the leader's lost route. */
     static long shortestLeaseWithALostRoute(long seed) {
-        TwoClusters run = withALostRoute(seed, true);
+        TwoClusters run = withALostRoute(seed);
         long shortest = Long.MAX_VALUE;
         for (int look = 0; look < 600; look++) {
             run.world.run(100);
@@ -392,7 +395,7 @@ final class TwoClusters {
 
     /** The order goes to the leader, which has lost its route. Gives whether the owner hears of it. */
     static boolean releasesWithALostRoute(long seed) {
-        TwoClusters run = withALostRoute(seed, true);
+        TwoClusters run = withALostRoute(seed);
         SimulatedCluster standby = run.clusters.getLast();
         var leader = standby.servers()
                 .get(standby.consensus.leaderOf(Groups.CONTROL))
@@ -429,9 +432,15 @@ final class TwoClusters {
     }
 
     /** Gives each standby server's problem just after ticks were given up, or nothing if none are for two minutes. */
-    static List<String> problemsOnGivingUpWithALostRoute(long seed) {
-        TwoClusters run = withALostRoute(seed, false);
+    static List<String> problemsOnGivingUpWithBrokenStreams(long seed) {
+        TwoClusters run = enlisted(seed);
         SimulatedCluster standby = run.clusters.getLast();
+        var broken = new SimulatedOther.Link();
+        broken.plantedBug = _ -> {
+            throw new IllegalStateException("the stream broke off");
+        };
+        // The first server copies a shard, however few there are.
+        run.ownLinks.put(standby.server(0).host, broken);
         long cut = SCHEDULE.tickAt(run.world.millis());
         if (!run.world.runUntil(
                 () -> run.views(standby).allMatch(view -> view.tenure().knownFrom() > cut), 120_000)) {
@@ -445,7 +454,7 @@ final class TwoClusters {
 
     /** Gives how many ticks the copies are behind, half a minute into the leader's lost route. */
     static long ticksBehindWithALostRoute(long seed) {
-        TwoClusters run = withALostRoute(seed, true);
+        TwoClusters run = withALostRoute(seed);
         run.world.run(30_000);
         return SCHEDULE.tickAt(run.world.millis())
                 - run.await(run.clusters.getLast(), _ -> true).copy().through();

@@ -108,6 +108,8 @@ public final class Switching {
         Long tick = report.tick();
         return noted.stage() == Stage.STARTING
                 ? report.stage() != Stage.STARTING
-                : tick != null && !tick.equals(noted.tick());
+                : tick != null
+                        && (!tick.equals(noted.tick())
+                                || (report.stage() == Stage.STUCK && noted.stage() != Stage.STUCK));
     }
 }

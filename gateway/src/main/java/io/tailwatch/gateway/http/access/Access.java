@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -83,16 +84,42 @@ public final class Access {
 
     /** Also lets in the servers of another cluster with this one's authority. */
     public Handler<RoutingContext> withServerPassOr(Right right, Handler<RoutingContext> handler) {
-        return withServerPass(handler, with(right, handler));
+        return parts.keys() == null
+                ? withTokenOrItsPass(right, handler)
+                : withServerPass(handler, with(right, handler));
     }
 
     /** Only those servers. A cluster without TLS cannot tell them, so there the right must do. */
     public Handler<RoutingContext> withServerPass(Right withoutTls, Handler<RoutingContext> handler) {
         return parts.keys() == null
-                ? with(withoutTls, handler)
+                ? withTokenOrItsPass(withoutTls, handler)
                 : withServerPass(handler, withAnyRight(request -> {
                     throw forbidden(request, "only another cluster's server may do this, from release 0.6.0 on");
                 }));
+    }
+
+    private Handler<RoutingContext> withTokenOrItsPass(Right right, Handler<RoutingContext> handler) {
+        return guarded(new Need(right, false), this::identifyByPassOrToken, handler);
+    }
+
+    private Caller identifyByPassOrToken(HttpServerRequest request, Tokens tokens) {
+        String text = bearerOf(request);
+        if (text == null || !ServerPass.isOne(text) || tokens.find(text).isPresent()) {
+            return identify(request, tokens);
+        }
+        // Only the majority's time can tell whether it has expired.
+        Refusal.requireMajority(parts.liveness());
+        List<String> ownUrls = parts.liveness().members().stream()
+                .map(member -> member.url(false))
+                .toList();
+        return new Caller(
+                TokenPass.verify(
+                        text,
+                        tokens,
+                        parts.config().clusterId(),
+                        ownUrls,
+                        parts.liveness().nowMillis()),
+                null);
     }
 
     private Handler<RoutingContext> withServerPass(Handler<RoutingContext> handler, Handler<RoutingContext> otherwise) {
@@ -149,13 +176,18 @@ public final class Access {
     }
 
     private Handler<RoutingContext> guarded(Need need, Handler<RoutingContext> handler) {
+        return guarded(need, this::identify, handler);
+    }
+
+    private Handler<RoutingContext> guarded(
+            Need need, BiFunction<HttpServerRequest, Tokens, Caller> identify, Handler<RoutingContext> handler) {
         TokenSource tokens = parts.tokens();
         if (tokens == null) {
             return handler;
         }
         return request -> {
             requireKnown(tokens);
-            Caller caller = identify(request.request(), tokens.get());
+            Caller caller = identify.apply(request.request(), tokens.get());
             request.put(CALLER, caller);
             if (caller.grant() != null) {
                 admit(request, caller.grant());

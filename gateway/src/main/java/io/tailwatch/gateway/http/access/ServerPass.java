@@ -30,10 +30,10 @@ public final class ServerPass {
     /** @param exp Unix seconds */
     private record Claims(String aud, long exp) {}
 
-    private static final String PREFIX = "server.";
+    static final String PREFIX = "server.";
 
     /** Two clusters' times differ by far less. */
-    private static final long LIFE_SECONDS = 300;
+    static final long LIFE_SECONDS = 300;
 
     private ServerPass() {}
 
@@ -75,12 +75,7 @@ public final class ServerPass {
                 throw refusal("is not signed with its certificate's key");
             }
             Claims claims = Json.read(pass.getPayload().toBytes(), Claims.class);
-            if (!cluster.equals(claims.aud)) {
-                throw refusal("is for another cluster");
-            }
-            if (claims.exp <= nowMillis / 1000) {
-                throw refusal("has expired: compare the two clusters' clocks");
-            }
+            requireValid(claims.aud, claims.exp, cluster, nowMillis);
             return authority;
         } catch (CertificateException e) {
             throw refusal("has a certificate that is not valid now");
@@ -90,7 +85,16 @@ public final class ServerPass {
         }
     }
 
-    private static Refusal refusal(String fault) {
+    static void requireValid(String audience, long expirySeconds, String cluster, long nowMillis) {
+        if (!cluster.equals(audience)) {
+            throw refusal("is for another cluster");
+        }
+        if (expirySeconds <= nowMillis / 1000) {
+            throw refusal("has expired: compare the two clusters' clocks");
+        }
+    }
+
+    static Refusal refusal(String fault) {
         return new Refusal(403, "the calling server's pass " + fault);
     }
 }

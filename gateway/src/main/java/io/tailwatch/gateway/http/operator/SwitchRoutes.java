@@ -68,7 +68,10 @@ public final class SwitchRoutes {
                             urls(body),
                             Numbers.whole("number", Numbers.text(body.path("number")), 0, Long.MAX_VALUE),
                             tick(body, "through"),
-                            flag(body, "enlists")));
+                            flag(body, "enlists"),
+                            body.hasNonNull("copied")
+                                    ? Numbers.whole("copied", Numbers.text(body.path("copied")), 0, Long.MAX_VALUE)
+                                    : 0));
         });
     }
 

@@ -28,4 +28,9 @@ public interface Admin {
 
     /** Takes a lease from a standby that may be forced, or its end. */
     CompletableFuture<Switch.Answer> accept(Switch.Grant grant);
+
+    /** Completes once any standby that may be forced has every change of a query that this server knows of. */
+    default CompletableFuture<Void> whenChangesAreCopied() {
+        return CompletableFuture.completedFuture(null);
+    }
 }

@@ -12,9 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Turns away what is another cluster's to answer, so that to a client a switch is a failover. */
-public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
+public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book, Admin admin) {
     public Ownership(GatewayParts parts) {
-        this(parts.config(), parts.liveness(), parts.book());
+        this(parts.config(), parts.liveness(), parts.book(), parts.admin());
     }
 
     /** For all that concerns the queries or the vehicles as they are now. */
@@ -25,10 +25,14 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book)
         }
     }
 
-    /** The control log may be ahead of this server's view. */
+    /** The control log may be ahead of this server's view. No outcome is given that a forced standby could undo. */
     public <T> CompletableFuture<T> change(Supplier<CompletableFuture<T>> change) {
         require();
         return change.get()
+                .exceptionallyCompose(failure -> showsQueries(failure)
+                        ? admin.whenChangesAreCopied().thenCompose(_ -> CompletableFuture.<T>failedFuture(failure))
+                        : CompletableFuture.<T>failedFuture(failure))
+                .thenCompose(changed -> admin.whenChangesAreCopied().thenApply(_ -> changed))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(refusalOfChange(failure)))
                 .thenApply(changed -> {
                     if (mayBeReplaced()) {
@@ -37,6 +41,15 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book)
                     }
                     return changed;
                 });
+    }
+
+    /** A client may conclude from these that an earlier attempt has taken effect. */
+    private static boolean showsQueries(Throwable failure) {
+        return Failures.cause(failure) instanceof ChangeException refused
+                && switch (refused.kind()) {
+                    case CONFLICT, NOT_FOUND, OVERTAKEN, REPEATED -> true;
+                    default -> false;
+                };
     }
 
     private Throwable refusalOfChange(Throwable failure) {

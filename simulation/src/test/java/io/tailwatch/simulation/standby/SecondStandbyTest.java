@@ -1,0 +1,31 @@
+package io.tailwatch.simulation.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Switch.Stage;
+import io.tailwatch.simulation.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+class SecondStandbyTest {
+    @Test
+    void itTakesNothingFromItsClusterWhileThatIsAStandbyItself() {
+        var sites = new Sites(0, 3, Schedule.WALL);
+        SimulatedCluster founder = sites.clusters.get(0);
+        SimulatedCluster successor = sites.clusters.get(1);
+        SimulatedCluster second = sites.clusters.get(2);
+        long first = sites.carryOut(successor, Wish.SWITCH, Stage.DONE).tick();
+        sites.carryOut(founder, Wish.ONLY_FOLLOW, Stage.FOLLOWING);
+
+        assertThat(sites.ended(Sites.add(successor, 1))).isCompleted();
+        sites.world.run(10_000);
+
+        assertThat(Sites.standing(founder)).hasSize(1);
+        assertThat(Sites.tenure(second).copy().through()).isLessThan(first);
+        assertThat(Sites.problems(second)).allMatch(problem -> problem.contains("itself a standby"));
+
+        sites.carryOut(founder, Wish.SWITCH, Stage.DONE);
+        sites.carryOut(second, Wish.SWITCH, Stage.DONE);
+        assertThat(Sites.standing(second)).isEqualTo(Sites.standing(successor));
+    }
+}
