@@ -181,6 +181,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | --- | --- | --- | --- |
 | [simulation](simulation.md) | How are rare races found? | A whole cluster runs in one thread from one seed | Yes |
 | [fault-testing](fault-testing.md) | How are the promises checked on real processes? | Record what clients see, and check it afterwards | Yes |
+| [promises-and-the-brief](promises-and-the-brief.md) | Where does the manual promise less than the brief, or disagree with itself? | Each of 38 places is fixed, corrected, or shown to be a limit | Yes |
 | [promise-check-3](promise-check-3.md) | Does 0.3.0 keep its promises under sick disks, wrong clocks and lost zones? | Nothing was lost or wrong. One hung disk cost eight ticks. | A record |
 | [simulator](simulator.md) | How are 2M vehicles driven on one core? | Along six forests of shortest paths | Yes |
 | [hard-traffic](hard-traffic.md) | Did the benchmark flatter the product? | Yes: a fixed order, small ids and no flicker | Yes |

@@ -684,7 +684,7 @@ components:
             properties:
               index: {type: integer, minimum: 0}
               reason: {type: string, enum: [invalid, early, expired, unavailable, unknown, conflict, late]}
-              detail: {type: string, description: 'Why it is invalid. For early and expired, the current tick.'}
+              detail: {type: string, description: 'Why it is invalid, or the limit that made it unavailable. For early and expired, the current tick.'}
     NewQuery:
       description: Needs rider, and in an array query. An id's two forms must agree, and an empty one is absent.
       type: object
@@ -694,7 +694,7 @@ components:
         rider: {$ref: '#/components/schemas/Id'}
         k: {type: integer, minimum: 1, maximum: 100, default: 10}
         measure: {enum: [same_tick, trail], default: same_tick, description: 'With trail, vehicles are ranked by how closely they kept to where the rider has just been.'}
-        feed: {type: string, minLength: 1, maxLength: 128, default: default}
+        feed: {type: string, minLength: 1, maxLength: 128, default: default, description: At most 128 bytes of UTF-8.}
         exclude: {type: array, maxItems: 16, items: {$ref: '#/components/schemas/Id'}}
         query_text: {type: string, description: 'The same id as query, or in its place.'}
         rider_text: {type: string, description: 'The same id as rider, or in its place.'}

@@ -20,6 +20,17 @@ class FaultsTest {
                 .contains("empty-disk:control", "pause-5s:gateway", "results exact", "No promise was broken.");
     }
 
+    /** The first pauses two servers and empties the third's disk. */
+    @Test
+    void overlappingFaultsBreakNoPromise() {
+        String report = Run.succeeding(
+                folder,
+                "faults --out @/run --servers 3 --vehicles 300 --queries 20"
+                        + " --faults forgetful-majority:shard,two-down:control");
+        assertThat(report)
+                .contains("forgetful-majority:shard", "two-down:control", "results exact", "No promise was broken.");
+    }
+
     @Test
     void refusesAFaultThatDoesNotFitTheCluster() {
         Run run = Run.of(folder, "faults --out @/run --servers 5 --faults even-split");
