@@ -236,36 +236,36 @@ class SwitchCommandTest {
         try (var old = new LogReader(Credentials.clientOptions(cluster("old")))) {
             for (var report = old.order(order); report.stage() != Switch.Stage.FOLLOWING; report = old.order(order)) {
                 assertThat(report.detail()).doesNotContain("answered 401");
-Thread.sleep(50);
-}
-}
-Run.succeeding(folder, "switch --to @/old");
+                Thread.sleep(50);
+            }
+        }
+        Run.succeeding(folder, "switch --to @/old");
     }
 
     @Test
-void aStandbyKeepsItsQueriesIfItsClusterIsFoundedAgain() throws Exception {
-RoadGraph graph = CityGenerator.generate(300, 1);
-Server old = start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
-connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(4711, 1, 1));
-Server standby = start("new", graph, "--standby-of @/old");
-Run.succeeding(folder, "switch --to @/new --only-follow");
-old.close();
-Files.move(folder.resolve("old-data"), folder.resolve("lost-data"));
-Files.createFile(Files.createDirectory(folder.resolve("old-data")).resolve("new-cluster"));
-start("old");
-connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(1, 1, 1));
+    void aStandbyKeepsItsQueriesIfItsClusterIsFoundedAgain() throws Exception {
+        RoadGraph graph = CityGenerator.generate(300, 1);
+        Server old = start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+        connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(4711, 1, 1));
+        Server standby = start("new", graph, "--standby-of @/old");
+        Run.succeeding(folder, "switch --to @/new --only-follow");
+        old.close();
+        Files.move(folder.resolve("old-data"), folder.resolve("lost-data"));
+        Files.createFile(Files.createDirectory(folder.resolve("old-data")).resolve("new-cluster"));
+        start("old");
+        connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(1, 1, 1));
 
-while (!Run.of(folder, "status --cluster @/new").out().contains("founded again")) {
-Thread.sleep(200);
-}
-standby.close();
-Run.succeeding(folder, "backup --cluster @/new --data @/new-data --out @/saved");
+        while (!Run.of(folder, "status --cluster @/new").out().contains("founded again")) {
+            Thread.sleep(200);
+        }
+        standby.close();
+        Run.succeeding(folder, "backup --data @/new-data --out @/saved");
 
-assertThat(Files.readString(folder.resolve("saved"))).contains(":4711,");
-}
+        assertThat(Files.readString(folder.resolve("saved"))).contains(":4711,");
+    }
 
-@Test
-void whatCannotBeFollowedIsRefused() {
+    @Test
+    void whatCannotBeFollowedIsRefused() {
         Run.succeeding(folder, init("wall", "--window 4"));
         Run.succeeding(folder, init("manual", "--clock manual"));
 

@@ -154,10 +154,11 @@ final class Sites {
 
     void await(String what, BooleanSupplier condition) {
         for (long end = tick() + PATIENCE_TICKS; !condition.getAsBoolean(); world.run(5)) {
-if (tick() > end) {
-throw new AssertionError("waited in vain for " + what + ": " + clusters.stream().map(Sites::problems).toList());
-}
-}
+            if (tick() > end) {
+                throw new AssertionError("waited in vain for " + what + ": "
+                        + clusters.stream().map(Sites::problems).toList());
+            }
+        }
     }
 
     void await(SimulatedCluster cluster, Predicate<Tenure> test) {

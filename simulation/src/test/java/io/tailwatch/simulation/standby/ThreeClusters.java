@@ -151,7 +151,9 @@ final class ThreeClusters {
     }
 
     private static boolean isBack(SimulatedCluster cluster) {
-        return Sites.running(cluster).anyMatch(server -> server.liveness().hasMajority() && server.core().queries().fixedThrough() >= 0);
+        return Sites.running(cluster)
+                .anyMatch(server -> server.liveness().hasMajority()
+                        && server.core().queries().fixedThrough() >= 0);
     }
 
     private Outcome check(SimulatedCluster owner) {
