@@ -8,7 +8,7 @@
 
 **Cause.** A shard's stream waited 5 s for each silent server in turn, and the successor waited 5 s in all.
 
-**Fix.** When a tick is 300 ms overdue, the stream asks its server for a sign of life, and moves if none comes within 1 s. The successor waits up to 15 s while the old cluster answers.
+**Fix.** When a tick is 300 ms overdue, the stream asks its server for a sign of life, and moves if none comes within 1 s. The successor [waits for the tick](bug-successor-lacks-earlier-ticks.md).
 
 **Turned down.** Opening the stream on other servers whenever it is late would multiply the load on a cluster that is only slow.
 

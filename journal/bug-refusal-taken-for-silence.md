@@ -1,19 +1,21 @@
 # A release by force took a standby's refusal for silence
 
-**Status:** fixed in part.
+**Status:** fixed.
 
 **Found by.** An independent check by a model that wrote none of the product.
 
-**How it showed.** By reading: `switch --release --force` went through while the standby answered with an error or failed the handshake. Had it taken over, there would be two owners.
+**How it showed.** By reading: `switch --release --force` went through while the standby answered with an error or failed the handshake.
+A later check brought a replaced site back, and cut one of its servers off from the forced standby. The release went through, and both clusters accepted for one tick.
 
-**Cause.** Any failure to get the standby's description counted as silence.
+**Cause.** Any failure to get the standby's description counted as silence. Each server judged that alone, and `LogReader.send` took a refused order on to the next.
 
-**Fix.** Only `OtherCluster.Silence` does, and only if it is the outcome at every address. Otherwise the order is refused, and says to stop those servers first.
+**Fix.** Every server calls the other cluster each second (`Lookout`), and tells its peers what came back (`Reach`). A release needs silence at every address, from every server that is up, in calls that began after the order.
+Any other reply refuses it, and a 400 ends the command. A 409 still goes on to the next server, since it is another cluster's.
 
-**Still open.** Each server judges silence alone, and `LogReader.send` takes a refused order to the next. A later independent check brought a replaced site back, cut one of its servers off from the forced standby, and ran `--release --force`.
-The manual forbids that order, but promises a refusal while the standby answers. It went through, which makes two owners. No fix has been tried. All of the owner's servers should ask, and one refusal should be final.
-`SwitchSeedsTest.notEvenByTheOneServerThatCannotReachIt` is expected to fail.
+**What failed.** The first fix told silence from errors, but still on one server.
 
-**Cost.** The owner stays stopped until they are. That includes a TCP proxy that hangs up in the handshake, and another cluster at those addresses.
+**Cost.** A release waits for the next calls, up to 8 s. Each server of an owner calls its enlisted standby once a second, which is a line in that one's audit log.
+The owner stays stopped while anything answers, such as a TCP proxy that hangs up in the handshake. If no server reaches a forced standby, a release still rests on the operator's word.
 
-**Test.** `SwitchCommandTest.anOwnerIsNotReleasedByForceWhileSomethingAnswersForItsStandby` and `HttpClusterTest.aClusterIsSilentOnlyIfNoServerRefusesOrFailsAHandshake`.
+**Test.** `SwitchSeedsTest.notEvenByTheOneServerThatCannotReachIt`, `EnlistedStandbyTest.anEarlierSilenceReleasesNoStandbyThatAnswersNow`, `ReleaseOrderTest`,
+`SwitchCommandTest.anOwnerIsNotReleasedByForceWhileSomethingAnswersForItsStandby` and `HttpClusterTest.aClusterIsSilentOnlyIfNoServerRefusesOrFailsAHandshake`.

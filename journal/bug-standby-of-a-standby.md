@@ -12,4 +12,4 @@
 
 **Cost.** A new owner has no standby until it has taken over.
 
-**Test.** `SwitchCommandTest.aStandbyWhoseClusterHasHandedOverToAnotherSaysSo` and `SuccessionTest.anotherTenureOfTheSourceMustGiveAllQueriesAfresh`.
+**Test.** `SecondStandbyTest`, `SwitchCommandTest.aStandbyWhoseClusterHasHandedOverToAnotherSaysSo` and `SuccessionTest.anotherTenureOfTheSourceMustGiveAllQueriesAfresh`.

@@ -1,13 +1,20 @@
 # A successor can lack the ticks before its first
 
-**Status:** open.
+**Status:** fixed in part.
 
 **Found by.** An independent check by a model that wrote none of the product.
 
-**How it showed.** If the sites are cut apart at a planned handover, T − 1 is given up and two windows are `incomplete`. A repeated position for a tick that was not copied is `expired`. Resumed results before T are `incomplete` with another graph or window, or from before the standby was whole.
+**How it showed.** When the sites were cut apart at a planned handover, T − 1 was given up and two windows were `incomplete`.
 
-**Cause.** A successor has only what it copied and computed, and a sealed tick cannot be filled later.
+**Cause.** A successor waited 5 s for a silent predecessor, and 15 s for one that answered or for a shard that was away. A sealed tick cannot be filled later.
 
-**Fix.** None yet. It could fetch lost ticks and kept results from the old cluster while that runs. [A hung zone](bug-hung-zone-at-the-handover.md) and [a changed map](bug-shorter-edge-dropped-positions.md) no longer cause it unasked.
+**Fix.** It waits without limit (`LastTicks`). Once the handover's tick is named, a copier gives a tick up only if the old cluster says that it is gone, or the successor's own shard has been renewed past it.
+`status` and `switch` name the ticks and the cause. `switch --force` ends a wait that has lasted 15 s, and the ticks that were copied stay readable.
 
-**Test.** `SwitchSeedsTest.aCutBetweenTheSitesAtTheHandoverLosesNoTick`, which is expected to fail.
+**Cost.** No results meanwhile, since no tick can be sealed. Open ticks take heap, so positions are taken only for 15 s and two ticks, as many as could be open before.
+In a cut of 22 s on real servers nothing was given up and no stream skipped a tick, but the sampled ticks of the wait came `incomplete`. After a wait of over 30 ticks the held ones are sealed together, as after an outage.
+
+**Still open.** A successor has only what it copied and computed. A repeated position from before its copies begin is `expired`. Resumed results before T are `incomplete` with another graph or window, or from before the standby was whole.
+Neither is a loss or a wrong answer, and relaying them from the old cluster has not been tried.
+
+**Test.** `SwitchSeedsTest.aCutBetweenTheSitesAtTheHandoverLosesNoTick` and `LastTicksTest`.

@@ -255,8 +255,12 @@ class SwitchCommandTest {
         start("old");
         connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(1, 1, 1));
 
-        while (!Run.of(folder, "status --cluster @/new").out().contains("founded again")) {
-            Thread.sleep(200);
+        long founded = System.currentTimeMillis() / TICK_MILLIS;
+        try (var log = new LogReader(Credentials.clientOptions(cluster("new")))) {
+            while (!Run.of(folder, "status --cluster @/new").out().contains("founded again")
+                    && log.describe().fixedThrough() <= founded) {
+                Thread.sleep(200);
+            }
         }
         standby.close();
         Run.succeeding(folder, "backup --data @/new-data --out @/saved");
