@@ -246,7 +246,7 @@ class SwitchCommandTest {
     void aStandbyKeepsItsQueriesIfItsClusterIsFoundedAgain() throws Exception {
         RoadGraph graph = CityGenerator.generate(300, 1);
         Server old = start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
-        connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(4711, 1, 1));
+        connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(7, 4711, 1));
         Server standby = start("new", graph, "--standby-of @/old");
         Run.succeeding(folder, "switch --to @/new --only-follow");
         old.close();
@@ -255,17 +255,17 @@ class SwitchCommandTest {
         start("old");
         connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(1, 1, 1));
 
-        long founded = System.currentTimeMillis() / TICK_MILLIS;
+        long wellAfter = System.currentTimeMillis() / TICK_MILLIS + 20;
         try (var log = new LogReader(Credentials.clientOptions(cluster("new")))) {
             while (!Run.of(folder, "status --cluster @/new").out().contains("founded again")
-                    && log.describe().fixedThrough() <= founded) {
+                    && log.describe().fixedThrough() <= wellAfter) {
                 Thread.sleep(200);
             }
         }
         standby.close();
         Run.succeeding(folder, "backup --data @/new-data --out @/saved");
 
-        assertThat(Files.readString(folder.resolve("saved"))).contains(":4711,");
+        assertThat(Files.readString(folder.resolve("saved"))).contains("\"rider\":4711");
     }
 
     @Test
