@@ -6,6 +6,15 @@ Status: open. Found by a model that wrote none of the product, reading the code 
 
 **Cause.** The setting saves a place as that of a later tick.
 
-**Why it is open.** A stored position has no field for its age, so no server can tell. The source cannot mark the results instead: a carried vehicle may be missing from a list because of its wrong place, so every result would be stale. That leaves removing a documented setting, or a new format of the log. Neither was tried.
+**Why no fix keeps the setting.** The manual promises that a carried position is saved in the open tick, and that a result over all saved positions is `exact`. A saved position is a vehicle, an edge and an offset,
+in the log and in `positions.bin`. So a carried position and a timely one at that place are the same bytes, and every server must give both the same result.
+
+| Way out | Why not |
+| --- | --- |
+| Store each position's age | It changes the log, the archive and `positions.bin`, which outside programs read. |
+| Let the source mark results | Subscribers over HTTP and `incident` would still say `exact`. A carried vehicle may be missing from any list, so one slow device would make every ride's results stale. |
+| Remove the setting | A fleet that relies on it would lose its late positions at the upgrade. |
+
+A slot of a path takes the latest position at or before its tick. So no slot has an older place than it would have if the position were refused. What is false is the vehicle's `silent_ticks`, by up to the setting.
 
 **Test.** `CarrierTest.noPlaceIsSavedAsThatOfAnotherTick`, which is expected to fail

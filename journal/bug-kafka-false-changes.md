@@ -1,6 +1,6 @@
 # With `only.changes`, a restart of the Kafka source wrote false changes
 
-Status: fixed in part. Found by an independent check by a model that wrote none of the product.
+Status: fixed. Found by an independent check by a model that wrote none of the product.
 
 **How it showed.** Six restarts gave ten records of a ride that never changed. One called a tick late that had passed as exact.
 
@@ -10,8 +10,9 @@ Status: fixed in part. Found by an independent check by a model that wrote none 
 
 Storing each ride's last result in the state topic was not built: every change would stay there for a week, and every task would read it.
 
-**Cost.** Up to one state entry a tick, where it was one in ten.
+At first nothing was stored if over 1,000 of a tick's results differed in staleness from most, since each cost its id. Those now cost a bit each, by their places in the event.
+The places say nothing once the cluster has forgotten a query that was added past the rides sink. Every result of that tick is `incomplete` by then, and is written.
 
-**Still open.** If over 1,000 of a tick's results differ in staleness from most, that is not stored, and a restart just then writes each ride's result once more.
+**Cost.** Up to one state entry a tick, where it was one in ten. With 50,000 rides the bits take up to 17 kB.
 
-**Test.** `ResultRecordsTest.aRestartAfterAnyRecordWritesTheSameChangesThoughThePastNowReadsAsLate`, and `ResultsOutletTest.aRestartIsNoChange` and `norIsOneAfterATickWithManyStaleResults`. `howeverManyTheyWere` has 1,001 late results and 1,001 others, and is expected to fail.
+**Test.** `ResultRecordsTest.aRestartAfterAnyRecordWritesTheSameChangesThoughThePastNowReadsAsLate` and `theStalenessOfAWholeCityFitsInAnOffset`, and `ResultsOutletTest.aRestartIsNoChange`, `norIsOneAfterATickWithManyStaleResults` and `howeverManyTheyWere`.

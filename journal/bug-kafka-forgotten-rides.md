@@ -8,8 +8,12 @@ Status: fixed in part. Found by a model that wrote none of the product, reading 
 
 **Fix.** The rides sink stores each query's first and last tick before it commits. The source fills a `partial` event with an `incomplete` result for each ride that is missing.
 
-**Still open.** It knows only rides that this release's sink started or ended. One that was ended over HTTP counts as running until `ride.max.hours`, so it may get `incomplete` records after its end. A second independent check saw 66 of them after an outage of 143 s, with 100 ms ticks. So the fix brought this in. It stays, since a missing record can hide that a ride is unwatched, and an extra `incomplete` one cannot. No cure has been tried.
+That brought in a new fault, which a second independent check found. A ride that had been ended over HTTP counted as running until `ride.max.hours`, and got 66 `incomplete` records after a later outage.
+So the source now also stores the end of each ride that a whole event lacks.
 
-**Cost.** Two more state entries for each ride.
+**What no connector can mend.** A ride that is ended over HTTP during such an outage, and forgotten, gets `incomplete` records up to the last tick that is `partial`. Neither Kafka nor the cluster has its last tick any more, so an end at the outage's start
+looks just like one at that tick. The source must write too many records for the first, or too few for the second. It writes too many, since a missing record can hide that a ride is unwatched.
 
-**Test.** `ResultsOutletTest.aRideThatTheClusterHasForgottenHasARecordForEachOfItsTicks`. `andNoneAfterAnEndOverHttp` is expected to fail.
+**Cost.** Two more state entries for each ride, and a pass over the rides at each tick, which was not measured.
+
+**Test.** `ResultsOutletTest.aRideThatTheClusterHasForgottenHasARecordForEachOfItsTicks` and `aRideThatWasSeenToEndOverHttpGetsNoMoreRecords`. `andNoneAfterAnEndOverHttpThatNoConnectorSaw` is expected to fail.

@@ -9,6 +9,7 @@ Status: fixed in part. Found by a model that wrote none of the product, testing 
 **Fix.** The example's sinks take bytes, and read the JSON themselves. A decimal's scale is no longer part of an id, and a value with two JSON objects is refused.
 
 A user's own `JsonConverter` still cuts such ids, and no sink can tell 2^64+7 from 7 afterwards. Refusing negative numbers would catch only half, and would stop every fleet with signed ids.
+The converter gives equal values for the two, as `JsonConverterTest.noSinkCanTellALargerOneFromItsLast64Bits` shows, and Connect's API gives a sink no record's bytes. So a sink could only refuse every numeric id, which would stop each such fleet with 0.5.0's example settings.
 
 **Cost.** Not measured.
 

@@ -8,8 +8,8 @@ Status: fixed. Found by an independent check by a model that wrote none of the p
 
 **Fix.** The topic is created at its first use, and attempts go on. A broker's name that does not resolve is an outage too, which has no test.
 
-With a dead-letter topic, Connect itself fails a sink in the same way, before any of the plugin's code runs. The plugin cannot mend that.
+With a dead-letter topic, Connect itself fails a sink in the same way, before any of the plugin's code runs. The example's sinks therefore raise `admin.override.default.api.timeout.ms` to 24 days.
 
 **Cost.** A wrong address of the brokers is now a warning every 10 s, and no longer a failed task.
 
-**Test.** `StateTopicTest`
+**Test.** `StateTopicTest` and `DeadLetterStartTest`

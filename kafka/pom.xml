@@ -16,6 +16,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tailwatch</groupId>
       <artifactId>tailwatch-client</artifactId>
     </dependency>

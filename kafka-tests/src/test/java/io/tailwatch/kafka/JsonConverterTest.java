@@ -22,6 +22,15 @@ class JsonConverterTest {
         assertThat(deviceOf("18446744073709551623")).isEqualTo("18446744073709551623");
     }
 
+    @Test
+    void noSinkCanTellALargerOneFromItsLast64Bits() {
+        try (var converter = new JsonConverter()) {
+            converter.configure(Map.of("schemas.enable", "false"), false);
+            assertThat(converter.toConnectData("positions", "{\"device\":18446744073709551623}".getBytes(UTF_8)))
+                    .isEqualTo(converter.toConnectData("positions", "{\"device\":7}".getBytes(UTF_8)));
+        }
+    }
+
     private static String deviceOf(String number) {
         var settings = new Settings(
                 PositionsSink.definition(),

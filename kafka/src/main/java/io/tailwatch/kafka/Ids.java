@@ -20,12 +20,22 @@ public final class Ids {
      */
     public static long of(String text) {
         long number = asPlainNumber(text);
-        return number >= 0 ? number : FIRST_HASHED | (hash(text) & (FIRST_HASHED - 1));
+        return number >= 0 ? number : FIRST_HASHED | (digest(text).getLong() & (FIRST_HASHED - 1));
     }
 
     /** Whether the id's digits may not be the text that it came from. */
     static boolean mayBeHashed(long id) {
         return id >= FIRST_HASHED;
+    }
+
+    /** False for a plain number, which may be given for any vehicle on purpose. */
+    static boolean isHashed(String text) {
+        return asPlainNumber(text) < 0;
+    }
+
+    /** Tells apart the texts that have one id. */
+    static long fingerprint(String text) {
+        return digest(text).getLong(Long.BYTES);
     }
 
     private static long asPlainNumber(String text) {
@@ -43,10 +53,9 @@ public final class Ids {
         return number;
     }
 
-    private static long hash(String text) {
+    private static ByteBuffer digest(String text) {
         try {
-            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8)))
-                    .getLong();
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8)));
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every Java has SHA-256", e);
         }

@@ -16,7 +16,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
  * Stores devices' names before their positions are sent, so that no result has a vehicle whose name cannot be found. Only a new
- * device's positions wait for that. Not thread-safe.
+ * device's positions wait for that. A device whose id is another's is refused. Not thread-safe.
  */
 final class Naming {
     private static final Duration AGAIN_AFTER = Duration.ofDays(1);
@@ -25,6 +25,8 @@ final class Naming {
     private record Held(Position position, Origin origin) {}
 
     private final State state;
+    private final Consumer<Position> refuse;
+    private final Holders holders = new Holders();
     private final List<Held> held = new ArrayList<>();
     private final Map<Long, String> unwritten = new HashMap<>();
     private final Set<Long> beingWritten = new HashSet<>();
@@ -35,18 +37,25 @@ final class Naming {
 
     private long namedSinceNanos = System.nanoTime();
 
-    Naming(State state) {
+    private boolean reads;
+    private long nextReadNanos = System.nanoTime();
+
+    Naming(State state, Consumer<Position> refuse) {
         this.state = state;
+        this.refuse = refuse;
     }
 
     /** False if it may be sent at once. */
     boolean holds(Position position, Origin origin) {
         long vehicle = position.vehicle();
+        if (refuses(position)) {
+            return true;
+        }
         if (!Ids.mayBeHashed(vehicle) || named.contains(vehicle)) {
             return false;
         }
         if (!beingWritten.contains(vehicle)) {
-            unwritten.put(vehicle, position.device());
+            unwritten.putIfAbsent(vehicle, position.device());
         }
         if (namedEarlier.remove(vehicle)) {
             named.add(vehicle);
@@ -55,16 +64,31 @@ final class Naming {
         return held.add(new Held(position, origin));
     }
 
+    private boolean refuses(Position position) {
+        boolean excluded = holders.excludes(position.device(), position.vehicle());
+        if (excluded) {
+            refuse.accept(position);
+        }
+        return excluded;
+    }
+
     /** Gives the positions whose names are now stored. */
     void release(BiConsumer<Position, Origin> send) throws InterruptedException {
+        readNames();
         while (!(beingWritten.isEmpty() && unwritten.isEmpty()) && state.write(State.A_MOMENT)) {
             named.addAll(beingWritten);
+            held.removeIf(one -> refuses(one.position));
             held.stream()
                     .filter(one -> named.contains(one.position.vehicle()))
                     .forEach(one -> send.accept(one.position, one.origin));
             held.removeIf(one -> named.contains(one.position.vehicle()));
             beingWritten.clear();
+            if (unwritten.entrySet().removeIf(name -> holders.excludes(name.getValue(), name.getKey()))) {
+                // The id's holder may be waiting too.
+                held.forEach(one -> unwritten.putIfAbsent(one.position.vehicle(), one.position.device()));
+            }
             beingWritten.addAll(unwritten.keySet());
+            unwritten.values().forEach(holders::note);
             unwritten.values().forEach(device -> state.add(Entry.ofDevice(device)));
             unwritten.clear();
         }
@@ -72,6 +96,28 @@ final class Naming {
             namedEarlier = named;
             named = new HashSet<>();
             namedSinceNanos = System.nanoTime();
+        }
+    }
+
+    /** A week's entries may take minutes to read. Positions wait for one attempt, and the rest gets a quarter of the time. */
+    private void readNames() throws InterruptedException {
+        long start = System.nanoTime();
+        if (!reads && !unwritten.isEmpty()) {
+            reads = true;
+            state.catchUp(this::learn);
+        } else if (reads && start - nextReadNanos >= 0) {
+            state.readOn(this::learn);
+            nextReadNanos = start + 4 * (System.nanoTime() - start);
+        }
+    }
+
+    private void learn(Entry entry) {
+        if (entry.device() != null) {
+            long vehicle = holders.note(entry.device());
+            // A source shows the name that was stored last, so the holder's is written again.
+            if (holders.excludes(entry.device(), vehicle) && named.remove(vehicle)) {
+                namedEarlier.add(vehicle);
+            }
         }
     }
 

@@ -44,11 +44,17 @@ final class PositionsIntake implements Intake {
 
     PositionsIntake(Settings settings, SinkTaskContext context, State state, Ends.Source brokers) {
         this.state = state;
-        naming = new Naming(state);
         flow = new Flow(context);
         reader = new Position.Reader(settings);
         carryMillis = settings.getLong(PositionsSink.CARRY_MS);
-        tally = new Tally(settings, context.errantRecordReporter());
+        Tally counts = new Tally(settings, context.errantRecordReporter());
+        tally = counts;
+        naming = new Naming(
+                state,
+                position -> counts.refuse(
+                        position.record(),
+                        Outcome.INVALID.reason(),
+                        "its id has the same hash as another device's; rename it"));
         client = settings.newClient();
         time = new ClusterTime(settings);
         Shipments all = new Shipments(client, tally);

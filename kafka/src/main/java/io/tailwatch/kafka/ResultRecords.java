@@ -109,7 +109,8 @@ final class ResultRecords {
         Map<Long, Result> seen = new HashMap<>();
         Staleness staleness = event.tick() > passed.tick()
                 ? null
-                : Staleness.read(event.tick() == passed.tick() ? passed.stale() : passed.staleBefore());
+                : Staleness.read(
+                        event.tick() == passed.tick() ? passed.stale() : passed.staleBefore(), event.results());
         if (staleness != null) {
             event.results().stream()
                     .filter(passed::covers)

@@ -187,6 +187,7 @@ final class ResultsOutlet implements AutoCloseable {
         boolean leftResultsOut = false;
         for (FeedEvent sent : arrived) {
             FeedEvent event = spans.complete(sent, reading.schedule());
+            spans.endedBefore(sent, reading.schedule(), feed).forEach(span -> state.add(Entry.of(span)));
             warnIfPartial(event);
             List<SourceRecord> own =
                     maker.of(event.isLateAt(reading.nowMillis()) ? event.late() : event, reading.schedule());

@@ -29,8 +29,10 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
         private static final Duration MOST_CLOCK_ERROR = Duration.ofHours(1);
 
         private final Settings settings;
+        private final Holders devices;
 
-        Reader(Settings settings) {
+        Reader(Settings settings, Holders devices) {
+            this.devices = devices;
             this.settings = settings;
         }
 
@@ -64,16 +66,22 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
                 return new Ride(mark, 0, 0, Measure.SAME_TICK, List.of());
             }
             List<Long> exclude = settings.field("exclude").texts(source).stream()
+                    // It has no positions, and its id would hide another device.
+                    .filter(device -> !devices.excludes(device, Ids.of(device)))
                     .map(Ids::of)
                     .distinct()
                     .toList();
             if (exclude.size() > Query.MAX_EXCLUDED) {
                 throw new BadInputException("a ride can exclude at most " + Query.MAX_EXCLUDED + " devices");
             }
+            String rider = settings.field("rider").text(source);
+            if (devices.excludes(rider, Ids.of(rider))) {
+                throw new BadInputException("its rider's id has the same hash as another device's; rename it");
+            }
             Field k = settings.field("k");
             return new Ride(
                     mark,
-                    Ids.of(settings.field("rider").text(source)),
+                    Ids.of(rider),
                     k.isIn(source) ? k.whole(source, 1, Query.MAX_K) : settings.getInt(RidesSink.K),
                     measure(source),
                     exclude);

@@ -13,11 +13,11 @@ import java.util.stream.Stream;
  * by their stated times if both have one, and else by their order in a partition. Not thread-safe.
  */
 final class RideHistory {
-    private final Map<String, List<RideMark>> byRide = new HashMap<>();
+    private final Map<Long, List<RideMark>> byQuery = new HashMap<>();
 
     /** Takes in a mark that was stored. */
     void note(RideMark mark) {
-        List<RideMark> marks = byRide.computeIfAbsent(mark.id(), id -> new ArrayList<>(2));
+        List<RideMark> marks = byQuery.computeIfAbsent(Ids.of(mark.id()), id -> new ArrayList<>(2));
         RideMark ranked = mark.rank() == null ? rank(mark) : mark;
         marks.removeIf(other -> other.isOfTheSameRecordAs(ranked) && other.rankMillis() <= ranked.rankMillis());
         if (marks.stream().noneMatch(ranked::isOfTheSameRecordAs)) {
@@ -78,7 +78,16 @@ final class RideHistory {
     }
 
     private List<RideMark> marksOf(String ride) {
-        return byRide.getOrDefault(ride, List.of());
+        return byQuery.getOrDefault(Ids.of(ride), List.of()).stream()
+                .filter(mark -> mark.id().equals(ride))
+                .toList();
+    }
+
+    /** Whether its query's id is another ride's. */
+    boolean excludes(String ride) {
+        return Ids.isHashed(ride)
+                && byQuery.containsKey(Ids.of(ride))
+                && marksOf(ride).isEmpty();
     }
 
     boolean isLatest(RideMark mark) {
@@ -96,11 +105,11 @@ final class RideHistory {
     }
 
     Stream<RideMark> marks() {
-        return byRide.values().stream().flatMap(List::stream);
+        return byQuery.values().stream().flatMap(List::stream);
     }
 
     void forgetBefore(long millis) {
-        byRide.values().forEach(marks -> marks.removeIf(mark -> mark.rankMillis() < millis));
-        byRide.values().removeIf(List::isEmpty);
+        byQuery.values().forEach(marks -> marks.removeIf(mark -> mark.rankMillis() < millis));
+        byQuery.values().removeIf(List::isEmpty);
     }
 }

@@ -1,5 +1,6 @@
 package io.tailwatch.kafka;
 
+import io.tailwatch.client.ClientException;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import java.time.Duration;
@@ -55,6 +56,7 @@ final class RidesIntake implements Intake {
     private final State state;
     private final RideQueries queries;
     private final ClusterTime clusterTime;
+    private final Holders devices = new Holders();
     private final RideHistory history = new RideHistory();
     private final Outage outage = new Outage("Tailwatch to change rides");
     private final Outage lackOfRoom = new Outage("room for more queries");
@@ -77,7 +79,7 @@ final class RidesIntake implements Intake {
 
     RidesIntake(Settings settings, SinkTaskContext context, State state) {
         this.state = state;
-        reader = new Ride.Reader(settings);
+        reader = new Ride.Reader(settings, devices);
         tally = new Tally(settings, context.errantRecordReporter());
         flow = new Flow(context);
         queries = new RideQueries(settings);
@@ -135,7 +137,13 @@ final class RidesIntake implements Intake {
     }
 
     private void outwait(ExecutionException e) {
-        outage.outwait(Objects.requireNonNullElse(e.getCause(), e));
+        Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+        if (cause instanceof ClientException refusal && refusal.status() == 401) {
+            // One attempt hears only one server. ClusterTime fails the task if all refuse the token.
+            outage.note(cause.toString());
+        } else {
+            outage.outwait(cause);
+        }
         nextRoundNanos = System.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
     }
 
@@ -144,6 +152,8 @@ final class RidesIntake implements Intake {
         boolean caughtUp = state.catchUp(entry -> {
             if (entry.ride() != null) {
                 history.note(entry.ride());
+            } else if (entry.device() != null) {
+                devices.note(entry.device());
             }
         });
         if (!caughtUp) {
@@ -171,6 +181,9 @@ final class RidesIntake implements Intake {
                 // With a mark, it would supersede a record that counts.
                 refuseAsExpired(record);
                 return;
+            }
+            if (history.excludes(ride.mark().id())) {
+                throw new BadInputException("its id has the same hash as another ride's; rename it");
             }
             RideMark mark = history.rank(ride.mark());
             history.note(mark);

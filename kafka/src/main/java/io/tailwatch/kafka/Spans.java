@@ -5,6 +5,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,5 +49,26 @@ final class Spans {
         });
         return new FeedEvent(
                 event.tick(), event.deadlineMillis(), List.copyOf(results.values()), started, true, event.positions());
+    }
+
+    /**
+     * Ends the spans of the rides that a whole event lacks, and returns them. The rides sink does not hear of an end over HTTP.
+     */
+    List<Entry.Span> endedBefore(FeedEvent event, Schedule schedule, String feed) {
+        if (event.partial()) {
+            return List.of();
+        }
+        long millis = event.tick() * schedule.tickMillis();
+        long[] running =
+                event.results().stream().mapToLong(Result::query).sorted().toArray();
+        List<Entry.Span> ended = new ArrayList<>();
+        byQuery.forEach((query, spans) -> {
+            Map.Entry<Long, Long> span = spans.floorEntry(millis);
+            if (span != null && millis <= span.getValue() && Arrays.binarySearch(running, query) < 0) {
+                ended.add(new Entry.Span(feed, query, span.getKey(), millis - schedule.tickMillis()));
+            }
+        });
+        ended.forEach(this::note);
+        return ended;
     }
 }

@@ -12,6 +12,10 @@ import java.util.function.Consumer;
 final class MemoryState {
     final List<String> keys = new ArrayList<>();
     boolean down;
+
+    /** Whether entries are at hand for a reader that does not wait. */
+    boolean prompt;
+
     private boolean lost;
 
     void loseAll() {
@@ -47,7 +51,11 @@ final class MemoryState {
             }
 
             @Override
-            public void readOn(Consumer<Entry> reader) {}
+            public void readOn(Consumer<Entry> reader) {
+                if (prompt) {
+                    catchUp(reader);
+                }
+            }
 
             @Override
             public boolean catchUp(Consumer<Entry> reader) {

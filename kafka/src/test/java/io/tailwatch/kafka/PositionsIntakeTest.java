@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class PositionsIntakeTest {
@@ -126,9 +125,6 @@ class PositionsIntakeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No task knows the names of the other tasks' devices",
-            withExceptions = AssertionError.class)
     void twoDevicesWithOneHashAreNeverSavedAsOneVehicle() throws InterruptedException {
         try (StubWorker worker = worker(Map.of())) {
             write(worker, "car-0bf78e0e51069037", OLDEST_OPEN);
@@ -137,6 +133,8 @@ class PositionsIntakeTest {
             write(worker, "car-20d67af0a5be8ee3", OLDEST_OPEN + 1);
             worker.drain();
             assertThat(cluster.saved).extracting(position -> position.get(0)).doesNotHaveDuplicates();
+            assertThat(worker.refusals).isEqualTo(Map.of("car-20d67af0a5be8ee3", "invalid"));
+            assertThat(state.keys).hasSize(1);
         }
     }
 }

@@ -104,4 +104,23 @@ class ResultRecordsTest {
                 .extracting(record -> ((Struct) record.value()).getInt64("tick"))
                 .containsExactly(1L, 3L, 4L, 5L, 7L);
     }
+
+    @Test
+    void theStalenessOfAWholeCityFitsInAnOffset() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Result> results = random.longs(50_000, 0, Long.MAX_VALUE)
+                .mapToObj(query -> switch (random.nextInt(3)) {
+                    case 0 -> Result.noPath(query, 5);
+                    case 1 -> Result.noPath(query, 5).late();
+                    default -> Result.incomplete(query, 5);
+                })
+                .toList();
+        String text = Staleness.textOf(results);
+        assertThat(text).hasSizeLessThan(20_000);
+        Staleness read = Objects.requireNonNull(Staleness.read(text, results));
+        assertThat(results)
+                .allMatch(
+                        was -> Objects.requireNonNull(read.asItWas(was.late())).status() == was.status());
+        assertThat(Staleness.read(text, results.subList(1, results.size()))).isNull();
+    }
 }

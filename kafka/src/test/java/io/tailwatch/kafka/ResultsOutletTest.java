@@ -135,8 +135,21 @@ class ResultsOutletTest {
 
     @Test
     @ExpectedToFail(value = "journal/bug-kafka-forgotten-rides.md", withExceptions = AssertionError.class)
-    void andNoneAfterAnEndOverHttp() throws InterruptedException {
+    void andNoneAfterAnEndOverHttpThatNoConnectorSaw() throws InterruptedException {
         assertThat(ticksOfAForgottenRide(true)).containsExactly(TICK + 1, TICK + 2, TICK + 3, TICK + 9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRideThatWasSeenToEndOverHttpGetsNoMoreRecords(boolean restarts) throws InterruptedException {
+        state.keys.add(new String(Json.write(Entry.of(new Entry.Span("kafka", 7, NOW, NOW + DELAY))), UTF_8));
+        cluster.results = tick -> List.of(Result.noPath(tick == TICK ? 7 : 1, tick));
+        try (ResultsOutlet outlet = start()) {
+            readThrough(outlet, TICK + 1);
+            cluster.partial = true;
+            assertThat(restarts ? restartAndReadThrough(TICK + 3) : readThrough(outlet, TICK + 3))
+                    .containsExactly(TICK + 2, TICK + 3);
+        }
     }
 
     /** The ride lasts three ticks. The last record is another ride's. */
@@ -187,7 +200,6 @@ class ResultsOutletTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-kafka-false-changes.md", withExceptions = AssertionError.class)
     void howeverManyTheyWere() throws InterruptedException {
         assertThat(changesAfterATickThatWasHalfLate(2 * Staleness.MOST_OTHERS + 2))
                 .isZero();

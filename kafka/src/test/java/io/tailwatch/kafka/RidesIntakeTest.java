@@ -179,4 +179,34 @@ class RidesIntakeTest {
         worker.drain();
         assertThat(cluster.queries.running()).containsOnlyKeys(1L);
     }
+
+    @Test
+    void aRideWithAnothersHashNeitherReplacesNorEndsItsQuery() throws InterruptedException {
+        worker.write(0, now, "first", "{'ride':'%s','event':'start','rider':5}".formatted(NamingTest.ONE));
+        worker.drain();
+        worker.restart();
+        worker.write(0, now, "start", "{'ride':'%s','event':'start','rider':6}".formatted(NamingTest.OTHER));
+        worker.write(0, now, "end", "{'ride':'%s','event':'end'}".formatted(NamingTest.OTHER));
+        worker.drain();
+        assertThat(worker.refusals).isEqualTo(Map.of("start", "invalid", "end", "invalid"));
+        assertThat(query(Ids.of(NamingTest.ONE)).query().rider()).isEqualTo(5);
+    }
+
+    @Test
+    void aDeviceWithAnothersHashNeitherRidesAsThatOneNorHidesIt() throws InterruptedException {
+        state.keys.add("{\"format\":1,\"device\":\"%s\"}".formatted(NamingTest.ONE));
+        worker.write(0, now, "rides", "{'ride':1,'event':'start','rider':'%s'}".formatted(NamingTest.OTHER));
+        write(2, "start", now, ",'exclude':['%s']".formatted(NamingTest.OTHER));
+        worker.drain();
+        assertThat(worker.refusals).isEqualTo(Map.of("rides", "invalid"));
+        assertThat(query(2).query().exclude()).isEmpty();
+    }
+
+    @Test
+    void oneServers401FailsNoTask() throws InterruptedException {
+        cluster.proxy = method -> method.equals("PUT") && cluster.turnedAway.get() == 0 ? 401 : 200;
+        write(1, "start", now, "");
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
+    }
 }
