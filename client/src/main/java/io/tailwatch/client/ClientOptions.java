@@ -37,6 +37,9 @@ public record ClientOptions(
             if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
                 throw new BadInputException("'" + url + "' is not a server's URL, such as http://127.0.0.1:7400");
             }
+            if (!url.getRawPath().matches("/*(v1/?)?")) {
+                throw new BadInputException("'" + url + "' has a path, but the API must be at the root of its host");
+            }
         }
     }
 

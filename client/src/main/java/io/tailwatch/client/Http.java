@@ -21,6 +21,8 @@ final class Http implements AutoCloseable {
 
     private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(10);
 
+    final TokenRefusals tokenRefusals = new TokenRefusals();
+
     private final HttpClient client;
     private final AtomicReference<@Nullable String> token;
 
@@ -50,7 +52,11 @@ final class Http implements AutoCloseable {
     /** Returns what takes the change back, unless another has followed it. */
     Runnable useToken(String newToken) {
         String earlier = token.getAndSet(newToken);
-        return () -> token.compareAndSet(newToken, earlier);
+        tokenRefusals.forget();
+        return () -> {
+            token.compareAndSet(newToken, earlier);
+            tokenRefusals.forget();
+        };
     }
 
     Reply send(URI server, Call call, Duration timeout) throws InterruptedException {
@@ -66,7 +72,7 @@ final class Http implements AutoCloseable {
             return Reply.unusable(server, "the request cannot be sent: " + e.getMessage());
         }
         try {
-            HttpResponse<byte[]> response = client.send(request, head -> new TimedBody(time.left()));
+            HttpResponse<byte[]> response = client.send(request, head -> bodyOf(head, time));
             String notOwner =
                     response.headers().firstValue(ApiNames.NOT_OWNER_HEADER).orElse("");
             return Reply.of(server, response.statusCode(), response.body(), notOwner)
@@ -74,6 +80,12 @@ final class Http implements AutoCloseable {
         } catch (IOException e) {
             return Reply.failed(server, e);
         }
+    }
+
+    /** A balancer may keep a connection on one server, which must not be the only one to be asked about the token. */
+    private HttpResponse.BodySubscriber<byte[]> bodyOf(HttpResponse.ResponseInfo head, Backoff time) {
+        Reply earlier = head.statusCode() == Reply.UNKNOWN_TOKEN ? tokenRefusals.unconfirmed() : null;
+        return earlier == null ? new TimedBody(time.left()) : new HangUp(earlier.body());
     }
 
     StreamConnection stream(URI target, String accept, OptionalLong lastEventId) throws IOException {

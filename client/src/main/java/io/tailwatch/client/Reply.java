@@ -25,6 +25,11 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     /** Stands for a request that cannot be made, as after the client's close, or a reply that cannot be read. */
     private static final int UNUSABLE = 494;
 
+    static final int UNKNOWN_TOKEN = 401;
+
+    /** Stands for a 401 that another server behind the same address may not give. */
+    private static final int TOKEN_IN_DOUBT = 493;
+
     private static final int COME_AGAIN = 408;
 
     static Reply of(URI server, int status, byte[] body) {
@@ -79,7 +84,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
 
     /** Whether another attempt, here or elsewhere, could end differently. */
     boolean isWorthRepeating() {
-        return blamesServer() || isOfNoOwner() || status == COME_AGAIN || isOverload();
+        return blamesServer() || isOfNoOwner() || status == COME_AGAIN || status == TOKEN_IN_DOUBT || isOverload();
     }
 
     boolean isUntrusted() {
@@ -89,6 +94,10 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     /** The same failure, as one of this server alone. */
     Reply blamingServer() {
         return new Reply(server, ClientException.NO_REPLY, body, hidesOutcome, notOwner, closesInMillis);
+    }
+
+    Reply doubtingRefusal() {
+        return new Reply(server, TOKEN_IN_DOUBT, body, hidesOutcome, notOwner, closesInMillis);
     }
 
     boolean isOvertaken() {
@@ -128,11 +137,12 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     }
 
     ClientException asException() {
+        int shown = status == TOKEN_IN_DOUBT ? UNKNOWN_TOKEN : status;
         String text = new String(body, StandardCharsets.UTF_8);
         boolean local = status == ClientException.NO_REPLY || status == UNUSABLE || status == UNTRUSTED;
         return new ClientException(
-                status == UNUSABLE ? ClientException.NO_REPLY : status,
-                local ? server + ": " + text : server + " answered " + status + ": " + text,
+                status == UNUSABLE ? ClientException.NO_REPLY : shown,
+                local ? server + ": " + text : server + " answered " + shown + ": " + text,
                 hidesOutcome);
     }
 }

@@ -53,7 +53,6 @@ final class Router implements AutoCloseable {
     private final AtomicLong usualReplyNanos = new AtomicLong();
     private final ExecutorService threads = NewerJava.requestThreads();
     private final LongSupplier nanos;
-    private final TokenRefusals tokenRefusals = new TokenRefusals();
     private volatile long lastReplyNanos;
     private volatile boolean hasTrustedOne;
 
@@ -173,7 +172,7 @@ final class Router implements AutoCloseable {
             } else if (reply.status() == ClientException.NO_REPLY && !reply.hidesOutcome()) {
                 endpoint.wasUnreachable = true;
             }
-            return tokenRefusals.judge(endpoint, reply, endpoints);
+            return http.tokenRefusals.judge(endpoint, reply, endpoints);
         }
         endpoint.untrusted = true;
         return endpoints.stream().anyMatch(other -> !other.untrusted && (hasTrustedOne || !other.wasUnreachable))

@@ -30,6 +30,10 @@ public final class Subscription implements AutoCloseable {
     public static final long FROM_NOW = -1;
 
     private static final int MAX_LEGS = 2;
+
+    /** Of the usual silence, for a leg that a proxy may have queued. */
+    private static final int MOST_SILENCES = 16;
+
     private static final int NO_MORE_RESULTS = 204;
 
     /** How long a server has to agree to a successor, which is in no hurry. */
@@ -55,6 +59,10 @@ public final class Subscription implements AutoCloseable {
     private final Router router;
     private @Nullable Leg successor;
     private boolean inListener;
+
+    /** How many legs in a row have been opened for silence. */
+    private int silentLegs;
+
     private long lastDeadlineMillis = FeedEvent.NO_DEADLINE;
     private long overdueAtMillis = Long.MAX_VALUE;
     private Backoff backoff;
@@ -174,7 +182,8 @@ public final class Subscription implements AutoCloseable {
         }
         if (legs.isEmpty()) {
             open(router.best(nextTick()), now);
-        } else if (now - newest().heardMillis >= silenceMillis) {
+        } else if (now - newest().heardMillis >= toleratedSilenceMillis()) {
+            silentLegs += newest().queuing ? 0 : 1;
             Endpoint silent = newest().endpoint;
             router.suspect(silent);
             lastFailure = Reply.problem(silent.url, ClientException.NO_REPLY, "its stream is silent", false);
@@ -184,7 +193,13 @@ public final class Subscription implements AutoCloseable {
             overdueAtMillis = Long.MAX_VALUE;
             router.healthy(nextTick(), endpointsInUse()).ifPresent(other -> open(other, now));
         }
-        return Math.min(newest().heardMillis + silenceMillis, overdueAtMillis) - now;
+        return Math.min(newest().heardMillis + toleratedSilenceMillis(), overdueAtMillis) - now;
+    }
+
+    /** A lone address may be a proxy that queues new streams, and each further leg lengthens its queue. */
+    private long toleratedSilenceMillis() {
+        boolean mayBeQueued = router.options.servers().size() == 1 && silentLegs > MAX_LEGS;
+        return silenceMillis * (mayBeQueued ? Math.min(MOST_SILENCES, 4 * (silentLegs - MAX_LEGS)) : 1);
     }
 
     /** The one whose owner is to be asked. */
@@ -407,6 +422,10 @@ public final class Subscription implements AutoCloseable {
     }
 
     synchronized void keptAlive(Leg leg) {
+        if (silentLegs > 0) {
+            silentLegs = 0;
+            wakeUps.release();
+        }
         leg.heardMillis = router.options.clock().millis();
         renewBackoff();
     }

@@ -54,7 +54,7 @@ public final class TailwatchClient implements AutoCloseable {
         Runnable undo = router.http.useToken(ClientOptions.checked(token));
         try {
             subscriptions.reopen();
-        } catch (ClientException failure) {
+        } catch (InterruptedException | RuntimeException | Error failure) {
             undo.run();
             throw failure;
         }

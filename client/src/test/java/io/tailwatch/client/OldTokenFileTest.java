@@ -10,10 +10,14 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server was away when the token was added. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -65,7 +69,6 @@ class OldTokenFileTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-one-servers-401-failed-the-client.md", withExceptions = AssertionError.class)
     void positionsGoToTheOthersBehindOneAddressToo() throws IOException {
         try (FakeServer balancer = new FakeServer((number, exchange) ->
                                 reply(exchange, number == 1 ? 401 : 200, number == 1 ? "{}" : "{'rejected':[]}"))
@@ -78,6 +81,32 @@ class OldTokenFileTest {
                         .as("tick %d", tick)
                         .doesNotThrowAnyException();
             }
+        }
+    }
+
+    @Test
+    void alsoIfTheBalancerKeepsEachConnectionOnOneServer() throws Exception {
+        var firstConnection = new CompletableFuture<InetSocketAddress>();
+        try (FakeServer balancer = new FakeServer((number, exchange) -> {
+                    firstConnection.complete(exchange.getRemoteAddress());
+                    reply(exchange, exchange.getRemoteAddress().equals(firstConnection.join()) ? 401 : 200, "7");
+                });
+                TailwatchClient client = new TailwatchClient(options(balancer))) {
+            assertThat(client.status().asInt()).isEqualTo(7);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 600})
+    void aTokenThatAllServersBehindOneAddressRefuseIsRefused(int secondsToGiveUp) {
+        try (TailwatchClient client =
+                new TailwatchClient(options(behind).withGiveUpAfter(Duration.ofSeconds(secondsToGiveUp)))) {
+            assertThatThrownBy(() -> client.closeTick(1))
+                    .hasMessageEndingWith("answered 401: {}")
+                    .isInstanceOfSatisfying(ClientException.class, e -> {
+                        assertThat(e.status()).isEqualTo(401);
+                        assertThat(e.mayHaveTakenEffect()).isFalse();
+                    });
         }
     }
 }

@@ -271,6 +271,30 @@ class SubscriptionTest {
     }
 
     @Test
+    void norIsOneWhoseChangeWasInterrupted() throws IOException, InterruptedException {
+        try (FakeServer server = new FakeServer((number, exchange) -> FakeServer.reply(
+                        exchange, 200, "'" + exchange.getRequestHeaders().getFirst("Authorization") + "'"));
+                TailwatchClient client = new TailwatchClient(options(server).withCredentials(null, "old"))) {
+            Thread.currentThread().interrupt();
+            assertThatCode(() -> client.useToken("new")).isInstanceOf(InterruptedException.class);
+            assertThat(client.status().asText()).isEqualTo("Bearer old");
+        }
+    }
+
+    @Test
+    void aProxyThatQueuesStreamsIsAskedEverMoreSeldom() throws IOException, InterruptedException {
+        try (FakeServer proxy = FakeServer.paused();
+                TailwatchClient client = new TailwatchClient(options(proxy).withPatience(Duration.ofMillis(100)))) {
+            long start = System.nanoTime();
+            client.subscribeToFeed("f", 0, 1, (event, received) -> {});
+            while (proxy.requests() < 7) {
+                Thread.sleep(10);
+            }
+            assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(4));
+        }
+    }
+
+    @Test
     void aQuerysEndIsNoFailureEvenWithNoTimeForRepeats() throws IOException, InterruptedException {
         try (FakeCluster cluster = new FakeCluster(0);
                 TailwatchClient client = new TailwatchClient(
