@@ -59,6 +59,8 @@ class LoadBalancerTest {
                 .replaceAll("(?s).*```nginx\n(.*?)```.*", "$1")
                 .replaceAll("(?m)^ *((proxy_)?ssl_|worker_).*", "")
                 .replace("https://", "http://")
+                .replace("rate=1000r/s", "rate=1r/m")
+                .replace(" burst=60000", "")
                 .replace("worker_connections 18000", "worker_connections 64")
                 .replaceAll("listen .*", "listen unix:" + folder.resolve("socket") + ";")
                 .replace(
@@ -180,6 +182,18 @@ class LoadBalancerTest {
         assertThat(send(request)).isEqualTo(200);
         statuses.add(HANG_UP);
         assertThat(send(request)).isEqualTo(504);
+    }
+
+    @Test
+    void anEventSourceThatFindsTheQueueFullIsToldToTryAgain() throws IOException {
+        send("GET /v1/queries/7/results");
+        assertThat(send(
+                        "GET /v1/queries/7/results",
+                        "Accept: text/event-stream",
+                        "Cache-Control: no-cache",
+                        "Sec-Fetch-Mode: cors"))
+                .isEqualTo(200);
+        assertThat(bodies).hasSize(1);
     }
 
     @Test
