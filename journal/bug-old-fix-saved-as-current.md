@@ -8,9 +8,13 @@ Found by an independent check by a model that wrote none of the product. Fixes o
 
 **Fix.** A name counts by its words, in any style. Some reading of its value must lie in the tick, and one that cannot be read makes the position `invalid`, with its name.
 
-**What is left.** A time without a zone is read in every zone, so a fix that is a multiple of 15 minutes old, to the second and under a day, can pass. Reading it as UTC alone would refuse every position of a fleet that sends local times.
+A time without a zone was at first read in all 113 offsets that are a multiple of 15 minutes. It now counts only in the 44 that places have, and only in UTC if its name says so. So a UTC sender's fix of 15, 30 or 45 minutes ago is refused.
+An empty object or list is no time, like an empty text; it had made the position `invalid`.
+
+**What no rule can mend.** At 08:00 UTC, `07:00:00` is both a fix from London that is an hour old and a current one from the Azores. The requests are the same bytes, so a server must save the old fix or refuse the right one.
+Reading it as UTC does not escape that, since an hour-old fix from Paris then passes. Refusing every time without a zone would lose all positions of the fleets that send them. So a fix whose age is the difference of two zones, to the second, passes.
 A name with an unknown word, such as `pickup_time`, is ignored. A time on the batch itself is refused only if it is too early for the tick, since it is often when the batch was sent, or sent again.
 
 **Cost.** A sender whose `time` holds something else must rename it. The time was not measured.
 
-**Test.** `PositionsApiTest.aBatchsOwnTimeMayBeWhenItWasSentButNoEarlier`, `ofTwoTimesInOneFormOnlyTheWrongOneIsRefused` and `aTimeThatCannotBeReadIsNamedUnlessItIsThatOfSomethingElse`. `aFixWithoutAZoneThatIsJustAnHourOldIsRefused` is expected to fail.
+**Test.** `PositionsApiTest.aPositionsOwnTimeMustBeInItsTickUnderAnyName`, `aBatchsOwnTimeMayBeWhenItWasSentButNoEarlier`, `ofTwoTimesInOneFormOnlyTheWrongOneIsRefused` and `aTimeThatCannotBeReadIsNamedUnlessItIsThatOfSomethingElse`. `aFixWithoutAZoneThatIsJustAnHourOldIsRefused` is expected to fail.

@@ -12,6 +12,8 @@ import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +60,15 @@ record OwnTime(Form form, double value) {
     private static final double FIRST_DATE_SECONDS = 1e9;
     private static final double LAST_DATE_SECONDS = 4e9;
 
-    private static final double ZONE_STEP_SECONDS = 15 * 60;
     private static final double FURTHEST_ZONE_SECONDS = 14 * 3600;
+
+    /** The offsets that some place has had since 2001. */
+    private static final double[] ZONE_HOURS = DoubleStream.concat(
+                    IntStream.rangeClosed(-12, 14).asDoubleStream(),
+                    DoubleStream.of(
+                            -9.5, -4.5, -3.5, -2.5, 3.5, 4.5, 5.5, 5.75, 6.5, 8.5, 8.75, 9.5, 9.75, 10.5, 11.5, 12.75,
+                            13.75))
+            .toArray();
 
     /** A fix is made a moment before it is put into a batch, and by another clock. */
     private static final double SLACK_SECONDS = 1;
@@ -75,20 +84,33 @@ record OwnTime(Form form, double value) {
     }
 
     /** Reads the parser's value. Null if it is one that senders give for "none". */
-    static @Nullable OwnTime read(JsonParser in) throws IOException {
+    static @Nullable OwnTime read(String name, JsonParser in) throws IOException {
         OwnTime time = switch (in.currentToken()) {
             case VALUE_NULL -> null;
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new OwnTime(Form.NUMBER, in.getDoubleValue());
-            case START_OBJECT -> ofProtobuf(in);
+            case START_OBJECT -> in.nextToken() == JsonToken.END_OBJECT ? null : ofProtobuf(in);
+            case START_ARRAY -> in.nextToken() == JsonToken.END_ARRAY ? null : ofList(in);
             default -> in.getText().isBlank() ? null : ofText(in.getText().strip());
         };
+        if (time != null
+                && time.form == Form.DATE_WITHOUT_ZONE
+                && name.toLowerCase(Locale.ROOT).contains("utc")) {
+            time = new OwnTime(Form.DATE, time.value);
+        }
         return time != null && (time.value > 0 || time.form == Form.UNREADABLE) ? time : null;
+    }
+
+    private static OwnTime ofList(JsonParser in) throws IOException {
+        do {
+            in.skipChildren();
+        } while (in.nextToken() != JsonToken.END_ARRAY);
+        return new OwnTime(Form.UNREADABLE, Double.NaN);
     }
 
     private static OwnTime ofProtobuf(JsonParser in) throws IOException {
         double seconds = Double.NaN;
         double nanos = 0;
-        for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+        for (String name = in.currentName(); name != null; name = in.nextFieldName()) {
             JsonToken token = in.nextToken();
             seconds = name.equals("seconds") ? Decimals.parse(in.getText()) : seconds;
             nanos = name.equals("nanos") && token.isNumeric() ? in.getDoubleValue() : nanos;
@@ -153,10 +175,10 @@ record OwnTime(Form form, double value) {
         return switch (form) {
             case UNREADABLE -> false;
             case DATE -> value >= from && value < until;
-            case DATE_WITHOUT_ZONE -> {
-                double zone = Math.floor((value - from) / ZONE_STEP_SECONDS) * ZONE_STEP_SECONDS;
-                yield Math.abs(zone) <= FURTHEST_ZONE_SECONDS && value - zone < until;
-            }
+            case DATE_WITHOUT_ZONE ->
+                DoubleStream.of(ZONE_HOURS)
+                        .map(hours -> value - hours * 3600)
+                        .anyMatch(utc -> utc >= from && utc < until);
             case NUMBER ->
                 isInSomeUnit(from, until) || isInSomeUnit(from - GPS_EPOCH_SECONDS, until - GPS_EPOCH_SECONDS);
         };

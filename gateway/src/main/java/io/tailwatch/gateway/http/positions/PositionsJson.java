@@ -118,7 +118,7 @@ final class PositionsJson {
                 list();
                 listed = true;
             } else if (OwnTime.naming(name) == OwnTime.Naming.SURELY && batchTimes.size() < MOST_TIMES_A_POSITION) {
-                OwnTime time = OwnTime.read(in);
+                OwnTime time = OwnTime.read(name, in);
                 if (time != null) {
                     batchTimes.put(name, time);
                 }
@@ -191,7 +191,7 @@ final class PositionsJson {
             } else if (name.equals("tick")) {
                 problem = ownTick();
             } else if (meaning.asTime() != OwnTime.Naming.NO) {
-                OwnTime time = OwnTime.read(in);
+                OwnTime time = OwnTime.read(name, in);
                 if (++times > MOST_TIMES_A_POSITION) {
                     problem = "it gives its time more than " + MOST_TIMES_A_POSITION + " times";
                 } else if (time != null) {
