@@ -12,8 +12,12 @@ and never move it, so a client may still send a later tick first. A tick further
 **What lost.**
 - The earliest tick fails alike for a clock that says 1970.
 - A tally in each gateway lets one stray position on another server undo the rest.
-- A running majority can flip without end, and each flip lets four more open ticks past their memory limit. Votes that must double flip 17 times at most.
+- A running majority can flip without end, and each flip lets four more open ticks past their memory limit. Votes that must double flip once for each doubling of the positions.
 
-**What is left.** A query that is added after the wrong position and before any right one begins at the wrong date, as its reply shows. A first position from the far past yields only to a batch of two or more.
+**A second fix.** A query that was added between the wrong position and the right ones kept the wrong date, and batches of one never outvoted 1970. A rival date's votes now add up.
+If the first close bears the current date out, queries without `from_tick` that wait for a later date are brought forward to it. None is ever put off, since the earlier date may be a true part of the recording.
 
-**Test.** `ManualClockTest.aQueryBeginsAtTheTicksOfMostPositions`. The two of `FirstDateTest` show what is left, and are expected to fail.
+**What cannot be mended.** Such a query's reply, its tokens and the streams that were opened before the close have the wrong `first_tick`. When they are given out the cluster has seen one position, and nothing tells it from a right one.
+Moving open streams along was built, and did nothing: a stream is told its first tick when it opens, and its subscriber expects that one. Read the query again after the first close.
+
+**Test.** `ManualClockTest.aQueryBeginsAtTheTicksOfMostPositions`, and `FirstDateTest`, whose `theReplyToAQueryThatCameBeforeTheFleetHasTheRightDateToo` is expected to fail.

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param published manual clock: the newest tick that every region has finished, or -1
  * @param plans region maps, oldest first; empty in a new cluster
  * @param rewoundTo manual clock: while published ticks are being done again, the first of them that is unfinished
+ * @param rival manual clock: another date that positions have named before the first close
  */
 public record ClusterState(
         long fixedThrough,
@@ -35,7 +36,10 @@ public record ClusterState(
         @Nullable Long rewoundTo,
         Membership membership,
         Generations generations,
-        Tenure tenure) {
+        Tenure tenure,
+        @Nullable Rival rival) {
+    public record Rival(long tick, long votes) {}
+
     /** Regions may be this far behind, under the map of that time. */
     public static final int LAGGING_TICKS = 3;
 
@@ -49,6 +53,19 @@ public record ClusterState(
     public ClusterState {
         generations = Objects.requireNonNullElse(generations, Generations.FIRST);
         tenure = Objects.requireNonNullElse(tenure, Tenure.FOUNDER);
+    }
+
+    public ClusterState(
+            long fixedThrough,
+            long firstNamed,
+            long votes,
+            long published,
+            List<MapPlan> plans,
+            @Nullable Long rewoundTo,
+            Membership membership,
+            Generations generations,
+            Tenure tenure) {
+        this(fixedThrough, firstNamed, votes, published, plans, rewoundTo, membership, generations, tenure, null);
     }
 
     static ClusterState founding(ClusterConfig config) {
@@ -122,32 +139,57 @@ public record ClusterState(
                 rewoundTo,
                 membership,
                 generations,
-                tenure);
+                tenure,
+                rival);
     }
 
     /**
      * Until a tick is closed, a vehicle with a wrong date may have named the first. So a tick far from it takes its place
      * if it has twice the votes. Since those double, it cannot move often.
      */
-    ClusterState naming(long tick, long itsVotes) {
-        if (fixedThrough >= 0 && firstNamed >= 0) {
+    ClusterState naming(Command.Name name) {
+        if (firstNamed < 0) {
+            return named(name.tick(), name.votes(), null);
+        }
+        if (fixedThrough >= 0) {
             return this;
         }
-        boolean near = firstNamed >= 0 && Math.abs(tick - firstNamed) < ANOTHER_DATE_TICKS;
-        if (near) {
-            return named(firstNamed, votes + itsVotes);
+        if (areOfOneDate(name.tick(), firstNamed)) {
+            return named(firstNamed, votes + name.votes(), rival);
         }
-        return firstNamed < 0 || itsVotes >= 2 * Math.max(1, votes) ? named(tick, itsVotes) : this;
+        Rival other = rival != null && areOfOneDate(name.tick(), rival.tick)
+                ? new Rival(rival.tick, rival.votes + name.votes())
+                : new Rival(name.tick(), name.votes());
+        if (other.votes >= 2 * Math.max(1, votes)) {
+            return named(other.tick, other.votes, name.addsUp() ? new Rival(firstNamed, votes) : null);
+        }
+        if (!name.addsUp()) {
+            return this;
+        }
+        // A third date wears the rival down, so that the commonest of many stays.
+        return named(
+                firstNamed,
+                votes,
+                rival != null && rival.votes > other.votes ? new Rival(rival.tick, rival.votes - other.votes) : other);
+    }
+
+    static boolean areOfOneDate(long tick, long other) {
+        return Math.abs(tick - other) < ANOTHER_DATE_TICKS;
+    }
+
+    /** Whether closing this tick first shows that the current date is the right one of several. */
+    boolean settlesTheDate(long tick) {
+        return fixedThrough < 0 && rival != null && tick >= 0 && areOfOneDate(tick, firstNamed);
     }
 
     /** A query's {@code from_tick} is meant, so no position outvotes it. */
     ClusterState namingForGood(long tick) {
-        return firstNamed < 0 ? named(tick, Command.Name.FOR_GOOD) : this;
+        return firstNamed < 0 ? named(tick, Command.Name.FOR_GOOD, null) : this;
     }
 
-    private ClusterState named(long tick, long itsVotes) {
+    private ClusterState named(long tick, long itsVotes, @Nullable Rival itsRival) {
         return new ClusterState(
-                fixedThrough, tick, itsVotes, published, plans, rewoundTo, membership, generations, tenure);
+                fixedThrough, tick, itsVotes, published, plans, rewoundTo, membership, generations, tenure, itsRival);
     }
 
     /** What regions finished before the last rewind or recovery does not count. */
@@ -165,7 +207,8 @@ public record ClusterState(
                 tick < published ? Long.valueOf(tick + 1) : null,
                 membership,
                 generations,
-                tenure);
+                tenure,
+                rival);
     }
 
     /** The map gets a new number, which tells the second time through a tick from the first. */
@@ -176,7 +219,7 @@ public record ClusterState(
         RegionMap map = plans.getLast().map();
         List<MapPlan> again = List.of(new MapPlan(tick, map.renumbered(map.number() + 1)));
         return new ClusterState(
-                fixedThrough, firstNamed, votes, published, again, tick, membership, generations, tenure);
+                fixedThrough, firstNamed, votes, published, again, tick, membership, generations, tenure, rival);
     }
 
     /** Numbers must follow on, so that one number never stands for two maps. */
@@ -198,21 +241,22 @@ public record ClusterState(
                 rewoundTo,
                 membership,
                 generations,
-                tenure);
+                tenure,
+                rival);
     }
 
     ClusterState with(Membership changed) {
         return new ClusterState(
-                fixedThrough, firstNamed, votes, published, plans, rewoundTo, changed, generations, tenure);
+                fixedThrough, firstNamed, votes, published, plans, rewoundTo, changed, generations, tenure, rival);
     }
 
     ClusterState with(Generations changed) {
         return new ClusterState(
-                fixedThrough, firstNamed, votes, published, plans, rewoundTo, membership, changed, tenure);
+                fixedThrough, firstNamed, votes, published, plans, rewoundTo, membership, changed, tenure, rival);
     }
 
     ClusterState with(Tenure changed) {
         return new ClusterState(
-                fixedThrough, firstNamed, votes, published, plans, rewoundTo, membership, generations, changed);
+                fixedThrough, firstNamed, votes, published, plans, rewoundTo, membership, generations, changed, rival);
     }
 }

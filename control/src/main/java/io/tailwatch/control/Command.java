@@ -68,6 +68,7 @@ public sealed interface Command {
      * The queries are in {@link QueryCodec} form. The wall clock's tick, or -1, is fixed first.
      *
      * @param freesRunOut false only in earlier releases' entries, which must be refused on replay if they were before
+     * @param knowsStaleCopies whether the conflict of an overtaken copy is left unnoted; false in the entries of releases up to 0.5.0
      */
     record AddQueries(
             long nowTick,
@@ -75,8 +76,19 @@ public sealed interface Command {
             @Nullable Long unchangedSince,
             @Nullable QueryLimit limit,
             boolean freesRunOut,
-            @Nullable Long afterTick)
-            implements Command {}
+            @Nullable Long afterTick,
+            boolean knowsStaleCopies)
+            implements Command {
+        public AddQueries(
+                long nowTick,
+                byte[] queries,
+                @Nullable Long unchangedSince,
+                @Nullable QueryLimit limit,
+                boolean freesRunOut,
+                @Nullable Long afterTick) {
+            this(nowTick, queries, unchangedSince, limit, freesRunOut, afterTick, true);
+        }
+    }
 
     /** Adds one query in place of the standing one with that added version, so that no tick lacks both. */
     record ReplaceQuery(long addedVersion, AddQueries next) implements Command {}
@@ -139,10 +151,18 @@ public sealed interface Command {
         }
     }
 
-    /** Manual clock: proposes the first tick. Earlier releases' entries have no votes, and count only if they come first. */
-    record Name(long tick, int votes) implements Command {
+    /**
+     * Manual clock: proposes the first tick. The earliest releases' entries have no votes, and count only if they come first.
+     *
+     * @param addsUp whether its votes are kept if it loses; false in the entries of releases up to 0.5.0
+     */
+    record Name(long tick, int votes, boolean addsUp) implements Command {
         /** More than any positions can outvote. */
         static final int FOR_GOOD = Integer.MAX_VALUE;
+
+        public Name(long tick, int votes) {
+            this(tick, votes, true);
+        }
     }
 
     /** Every region has finished the tick under that map or a later one. Earlier releases named no map. */

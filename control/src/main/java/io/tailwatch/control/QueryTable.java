@@ -321,6 +321,19 @@ final class QueryTable {
         return next;
     }
 
+    List<StoredQuery> startingFrom(long tick) {
+        return byStart.listOf(query -> query.firstTick() < tick ? -1 : 0);
+    }
+
+    /** Gives a query that has not begun another first tick. */
+    QueryTable moving(StoredQuery query, long firstTick) {
+        QueryTable next = new QueryTable(this);
+        next.remove(query);
+        next.put(StoredQuery.of(
+                query.query(), query.generation(), query.addedVersion(), firstTick, query.lastTick(), query.deleted()));
+        return next;
+    }
+
     /** Ends a query after this tick, which is no earlier than the newest fixed, unless it ends sooner. */
     QueryTable deleting(StoredQuery query, long tick) {
         QueryTable next = new QueryTable(this);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param forgotten the newest version that is no longer listed
  */
 record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int size, long forgotten) {
-    /** The key is a query's id, a {@link #keyOf feed}, a {@link #keyOfRefusal refusal} or an end. The tick is the newest that was fixed at the time. */
+    /** The key is a query's id, a {@link #formerKeyOf feed}, a {@link #keyOfRefusal refusal} or an end. The tick is the newest that was fixed at the time. */
     record Change(long key, long version, long tick) {}
 
     /** Ticks can pass very quickly on the manual clock, so this many are kept however old. */
@@ -40,8 +40,8 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
                 SortedTree.of(BY_KEY, changes), SortedTree.of(BY_AGE, changes), changes.size(), forgotten);
     }
 
-    /** Negative, unlike any id. Two feeds with one key only make a concurrent change try again. */
-    static long keyOf(String feed) {
+    /** Of a feed's ends in the entries of releases up to 0.5.0. Negative, unlike any id. Two feeds may share one. */
+    static long formerKeyOf(String feed) {
         return Long.MIN_VALUE | feed.hashCode();
     }
 

@@ -11,7 +11,9 @@ import io.tailwatch.transport.Member;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
@@ -107,7 +109,7 @@ final class Transition {
             case Command.Fix(long tick) -> fix(tick);
             case Command.KeepEnded(int ticks) -> endedKeptTicks = ticks;
             case Command.Leap(long least) -> leap(least);
-            case Command.Name(long tick, int votes) -> clusterState = clusterState.naming(tick, votes);
+            case Command.Name name -> clusterState = clusterState.naming(name);
             case Command.Publish publish -> clusterState = clusterState.publishing(publish);
             case Command.Rewind(long tick) -> clusterState = clusterState.rewinding(tick);
             case Command.Plan(MapPlan plan, boolean recovery) -> clusterState = clusterState.planning(plan, recovery);
@@ -166,7 +168,24 @@ final class Transition {
         }
     }
 
+    /** Those that were added while a wrong, later date was current would wait for that date. */
+    private void bringQueriesForward() {
+        long first = clusterState.firstNamed();
+        for (StoredQuery query : queries.startingFrom(first + 1)) {
+            if (query.fromTick() == Query.AT_ONCE
+                    && !query.deleted()
+                    && !ClusterState.areOfOneDate(first, query.firstTick())) {
+                queries = queries.moving(query, first);
+                // A standby copies the ids that have changed.
+                noteChange(query.id(), version - 1);
+            }
+        }
+    }
+
     private void fixThrough(long tick) {
+        if (clusterState.settlesTheDate(tick)) {
+            bringQueriesForward();
+        }
         clusterState = clusterState.fixing(tick);
         clusterState = clusterState.with(clusterState.generations().forgettingBefore(tick - queriesKeptTicks()));
         queries = queries.fixing(tick);
@@ -258,8 +277,10 @@ final class Transition {
         requireOwnership(command.nowTick());
         requireReached(since);
         Collection<Query> fresh = notStanding(command, wanted);
+        Map<String, Boolean> feedEnds = new HashMap<>();
         for (Query query : fresh) {
-            if (changedSince(query.id(), since) || changedSince(RecentChanges.keyOf(query.feed()), since)) {
+            if (changedSince(query.id(), since)
+                    || feedEnds.computeIfAbsent(query.feed(), feed -> wasEndedSince(feed, since))) {
                 throw fresh.stream().anyMatch(each -> wasAddedSince(each, since))
                         ? new ChangeException(
                                 Kind.REPEATED,
@@ -278,6 +299,11 @@ final class Transition {
             requireRoom(fresh, queries.fixing(command.nowTick()), command.limit());
         }
         return fresh;
+    }
+
+    private boolean wasEndedSince(String feed, @Nullable Long since) {
+        return changedSince(RecentChanges.keyOfEnd(feed), since)
+                || changedSince(RecentChanges.formerKeyOf(feed), since);
     }
 
     private boolean wasAddedSince(Query query, @Nullable Long since) {
@@ -301,7 +327,7 @@ final class Transition {
             fresh = admit(command, wanted);
         } catch (ChangeException refused) {
             if (refused.kind() == Kind.CONFLICT && command.afterTick() != null) {
-                noteConflict(wanted.getFirst(), command);
+                noteConflict(wanted, command);
             }
             throw refused;
         }
@@ -340,7 +366,8 @@ final class Transition {
                 || old.lastTick() < earliestTick
                 || old.addedVersion() != addedVersion
                 || old.query().equals(next)) {
-            if (!admit(command, List.of(next)).isEmpty()) {
+            boolean hasRunOut = old != null && old.addedVersion() == addedVersion && old.lastTick() < earliestTick;
+            if (!admit(command, List.of(next)).isEmpty() || hasRunOut) {
                 throw new ChangeException(
                         Kind.CONFLICT,
                         "no query %d with added_version %d stands, so none is replaced"
@@ -349,8 +376,11 @@ final class Transition {
             return add(command);
         }
         requireOwnership(command.nowTick());
-        if (old.firstTick() < earliestTick && next.fromTick() > earliestTick) {
-            noteConflict(next, command);
+        // One that has just replaced another has not begun, but its ride has.
+        boolean isRunning = old.firstTick() <= earliestTick
+                && queries.lives(next.id()).stream().anyMatch(life -> life.covers(earliestTick - 1));
+        if (isRunning && next.fromTick() > earliestTick) {
+            noteConflict(List.of(next), command);
             throw new ChangeException(
                     Kind.CONFLICT,
                     "query %d is running, so its replacement cannot have a later from_tick".formatted(next.id()));
@@ -366,9 +396,15 @@ final class Transition {
         }
     }
 
-    /** Time alone may end the conflict before a delayed copy comes. */
-    private void noteConflict(Query refused, Command.AddQueries command) {
-        noteChange(RecentChanges.keyOfRefusal(refused.id()), command.unchangedSince());
+    /**
+     * Time alone may end the conflict before a delayed copy comes. The copies of a request that has been overtaken are shut out
+     * already, and a note would turn away the next change.
+     */
+    private void noteConflict(List<Query> refused, Command.AddQueries command) {
+        Long since = command.unchangedSince();
+        if (!command.knowsStaleCopies() || !refused.stream().allMatch(query -> changedSince(query.id(), since))) {
+            noteChange(RecentChanges.keyOfRefusal(refused.getFirst().id()), since);
+        }
     }
 
     /** An end that was put off leaves its query a tick that is not fixed yet. */
@@ -489,10 +525,9 @@ final class Transition {
         if (ending.stream().anyMatch(query -> changedSince(query.id(), since))) {
             throw overtaken("a query of the feed", since);
         }
-        noteChange(RecentChanges.keyOf(command.feed()), since);
-        if (command.noted()) {
-            noteChange(RecentChanges.keyOfEnd(command.feed()), since);
-        }
+        noteChange(
+                command.noted() ? RecentChanges.keyOfEnd(command.feed()) : RecentChanges.formerKeyOf(command.feed()),
+                since);
         long tick = tickBefore(command.afterTick());
         for (StoredQuery query : ending) {
             queries = queries.deleting(query, tick);

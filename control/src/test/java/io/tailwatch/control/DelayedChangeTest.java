@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DelayedChangeTest {
     private static final Query FIRST = Query.of(7, 5, 10);
@@ -124,13 +123,18 @@ class DelayedChangeTest {
 
     /** The two names have one hash code. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bug-feeds-end-refused-another-feeds-addition.md",
-            withExceptions = AssertionError.class)
     void aFeedsEndOvertakesNoAdditionToAnotherFeed() {
         Command addition = log.adding(100, new Query(7, 1, 10, "BB", List.of(), Query.AT_ONCE, Query.FOREVER));
         log.apply(log.endingFeed(100, "Aa"));
 
         assertThat(log.apply(addition).refusal()).isNull();
+    }
+
+    @Test
+    void butThatOfRelease050StillDoesWhenItsLogIsReplayed() {
+        Command addition = log.adding(100, new Query(7, 1, 10, "BB", List.of(), Query.AT_ONCE, Query.FOREVER));
+        log.apply(new Command.EndFeed(100, "Aa", -1, 100, log.state.version(), Command.AT_ONCE, false));
+
+        assertThat(log.apply(addition).refusal()).isEqualTo(Kind.OVERTAKEN);
     }
 }

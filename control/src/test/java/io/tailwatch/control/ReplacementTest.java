@@ -54,6 +54,18 @@ class ReplacementTest {
     }
 
     @Test
+    void norIsOneThatHasRunOutByItsOwnBody() {
+        Query brief = new Query(8, 1, 3, Query.DEFAULT_FEED, List.of(), Query.AT_ONCE, 103);
+        long version = log.add(100, brief).addedVersions()[0];
+        assertThat(log.apply(new Command.ReplaceQuery(version, (Command.AddQueries) log.adding(102, brief)))
+                        .refusal())
+                .isNull();
+        assertThat(log.apply(new Command.ReplaceQuery(version, (Command.AddQueries) log.adding(105, brief)))
+                        .refusal())
+                .isEqualTo(Kind.CONFLICT);
+    }
+
+    @Test
     void norIsARunningOneByOneThatStartsLater() {
         Query later = new Query(7, 1, 3, Query.DEFAULT_FEED, List.of(), 130, Query.FOREVER);
         assertThat(replaceNow(later).refusal()).isEqualTo(Kind.CONFLICT);
@@ -61,7 +73,35 @@ class ReplacementTest {
     }
 
     @Test
-    void aCopyOfThatIsRefusedAlsoWhenItsTickHasCome() {
+    void norIsOneThatHasJustReplacedIt() {
+        long second = log.apply(replacing).addedVersions()[0];
+        Query later = new Query(7, 1, 3, Query.DEFAULT_FEED, List.of(), 130, Query.FOREVER);
+        assertThat(log.apply(new Command.ReplaceQuery(second, (Command.AddQueries) log.adding(105, later)))
+                        .refusal())
+                .isEqualTo(Kind.CONFLICT);
+        assertThat(log.at(120)).containsExactly(SECOND);
+    }
+
+    @Test
+    void aStaleCopysConflictTurnsAwayNoLaterChange() {
+        assertThat(replaceAfterAStaleCopy(true).refusal()).isNull();
+    }
+
+    @Test
+    void exceptInTheLogOfRelease050() {
+        assertThat(replaceAfterAStaleCopy(false).refusal()).isEqualTo(Kind.OVERTAKEN);
+    }
+
+    private CommandReply replaceAfterAStaleCopy(boolean knowsStaleCopies) {
+        long second = log.apply(replacing).addedVersions()[0];
+        Command next = new Command.ReplaceQuery(second, (Command.AddQueries) log.adding(106, THIRD));
+        log.apply(new Command.AddQueries(
+                100, QueryCodec.encode(List.of(FIRST)), 0L, log.limit, true, Command.AT_ONCE, knowsStaleCopies));
+        return log.apply(next);
+    }
+
+    @Test
+    void aCopyOfALaterStartIsRefusedAlsoWhenItsTickHasCome() {
         Query later = new Query(7, 1, 3, Query.DEFAULT_FEED, List.of(), 110, Query.FOREVER);
         var replacing = new Command.ReplaceQuery(added, (Command.AddQueries) log.adding(105, later));
         assertThat(log.apply(replacing).refusal()).isEqualTo(Kind.CONFLICT);
