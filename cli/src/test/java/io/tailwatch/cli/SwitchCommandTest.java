@@ -31,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With keys and tokens, and a server of each cluster in this JVM. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -219,7 +218,6 @@ class SwitchCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Without TLS a cluster shows its successor no token", withExceptions = AssertionError.class)
     void withTokensAndNoTlsAnOldClusterFollowsItsSuccessor() throws Exception {
         Run.succeeding(folder, init("old", "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW)));
         Run.succeeding(folder, init("new", "--standby-of @/old"));
@@ -241,6 +239,33 @@ class SwitchCommandTest {
                 Thread.sleep(50);
             }
         }
+        Run.succeeding(folder, "switch --to @/old");
+    }
+
+    @Test
+    void aStandbyKeepsItsQueriesIfItsClusterIsFoundedAgain() throws Exception {
+        RoadGraph graph = CityGenerator.generate(300, 1);
+        Server old = start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+        connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(7, 4711, 1));
+        Server standby = start("new", graph, "--standby-of @/old");
+        Run.succeeding(folder, "switch --to @/new --only-follow");
+        old.close();
+        Files.move(folder.resolve("old-data"), folder.resolve("lost-data"));
+        Files.createFile(Files.createDirectory(folder.resolve("old-data")).resolve("new-cluster"));
+        start("old");
+        connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(1, 1, 1));
+
+        long wellAfter = System.currentTimeMillis() / TICK_MILLIS + 20;
+        try (var log = new LogReader(Credentials.clientOptions(cluster("new")))) {
+            while (!Run.of(folder, "status --cluster @/new").out().contains("founded again")
+                    && log.describe().fixedThrough() <= wellAfter) {
+                Thread.sleep(200);
+            }
+        }
+        standby.close();
+        Run.succeeding(folder, "backup --data @/new-data --out @/saved");
+
+        assertThat(Files.readString(folder.resolve("saved"))).contains("\"rider\":4711");
     }
 
     @Test
