@@ -152,10 +152,16 @@ final class IncidentCommand implements Callable<Integer> {
         if (unseen == results.size()) {
             return "The rider has no position in these ticks. Check the id and the time: this is no all-clear.\n";
         }
-        long incomplete = results.stream().filter(result -> result.status() == Status.INCOMPLETE).count();
-        String leftOut = incomplete == 0 ? "" : "%d of the %d results are incomplete. Their vehicles are in the files, and not counted here.%n".formatted(incomplete, results.size());
+        long incomplete = results.stream()
+                .filter(result -> result.status() == Status.INCOMPLETE)
+                .count();
+        String leftOut = incomplete == 0
+                ? ""
+                : "%d of the %d results are incomplete. Their vehicles are in the files, and not counted here.%n"
+                        .formatted(incomplete, results.size());
         String listed = sightings.isEmpty()
-                ? "No vehicle was listed%s, which is no proof of safety.\n".formatted(incomplete == 0 ? "" : " in an exact result")
+                ? "No vehicle was listed%s, which is no proof of safety.\n"
+                        .formatted(incomplete == 0 ? "" : " in an exact result")
                 : EvidenceTable.of(sightings, seen -> "ticks %d to %d".formatted(seen.firstTick(), seen.lastTick()))
                         + "Strangers who share the rider's route stay listed too.\n";
         return unseen == 0

@@ -58,7 +58,10 @@ final class Evidence {
             throw missing(history, lacking.runs().getFirst(), needed);
         }
         for (Source source : sources) {
-            unseenStops.addAll(source.holdings().unseenStops().within(source.ticks().first(), source.ticks().last()).within(ticks.first(), ticks.last()));
+            unseenStops.addAll(source.holdings()
+                    .unseenStops()
+                    .within(source.ticks().first(), source.ticks().last())
+                    .within(ticks.first(), ticks.last()));
         }
         if (!unseenStops.isEmpty() && !allowsGaps) {
             throw new BadInputException(

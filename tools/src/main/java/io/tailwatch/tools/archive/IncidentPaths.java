@@ -1,5 +1,4 @@
 package io.tailwatch.tools.archive;
-import io.tailwatch.model.Status;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +7,7 @@ import io.tailwatch.client.Sighting;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -108,7 +108,10 @@ final class IncidentPaths {
         if (origin.wallClock()) {
             collection.put("tick_ms", origin.tickMs());
         }
-        long[] incomplete = results.stream().filter(result -> result.status() == Status.INCOMPLETE).mapToLong(Result::tick).toArray();
+        long[] incomplete = results.stream()
+                .filter(result -> result.status() == Status.INCOMPLETE)
+                .mapToLong(Result::tick)
+                .toArray();
         if (incomplete.length > 0) {
             collection.putPOJO("incomplete_ticks", incomplete);
         }

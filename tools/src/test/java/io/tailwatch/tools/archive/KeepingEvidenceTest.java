@@ -1,5 +1,4 @@
 package io.tailwatch.tools.archive;
-import java.nio.charset.StandardCharsets;
 
 import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -445,7 +445,8 @@ class KeepingEvidenceTest extends ArchiverFixture {
 
         assertRefused(10, 70, "no shard was running in ticks 30 to 40");
         Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 31, true);
-        assertThat(new String(partial.findings(partial.results()).geoJson(), StandardCharsets.UTF_8)).contains("\"incomplete_ticks\":[30,31]");
+        assertThat(new String(partial.findings(partial.results()).geoJson(), StandardCharsets.UTF_8))
+                .contains("\"incomplete_ticks\":[30,31]");
     }
 
     @Test

@@ -1,5 +1,4 @@
 package io.tailwatch.gateway.http.access;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static io.tailwatch.gateway.http.TestGateway.secretFor;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuditLogTest {
     private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
@@ -425,7 +425,8 @@ class AuditLogTest {
             Files.createFile(api.parts.auditFolder());
             api.send("PUT", "/v1/queries/7", "{'rider':5}");
             try (Socket socket = api.sendRaw("GET /v1/queries/7/results?from=0", new byte[0], 1)) {
-                assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).isNotEqualTo("HTTP/1.1 200");
+                assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+                        .isNotEqualTo("HTTP/1.1 200");
             }
         }
     }
