@@ -1,6 +1,6 @@
 # Two wrong clocks of five closed an hour of future ticks
 
-Status: fixed.
+Status: fixed. [A later fix](bug-minority-confirmed-its-own-time.md) deleted the exception under "What lost", and so closed what was not covered.
 
 **Found by.** An independent check by a model that wrote none of the product.
 

@@ -21,7 +21,7 @@ final class MajorityClock {
     static final long TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Less than the tolerance, since a drift goes on while it is being found. */
-    private static final long DISPUTED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    static final long DISPUTED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final long READING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final int READING_ATTEMPTS = 5;
@@ -31,6 +31,10 @@ final class MajorityClock {
     private volatile long offset;
     private volatile boolean known;
     private boolean shownByClocks;
+
+    /** A time that followed its teacher further would bear out that one's drift. */
+    private Span firstLearned = Span.ANY;
+
     private volatile boolean disputed;
     private boolean warned;
 
@@ -48,7 +52,7 @@ final class MajorityClock {
         return known ? OptionalLong.of(offset) : OptionalLong.empty();
     }
 
-    /** Whether the only other server with a say keeps another time. Neither can tell whose monotonic clock went wrong. */
+    /** Whether the clocks disagree, and so few servers bear this time out that all of them may be wrong. */
     boolean isDisputed() {
         return disputed;
     }
@@ -66,23 +70,13 @@ final class MajorityClock {
 
     /**
      * The wrong clocks may be most of those that were heard. So enough others are added, which may be anywhere among them,
-     * that the bounds on the median take in a right one. A server whose time is unlike all the others' has no right one to keep,
-     * and goes by the heard clocks if most of their servers do.
+     * that the bounds on the median take in a right one.
      *
-     * @param kept the times that the heard peers keep
      * @param minority how many clocks may be wrong
      */
-    List<Span> withUnheard(List<Span> heard, List<Span> kept, int minority) {
-        Span median = medianOf(heard);
-        boolean outvoted = known
-                && kept.stream().allMatch(time -> time.distanceTo(offset) > DISPUTED_NANOS / 2)
-                && 2
-                                * kept.stream()
-                                        .filter(time -> time.distanceTo(median.nearestTo(time.low())) <= DISPUTED_NANOS)
-                                        .count()
-                        > heard.size();
+    static List<Span> withUnheard(List<Span> heard, int minority) {
         Span anywhere = heard.stream().reduce(Span::hull).orElseThrow();
-        int unheard = outvoted ? 0 : Math.max(0, 2 * minority + 1 - heard.size());
+        int unheard = Math.max(0, 2 * minority + 1 - heard.size());
         return Stream.concat(heard.stream(), Collections.nCopies(unheard, anywhere).stream())
                 .toList();
     }
@@ -98,31 +92,39 @@ final class MajorityClock {
      *
      * <p>Among three or more clocks, one wrong one cannot put the median outside the range of the right ones. Among
      * two, the bounds span both, so a time that was right stays where it is. A wrong clock pulls a learned time to the
-     * edge of its bounds, so only narrow ones count, and every later round trip corrects it.
+     * edge of its bounds, so only narrow ones count, and later round trips correct it within the first one's.
      *
      * @param clocks a majority's wall clocks, this server's among them
      * @param learned the majority's time according to the peer that agrees best, for when the clocks alone cannot tell
-     * @return whether the clocks, or that peer, bear the time out
      */
-    boolean update(long own, List<Span> clocks, Optional<Span> learned) {
+    void update(long own, List<Span> clocks, Optional<Span> learned) {
         Span median = medianOf(clocks);
-        Span common = clocks.stream().reduce(Span.ANY, Span::intersect);
-        long provenSpread = common.low() - common.high();
-        long before = known ? offset : firstGuess(own, median, provenSpread, learned);
+        long before = known ? offset : firstGuess(own, median, provenSpread(clocks), learned);
         shownByClocks |= median.isWithin(TOLERANCE_NANOS);
         if (shownByClocks) {
             offset = median.nearestTo(before);
             known = true;
         } else if (learned.isPresent() && learned.get().isWithin(TOLERANCE_NANOS)) {
-            offset = median.nearestTo(learned.get().nearestTo(before));
+            firstLearned = known ? firstLearned : learned.get();
+            offset = median.nearestTo(firstLearned.nearestTo(learned.get().nearestTo(before)));
             known = true;
         }
-        disputed = known
-                && !median.isWithin(DISPUTED_NANOS)
-                && learned.filter(theirs -> theirs.distanceTo(offset) > DISPUTED_NANOS)
-                        .isPresent();
-        warnOfDisagreement(own, provenSpread);
-        return !disputed && (median.isWithin(TOLERANCE_NANOS) || learned.isPresent());
+    }
+
+    /** Whether the wall clocks alone show the time. */
+    static boolean areDecisive(List<Span> clocks) {
+        return medianOf(clocks).isWithin(DISPUTED_NANOS);
+    }
+
+    /** After each {@link #update}, with the same clocks. */
+    void judge(long own, List<Span> clocks, boolean borneOut) {
+        disputed = known && !borneOut;
+        warnOfDisagreement(own, provenSpread(clocks));
+    }
+
+    private static long provenSpread(List<Span> clocks) {
+        Span common = clocks.stream().reduce(Span.ANY, Span::intersect);
+        return common.low() - common.high();
     }
 
     /** Two servers that each began from its own clock would dispute a skew that is allowed. A slow round trip is no skew. */

@@ -9,9 +9,10 @@ import io.tailwatch.transport.MemberList;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +40,20 @@ final class Timekeeper {
         }
     }
 
+    private record Run(int server, long run) {
+        static Run of(PeerWatch peer) {
+            return new Run(peer.id, peer.echo().run());
+        }
+    }
+
     private final LongSupplier nanos;
     private final MajorityClock clock;
 
     /** Null until the majority's time is known. It must be read before the monotonic clock. */
     private volatile @Nullable Mark mark;
+
+    /** Those that were heard at the last update, if it confirmed the time. */
+    private final Set<Run> confirmedAmong = new HashSet<>();
 
     private volatile boolean alone;
     private volatile long heardAt;
@@ -135,9 +145,11 @@ final class Timekeeper {
         return wallOffset;
     }
 
-    /** A peer with no time of its own would adopt one that has leapt, and then seem to confirm it. */
+    /** A peer with no time of its own would adopt a wrong one, and then seem to confirm it. */
     OptionalLong agreedOffsetFor(PeerWatch peer) {
-        return omitsGap() && !peer.keepsTime() ? OptionalLong.empty() : clock.agreedOffset();
+        return peer.keepsTime() || (!omitsGap() && confirmedAmong.contains(Run.of(peer)))
+                ? clock.agreedOffset()
+                : OptionalLong.empty();
     }
 
     /** Whether the peer's next beat is awaited, to end a doubt. */
@@ -200,28 +212,42 @@ final class Timekeeper {
                 peer.agreedOffset().ifPresent(agreed::add);
             }
         }
-        if (clocks.size() >= members.majority()) {
-            long own = clock.agreedOffset().orElse(wallOffset);
-            Optional<Span> nearest = agreed.stream().min(Comparator.comparingLong(span -> span.distanceTo(own)));
-            boolean confirmed =
-                    clock.update(wallOffset, clock.withUnheard(clocks, agreed, members.minority()), nearest);
-            clock.agreedOffset().ifPresent(offset -> {
-                if (confirmed) {
-                    heard.forEach(peer -> peer.noteRightTime(wallOffset, offset));
-                }
-                if (confirmed || !omitsGap() || wasPause(heard, offset)) {
-                    mark = new Mark(now, now + offset, false);
-                }
-            });
-            sureWallOffset = doubtful ? wallOffset : sureWallOffset;
-            sureAt = now;
-            doubtful = false;
+        if (clocks.size() < members.majority()) {
+            return;
         }
+        long own = clock.agreedOffset().orElse(wallOffset);
+        List<Span> all = MajorityClock.withUnheard(clocks, members.minority());
+        clock.update(wallOffset, all, agreed.stream().min(Comparator.comparingLong(span -> span.distanceTo(own))));
+
+        var witnesses = new Witnesses(heard, wallOffset, clock.agreedOffset().orElse(wallOffset), omitsGap());
+        // With this server, they are more than may be wrong.
+        int needed = MajorityClock.areDecisive(all) ? 0 : Math.max(1, members.minority());
+        boolean borneOut = witnesses.possible() >= needed;
+        if (!borneOut && witnesses.possible() > 0 && awaitsAnyInTouch(peers, now)) {
+            // A wrong clock was among the first to answer.
+            return;
+        }
+        clock.judge(wallOffset, all, borneOut);
+        confirmedAmong.clear();
+        clock.agreedOffset().ifPresent(offset -> {
+            boolean confirmed = witnesses.certain() >= needed;
+            if (confirmed) {
+                for (PeerWatch peer : heard) {
+                    peer.noteRightTime(wallOffset, offset);
+                    confirmedAmong.add(Run.of(peer));
+                }
+            }
+            if (confirmed || !omitsGap()) {
+                mark = new Mark(now, now + offset, false);
+            }
+        });
+        sureWallOffset = doubtful ? wallOffset : sureWallOffset;
+        sureAt = now;
+        doubtful = false;
     }
 
-    /** A peer that has restarted keeps no time, but its wall clock, even a wrong one, has measured the gap. */
-    private boolean wasPause(List<PeerWatch> heard, long offset) {
-        return !clock.isDisputed() && heard.stream().allMatch(peer -> peer.hasKeptPaceWith(wallOffset, offset));
+    private boolean awaitsAnyInTouch(List<PeerWatch> peers, long now) {
+        return peers.stream().anyMatch(peer -> awaits(peer) && now - peer.inTouchAt(now) < LEASE);
     }
 
     private boolean omitsGap() {

@@ -26,7 +26,7 @@ class WrongClockTest {
     WrongClockTest(int servers, int down, boolean wallToo) {
         cluster = new SteppedDetectors(servers, servers);
         this.wallToo = wallToo;
-        undecidable = wallToo && servers - down == 2;
+        undecidable = wallToo && servers - down == servers / 2 + 1;
         for (int server = servers - down; server < servers; server++) {
             cluster.ended.add(server);
         }
@@ -269,7 +269,7 @@ class WrongClockTest {
         }
     }
 
-    /** Two servers that disagree wait until the wrong wall clock is set. */
+    /** A bare majority that disagrees waits until the wrong wall clock is set. */
     private void requireRecovery() {
         if (undecidable) {
             assertThat(cluster.all.subList(0, 2)).noneMatch(Liveness::hasMajority);
