@@ -206,14 +206,34 @@ final class SimulatedGroup {
                 replica.caughtUp(),
                 consensus.running(server).leads(number),
                 false,
-                replica.isReplaying(),
+                replica.isReplaying() || replica.defers(),
                 log.restartsThrough(replica.held)));
     }
 
+    /** What the server tells another. */
+    Optional<ReplicaStatus> wordOf(int server) {
+        return consensus.running(server).diskHangs()
+                ? statusFromMemory(server).or(() -> statusAt(server))
+                : statusAt(server).or(() -> statusFromMemory(server));
+    }
+
+    private Optional<ReplicaStatus> statusFromMemory(int server) {
+        SimulatedReplica replica = replicas.get(server);
+        if (replica == null || replica.fence == null) {
+            return Optional.empty();
+        }
+        long held = replica.held;
+        var promises = new ReplicaStatus.Promises(
+                replica.term, log.place(held), List.of(log.votersAt(held)), log.votersIndex(held));
+        return Optional.of(ReplicaStatus.fromMemory(replica.doubt, replica.fence, promises, log.restartsThrough(held)));
+    }
+
     boolean answersRollCall(int server) {
-        return areInTouch(leader(), server)
-                && statusAt(server).isPresent()
-                && consensus.running(server).hasWorkingDisk();
+        if (!areInTouch(leader(), server)) {
+            return false;
+        }
+        SimulatedGroups called = consensus.running(server);
+        return (called.diskFails() || called.diskHangs() ? statusFromMemory(server) : wordOf(server)).isPresent();
     }
 
     long keptUpMillis(int follower) {
@@ -258,8 +278,12 @@ final class SimulatedGroup {
             electionMillis = now + world.spread(100, 900);
         } else if (now >= electionMillis) {
             List<Integer> candidates = voters().stream().filter(this::canWin).toList();
+            // One that defers stands only if a Succession has no other to choose.
+            List<Integer> eager = candidates.stream()
+                    .filter(server -> !replicas.get(server).defers())
+                    .toList();
             if (!candidates.isEmpty()) {
-                elect(world.any(candidates));
+                elect(world.any(eager.isEmpty() ? candidates : eager));
             }
         }
     }

@@ -47,12 +47,16 @@ final class SimulatedProof implements OwnReplica {
         proof.tend(this, asking, world.millis()).ifPresent(this::ask);
     }
 
+    boolean defers() {
+        return proof.defers(world.millis());
+    }
+
     /** The answers are old by the time that they are weighed. */
     private void ask(Proof.Survey survey) {
         Map<Integer, ReplicaStatus> answers = new TreeMap<>();
         for (int other : survey.servers()) {
             if (other != server.id() && group.areInTouch(server.id(), other)) {
-                group.statusAt(other).ifPresent(status -> answers.put(other, status));
+                group.wordOf(other).ifPresent(status -> answers.put(other, status));
             }
         }
         asking = true;

@@ -168,6 +168,10 @@ final class SimulatedReplica {
         setFence(new Fence(term, group.log.place(0)));
     }
 
+    boolean defers() {
+        return proof != null && proof.defers();
+    }
+
     boolean isReplaying() {
         return copy != null && copy.applied < copy.committed;
     }

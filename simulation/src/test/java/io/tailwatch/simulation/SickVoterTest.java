@@ -47,4 +47,23 @@ class SickVoterTest {
                     assertThat(restarted.running().core().ready()).isTrue();
                 })));
     }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISK_ERRORS", "FULL_DISK", "HUNG_DISK", "SLOW_DISK"})
+    void theyDoSoTooIfTheSickOneHasRestartedFirst(Fault sickness) {
+        LongStream.range(0, 2)
+                .parallel()
+                .forEach(seed -> Simulation.pass(new Scenario(seed, 3, 1, 3, false, 10, (crew, injector) -> {
+                    crew.world.run(8000);
+                    injector.inject(sickness, crew.cluster.server(2), 600_000);
+                    for (int server : List.of(2, (int) seed)) {
+                        crew.world.run(15_000);
+                        injector.inject(Fault.CRASH, crew.cluster.server(server), 100);
+                    }
+                    crew.world.run(15_000);
+
+                    assertThat(List.of(Groups.CONTROL, Groups.of(0, 0)))
+                            .allMatch(group -> crew.cluster.consensus.workingMillis(group) > 3000);
+                })));
+    }
 }

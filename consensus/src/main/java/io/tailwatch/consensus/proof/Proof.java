@@ -88,6 +88,7 @@ public final class Proof {
     private final LeaderDirectory directory;
     private final TargetPlacement placement;
     private final Duration vouchWait;
+    private final Newcomer newcomer = new Newcomer();
 
     private State state = State.CONTENT;
     private long contentAt;
@@ -118,6 +119,11 @@ public final class Proof {
 
     public State state() {
         return state;
+    }
+
+    /** See {@link Newcomer}. Any thread may ask. */
+    public boolean defers(long now) {
+        return newcomer.defers(now);
     }
 
     /** Any thread may ask. */
@@ -253,6 +259,7 @@ public final class Proof {
             boolean follows = own.hasFence();
             if (fence.isPresent() && !own.caughtUp()) {
                 if (!resumesFromDisks(fence.get(), statuses)) {
+                    newcomer.arrive(statuses.getOrDefault(self, ReplicaStatus.ABSENT), statuses.values(), now);
                     steps.addAll(endIn(State.PROVEN, new Step.TakeFence(fence.get())));
                     follows = true;
                 } else if (newest.voters().contains(self)) {
@@ -274,7 +281,8 @@ public final class Proof {
             if ((own.isEmpty() || setAside) && newest.voters().contains(self) && fence.isPresent() && leaderless) {
                 int source = Collections.max(
                                 statuses.entrySet(),
-                                Comparator.comparing(entry -> entry.getValue().last()))
+                                Map.Entry.comparingByValue(Comparator.comparing(ReplicaStatus::last)
+                                        .thenComparing(status -> !status.slow())))
                         .getKey();
                 steps.add(new Step.FetchSnapshot(source, newest.restarts()));
             }

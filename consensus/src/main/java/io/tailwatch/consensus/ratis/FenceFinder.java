@@ -56,6 +56,7 @@ final class FenceFinder {
                 placement,
                 local.tuning().vouchWait(),
                 LocalServer.millis());
+        keeper.gate().deferWhile(() -> proof.defers(LocalServer.millis()));
     }
 
     Optional<String> problem() {

@@ -34,6 +34,7 @@ final class ReplicaGate {
     private final Takeover takeover;
     private final Predicate<List<TermIndex>> undone;
     private volatile @Nullable Fence fence;
+    private volatile BooleanSupplier defers = () -> false;
     private volatile long heardAt = LocalServer.millis();
     private volatile long followedAt = LocalServer.millis() - Appender.KEPT_UP_MILLIS;
     private volatile CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
@@ -106,8 +107,18 @@ final class ReplicaGate {
         heardAt = LocalServer.millis();
     }
 
+    void deferWhile(BooleanSupplier defers) {
+        this.defers = defers;
+    }
+
+    /** Whether it leaves elections to the other voters. */
+    boolean defers() {
+        return defers.getAsBoolean();
+    }
+
+    /** Only Ratis's own timer begins with a pre-vote, so one that defers still stands if it is chosen or handed the lead. */
     boolean mayAskForVote(RequestVoteRequestProto request) {
-        return admits(request) && writing.isDone();
+        return admits(request) && writing.isDone() && !(request.getPreVote() && defers());
     }
 
     byte[] vote(Replica replica, byte[] bytes) throws IOException {
@@ -210,6 +221,7 @@ final class ReplicaGate {
                 replica.machine().fail(thrown);
                 return Messenger.REFUSED;
             }
+            replica.noteLogEnd();
             written.complete(null);
             return new AppendReply(caughtUp(replica) ? replica.info().getLastAppliedIndex() : -1, reply).encode();
         });

@@ -60,7 +60,7 @@ final class Succession {
     private void standIfChosen(Replica replica, long term, Map<Integer, ReplicaStatus> statuses) {
         keeper.status().ifPresent(own -> statuses.put(local.self(), own));
         statuses.values().removeIf(status -> !status.missesLeader());
-        if (replica != keeper.replica() || statuses.size() <= replica.voters().size() / 2) {
+        if (replica != keeper.replica() || !replica.isMajority(statuses::containsKey)) {
             return;
         }
         LogPlace longest = Fence.newest(statuses.values()).last();
@@ -68,7 +68,7 @@ final class Succession {
                 .filter(voter -> statusOf(voter, statuses).last().equals(longest))
                 .min(Comparator.<Integer, Boolean>comparing(
                                 voter -> Drain.of(local.liveness(), voter).givesUp(Drain.Work.LEADS))
-                        .thenComparing(voter -> statusOf(voter, statuses).replaying()));
+                        .thenComparing(voter -> statusOf(voter, statuses).slow()));
         if (chosen.equals(Optional.of(local.self()))
                 && replica.voters().contains(local.self())
                 && keeper.gate().mayStand(replica)) {

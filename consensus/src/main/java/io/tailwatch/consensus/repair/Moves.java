@@ -10,6 +10,7 @@ import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Zones;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -22,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides a leader's steps towards the {@link TargetPlacement}, one at a time: add a replica, hand over the lead, drop a
- * replica. It is given the time, and returns what to do. One thread tends it, and any may say that a step has ended.
+ * Decides a leader's steps towards the {@link TargetPlacement}, one at a time: add, swap or drop a replica, or hand over
+ * the lead. It is given the time, and returns what to do. One thread tends it, and any may say that a step has ended.
  */
 public final class Moves {
     public enum State {
@@ -64,6 +65,7 @@ public final class Moves {
 
     /** Each but {@link GiveUpFeeding} is answered by {@link #ended} or {@link #notBegun}. */
     public sealed interface Step {
+        /** The last voter is new. One that is left out goes in the same joint change, once the new one has caught up. */
         record Feed(List<Integer> voters) implements Step {}
 
         record Seat(List<Integer> voters) implements Step {}
@@ -75,6 +77,12 @@ public final class Moves {
 
         /** Fail the step under way, if its new voter is still being fed. */
         record GiveUpFeeding() implements Step {}
+    }
+
+    private record Swap(int joiner, int leaver) {
+        List<Integer> applyTo(List<Integer> voters) {
+            return with(without(voters, leaver), joiner);
+        }
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Moves.class);
@@ -97,6 +105,9 @@ public final class Moves {
     private volatile List<Integer> joining = List.of();
     private volatile long retryAt;
     private long majorityAt;
+
+    /** The voters without which the swap under way could not spare the one that leaves. */
+    private List<Integer> reliedOn = List.of();
 
     /** A follower is handed the lead once it has kept up for {@code steadyAfter}. */
     public Moves(
@@ -168,7 +179,10 @@ public final class Moves {
         List<Integer> voters = leader.voters();
         List<Integer> ready = ready(leader, voters);
         Optional<Step> seat = changeSeat(voters, ready, now);
-        if (seat.isEmpty() && joining.stream().anyMatch(server -> roomOn(server) == DiskRoom.SHORT)) {
+        if (seat.isEmpty()
+                && joining.stream()
+                        .anyMatch(server -> roomOn(server) == DiskRoom.SHORT
+                                || !reliedOn.stream().allMatch(liveness::isUp))) {
             return Optional.of(new Step.GiveUpFeeding());
         }
         if (seat.isPresent() || state != State.IDLE) {
@@ -178,7 +192,7 @@ public final class Moves {
         if (!liveness.hasMajority()) {
             List<Integer> heirs = heirs(voters);
             if (!heirs.isEmpty()) {
-                return feed(voters, heirs.get(group % heirs.size()));
+                return add(voters, heirs.get(group % heirs.size()));
             }
             return now - majorityAt >= MINORITY_MILLIS && voters.size() > 1
                     ? handOver(successor.isPresent() ? successor : successor(leader, wanted, 0))
@@ -190,7 +204,7 @@ public final class Moves {
                 return handOver(any);
             }
         }
-        return approach(wanted, voters, ready, successor, now);
+        return approach(leader, wanted, voters, ready, successor, now);
     }
 
     public void ended(boolean succeeded, long now) {
@@ -211,29 +225,66 @@ public final class Moves {
     }
 
     private Optional<Step> approach(
-            List<Integer> wanted, List<Integer> voters, List<Integer> ready, OptionalInt successor, long now) {
-        Optional<Integer> missing = wanted.stream()
+            Leader leader,
+            List<Integer> wanted,
+            List<Integer> voters,
+            List<Integer> ready,
+            OptionalInt successor,
+            long now) {
+        List<Integer> missing = wanted.stream()
                 .filter(server -> !voters.contains(server) && liveness.isUp(server) && rollCall.answers(server, now))
                 // Equal disks fill together, and moving replicas between them would use up every reserve.
                 .filter(server -> roomOn(server) == DiskRoom.ENOUGH)
                 // Feeding a sick server is slow, and holds up this server's other groups.
                 .filter(server -> ready.size() < wanted.size()
                         || !Drain.of(liveness, server).cause().isSickness())
-                .findFirst();
-        Optional<Integer> surplus = surplus(wanted, voters, ready);
+                .toList();
+        Optional<Integer> surplus = surplus(wanted, voters, ready).min(firstToGo(ready));
+        Optional<Swap> swap = surplus.isPresent() ? Optional.empty() : swap(missing, wanted, voters, ready);
         // The control group's leader has no more work than its followers, so it stays wherever it is elected.
         boolean misplaced = group != Groups.CONTROL
                 && !directory.kept().isSucceeded(group)
                 && successor.equals(OptionalInt.of(wanted.getFirst()))
                 && placement.wantsLeadMoved(directory.shardsLedBy(self), wanted.getFirst());
-        boolean leaving = surplus.equals(Optional.of(self));
+        boolean leaving = surplus.or(() -> swap.map(Swap::leaver)).equals(Optional.of(self));
         if (successor.isPresent() && (misplaced || leaving)) {
             return HandoverTime.isGood(schedule, liveness.nowMillis()) ? handOver(successor) : Optional.empty();
         }
         if (surplus.isPresent() && !leaving) {
             return drop(voters, surplus.get());
         }
-        return missing.isPresent() && ready.size() > voters.size() / 2 ? feed(voters, missing.get()) : Optional.empty();
+        if (missing.isEmpty() || ready.size() <= voters.size() / 2) {
+            return Optional.empty();
+        }
+        if (swap.isPresent() && !leaving) {
+            int leaver = swap.get().leaver();
+            List<Integer> working = ready.stream().filter(liveness::isUp).toList();
+            return feed(swap.get().applyTo(voters), isWell(leaver) ? without(working, leaver) : List.of());
+        }
+        // With one voter too many a zone may have half of them. A sound group rather waits until it can swap.
+        boolean canSwapSoon = leaving
+                ? successor(leader, wanted, 0).isPresent()
+                : voters.size() == wanted.size()
+                        && !ready.containsAll(voters)
+                        && voters.stream().allMatch(this::isWell);
+        return canSwapSoon ? Optional.empty() : add(voters, missing.getFirst());
+    }
+
+    /** One that crowds no zone. Each of a joint change's two majorities then survives whatever the group does before and after. */
+    private Optional<Swap> swap(
+            List<Integer> missing, List<Integer> wanted, List<Integer> voters, List<Integer> ready) {
+        // Ratis swaps no voter of two, which survive no loss anyway.
+        if (missing.isEmpty() || voters.size() < Placement.SHARD_REPLICAS) {
+            return Optional.empty();
+        }
+        Zones zones = Zones.of(liveness.members());
+        int mostInAZone =
+                Math.max(zones.sizes(voters).getFirst(), zones.sizes(wanted).getFirst());
+        return missing.stream()
+                .flatMap(joiner -> surplus(wanted, with(voters, joiner), with(ready, joiner))
+                        .map(leaver -> new Swap(joiner, leaver)))
+                .filter(swap -> zones.sizes(swap.applyTo(voters)).getFirst() <= mostInAZone)
+                .min(Comparator.comparing(Swap::leaver, firstToGo(ready)));
     }
 
     /**
@@ -285,6 +336,14 @@ public final class Moves {
         return Stream.concat(voters.stream(), Stream.of(server)).toList();
     }
 
+    private static List<Integer> without(List<Integer> voters, int server) {
+        return voters.stream().filter(voter -> voter != server).toList();
+    }
+
+    private boolean isWell(int server) {
+        return liveness.isUp(server) && !Drain.of(liveness, server).cause().isSickness();
+    }
+
     /** If this server stands aside and no voter serves, one of these must become a voter to take the lead. */
     private List<Integer> heirs(List<Integer> voters) {
         return liveness.standsAside(self) && voters.stream().noneMatch(liveness::serves)
@@ -306,21 +365,24 @@ public final class Moves {
                 .findFirst();
     }
 
-    /** A voter that can go without leaving the group with fewer voters, or fewer working ones, than it should have. */
-    private Optional<Integer> surplus(List<Integer> wanted, List<Integer> voters, List<Integer> ready) {
+    /** Each voter that can go without leaving the group with fewer voters, or fewer working ones, than it should have. */
+    private Stream<Integer> surplus(List<Integer> wanted, List<Integer> voters, List<Integer> ready) {
         // One that is down cannot be added, and waiting for it would keep a retiring voter for good.
         long attainable = wanted.stream()
                 .filter(server -> voters.contains(server) || liveness.isUp(server))
                 .count();
         if (voters.size() <= Math.max(attainable, Math.min(wanted.size(), Placement.SHARD_REPLICAS))) {
-            return Optional.empty();
+            return Stream.empty();
         }
         return voters.stream()
                 .filter(voter -> !wanted.contains(voter))
                 .filter(voter -> ready.contains(voter)
                         ? canSpare(voter, wanted, voters, ready)
-                        : ready.size() > voters.size() / 2)
-                .min(Comparator.<Integer, Boolean>comparing(ready::contains).thenComparing(voter -> voter == self));
+                        : ready.size() > voters.size() / 2);
+    }
+
+    private Comparator<Integer> firstToGo(List<Integer> ready) {
+        return Comparator.<Integer, Boolean>comparing(ready::contains).thenComparing(voter -> voter == self);
     }
 
     /** It stays until a server that has just gone down is back or given up, unless it is sick and would slow each commit. */
@@ -333,21 +395,25 @@ public final class Moves {
         return ready.stream().filter(liveness::isUp).count() > Math.max(expected, (voters.size() - 1) / 2 + 1);
     }
 
-    private Optional<Step> feed(List<Integer> voters, int server) {
+    private Optional<Step> add(List<Integer> voters, int server) {
+        return feed(with(voters, server), List.of());
+    }
+
+    private Optional<Step> feed(List<Integer> votersAfter, List<Integer> reliedOn) {
+        int server = votersAfter.getLast();
         if ((group != Groups.CONTROL && directory.joining(server) >= MAX_JOINING_ONE_SERVER)
                 || !feeding.tryToBegin(group, directory.kept())) {
             return Optional.empty();
         }
         LOG.info("Adding server {} to {}", server, Groups.name(group));
         joining = List.of(server);
-        return begin(State.FEEDING, new Step.Feed(with(voters, server)));
+        this.reliedOn = reliedOn;
+        return begin(State.FEEDING, new Step.Feed(votersAfter));
     }
 
     private Optional<Step> drop(List<Integer> voters, int server) {
         LOG.info("Dropping server {} from {}", server, Groups.name(group));
-        return begin(
-                State.DROPPING,
-                new Step.Drop(voters.stream().filter(voter -> voter != server).toList()));
+        return begin(State.DROPPING, new Step.Drop(without(voters, server)));
     }
 
     private Optional<Step> handOver(OptionalInt successor) {

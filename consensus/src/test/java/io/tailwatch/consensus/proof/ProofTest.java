@@ -110,6 +110,16 @@ class ProofTest {
     }
 
     @Test
+    void aRestartedReplicaLeavesElectionsForAWhileToOneThatWasRunningAndIsNotBehindIt() {
+        proof.weigh(restarted, WIDE, Map.of(1, status(9, true), 2, status(10, false)), 0);
+        assertThat(proof.defers(0)).isFalse();
+
+        proof.weigh(restarted, WIDE, Map.of(1, status(10, true), 2, status(10, false)), 0);
+        assertThat(proof.defers(2_999)).isTrue();
+        assertThat(proof.defers(3_000)).isFalse();
+    }
+
+    @Test
     void restartedReplicasAloneWaitForEveryServerThatIsUpAndThenLeap() {
         Map<Integer, ReplicaStatus> answers = Map.of(1, status(10, false), 2, status(10, false));
         assertThat(proof.weigh(restarted, WIDE, answers, 100)).containsExactly(new Step.Replay());

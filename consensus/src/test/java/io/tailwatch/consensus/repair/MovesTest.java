@@ -22,7 +22,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovesTest {
     private static final int GROUP = 1;
@@ -171,17 +170,47 @@ class MovesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-zone-lost-during-a-move.md", withExceptions = AssertionError.class)
     void theVotersThatAMoveAsksForSurviveTheZoneInWhichItHappens() {
-        List<Member> members = IntStream.range(0, 6)
-                .mapToObj(id -> new Member(id, "", 0, 0, "zone-" + id % 3))
-                .toList();
-        Led led = new Led(new ClusterConfig(ClusterConfig.FORMAT, "test", members, 1, 6, Schedule.MANUAL, "cost"));
-        led.placement.place(Set.of(1), Set.of());
+        Led led = inThreeZones(Set.of(1));
 
         List<Integer> asked = ((Step.Feed) led.tend(1_000).orElseThrow()).voters();
 
         assertThat(asked).filteredOn(voter -> voter % 3 != 1).hasSizeGreaterThan(asked.size() / 2);
+    }
+
+    @Test
+    void aLeaderThatIsToLeaveHandsOverBeforeTheMove() {
+        assertThat(inThreeZones(Set.of(0)).tend(1_000)).containsInstanceOf(Step.HandOver.class);
+    }
+
+    @Test
+    void ofTwoThatLeaveEachIsSwappedWithinItsZone() {
+        for (int behind : List.of(1, 2)) {
+            Led led = inThreeZones(Set.of(1, 2));
+            led.behind.add(behind);
+            assertThat(led.tend(1_000)).contains(new Step.Feed(List.of(0, 3 - behind, behind + 3)));
+        }
+    }
+
+    @Test
+    void aSwapWaitsForAVoterThatIsBehindAndIsGivenUpIfThatGoesDown() {
+        Led led = inThreeZones(Set.of(1, 3, 5));
+        led.behind.add(2);
+        assertThat(led.tend(1_000)).isEmpty();
+        led.behind.clear();
+        assertThat(led.tend(1_200)).contains(new Step.Feed(List.of(0, 2, 4)));
+        assertThat(led.tend(1_400)).isEmpty();
+        led.liveness.down.add(2);
+        assertThat(led.tend(1_600)).contains(new Step.GiveUpFeeding());
+    }
+
+    private static Led inThreeZones(Set<Integer> retiring) {
+        List<Member> members = IntStream.range(0, 6)
+                .mapToObj(id -> new Member(id, "", 0, 0, "zone-" + id % 3))
+                .toList();
+        Led led = new Led(new ClusterConfig(ClusterConfig.FORMAT, "test", members, 1, 6, Schedule.MANUAL, "cost"));
+        led.placement.place(retiring, Set.of());
+        return led;
     }
 
     @Test
@@ -228,7 +257,9 @@ class MovesTest {
                 yield voters;
             }
             case Step.Feed(List<Integer> voters) -> {
-                assertThat(voters).doesNotHaveDuplicates().containsAll(led.voters);
+                assertThat(voters).doesNotHaveDuplicates().contains(0).hasSizeGreaterThanOrEqualTo(led.voters.size());
+                assertThat(led.voters).containsAll(voters.subList(0, voters.size() - 1));
+                assertThat(led.moves.ready(led, voters)).hasSizeGreaterThan(voters.size() / 2);
                 assertThat(led.moves.joining()).containsExactly(voters.getLast());
                 yield voters;
             }
