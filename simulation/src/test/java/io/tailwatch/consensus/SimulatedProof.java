@@ -87,6 +87,12 @@ final class SimulatedProof implements OwnReplica {
                 }
                 group.delete(server.id());
             }
+            case Proof.Step.DropLog(Fence fence) -> {
+                replica.dropLog(fence);
+                if (fence.last().index() < replica.acknowledged || !group.keeps(replica.acknowledged)) {
+                    fail("drops its log, though neither its fence nor the others have all that it acknowledged");
+                }
+            }
             case Proof.Step.Stop _ -> fail("is told to " + step + ", though there is one history");
         }
     }

@@ -67,6 +67,9 @@ public final class Proof {
         /** The others hold all that the damaged files did. */
         record SetAside() implements Step {}
 
+        /** See {@link ClosedLog}. The vote stays, and a replica that has a fence takes this one. */
+        record DropLog(Fence fence) implements Step {}
+
         /** For an empty replica with no leader to send it one, as when the election needs its vote. */
         record FetchSnapshot(int source, List<UnprovenRestart> restarts) implements Step {}
 
@@ -82,6 +85,9 @@ public final class Proof {
     private static final int SILENT_SERVER_MILLIS = 5_000;
     private static final int STRANGER_MILLIS = 15_000;
 
+    /** 100 s by default. A replica that opens sooner catches up from its own log. */
+    private static final int CLOSED_LOG_PATIENCES = 12;
+
     private final int self;
     private final int group;
     private final Liveness liveness;
@@ -89,6 +95,7 @@ public final class Proof {
     private final TargetPlacement placement;
     private final Duration vouchWait;
     private final Newcomer newcomer = new Newcomer();
+    private final ClosedLog closedLog;
 
     private State state = State.CONTENT;
     private long contentAt;
@@ -114,6 +121,7 @@ public final class Proof {
         this.directory = directory;
         this.placement = placement;
         this.vouchWait = vouchWait;
+        closedLog = new ClosedLog(self, CLOSED_LOG_PATIENCES * placement.patienceMillis());
         restartWait(now);
     }
 
@@ -139,6 +147,7 @@ public final class Proof {
             askAllAt = now + vouchWait.toMillis();
             askedIfItVotes = false;
             mayBeVoter = false;
+            closedLog.forget();
             problem = null;
         }
     }
@@ -207,12 +216,21 @@ public final class Proof {
         if (!own.isEmpty() && answers.values().stream().anyMatch(other -> dropsUs(own, other, answers))) {
             return endIn(State.DROPPED, new Step.Delete());
         }
-        if (status.isEmpty() || !isMember()) {
+        if (!isMember()) {
             return List.of();
         }
         Map<Integer, ReplicaStatus> statuses = new HashMap<>(answers);
-        statuses.put(self, status.get());
-        return decide(own, statuses, survey.wide(), now);
+        statuses.put(self, status.orElse(ReplicaStatus.ABSENT));
+        return status.isPresent() ? decide(own, statuses, survey.wide(), now) : reviewClosedLog(own, statuses, now);
+    }
+
+    private List<Step> reviewClosedLog(OwnReplica own, Map<Integer, ReplicaStatus> statuses, long now) {
+        if (own.isOpen() || group == Groups.CONTROL) {
+            return List.of();
+        }
+        return closedLog.review(Fence.from(self, ids(liveness.counted()), statuses), statuses, now).stream()
+                .<Step>map(Step.DropLog::new)
+                .toList();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.tailwatch.consensus.ratis;
 
+import java.time.Duration;
 import static io.tailwatch.consensus.ratis.TestCluster.SHARD;
 import static io.tailwatch.consensus.ratis.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -163,6 +164,30 @@ class DiskErrorTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aLogThatStaysClosedGoesOnceItsGroupHasGoneOnAndItsReplicaCanStillVote() throws IOException {
+        try (var cluster = started(TestCluster.tuning(Duration.ofHours(1), Duration.ofMillis(1_500)))) {
+            int[] followers = followers(cluster);
+            int sick = followers[0];
+            Path segment = files(cluster, sick).segments().getFirst().file();
+            Path obstacle = cluster.disk(sick).resolve("probe-group-" + SHARD + ".draft");
+            Files.createDirectories(obstacle.resolve("full"));
+            replica(cluster, sick).machine().fail(new IOException("planted"));
+
+            await("its log is deleted", () -> {
+                cluster.commit(SHARD, 1, 8);
+                return segment.resolveSibling(".").toFile().list((_, name) -> name.startsWith("log_")).length == 0;
+            });
+
+            await("it has its vote", () -> cluster.get(followers[1]).voters(SHARD).contains(sick));
+            cluster.stop(followers[1]);
+            DurableFiles.deleteTree(obstacle);
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, sick);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aReplicaThatIsStuckAgainAndAgainKeepsItsFiles() {
         try (var cluster = started()) {
             int follower = followers(cluster)[0];
@@ -297,7 +322,11 @@ class DiskErrorTest {
     }
 
     private TestCluster started() {
-        var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG);
+        return started(TestCluster.WHOLE_LOG);
+    }
+
+    private TestCluster started(Tuning tuning) {
+        var cluster = new TestCluster(folder, 3, 1, tuning);
         cluster.startAll();
         cluster.commit(SHARD, 20, 100);
         cluster.awaitWhole(SHARD, 0, 1, 2);
