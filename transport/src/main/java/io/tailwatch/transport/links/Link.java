@@ -167,7 +167,7 @@ final class Link implements Connection.Listener {
                 .or(() -> Optional.of("server " + theirs.server() + " answers at its address")
                         .filter(_ -> theirs.server() != peer.id()))
                 .or(() -> Optional.of("a process that has been replaced answers at its address. Stop that one")
-                        .filter(_ -> links.incarnations.isReplaced(theirs.incarnation())))
+                        .filter(_ -> links.incarnations.isReplaced(peer.id(), theirs.incarnation())))
                 .or(() -> links.founding.objectionTo(theirs));
         objection.ifPresent(this::complain);
         refused = objection.isPresent();
@@ -209,7 +209,7 @@ final class Link implements Connection.Listener {
 
     @Override
     public void receive(Connection from, Frame frame) {
-        if (links.incarnations.isReplaced(incarnation)) {
+        if (links.incarnations.isReplaced(peer.id(), incarnation)) {
             from.close();
             return;
         }

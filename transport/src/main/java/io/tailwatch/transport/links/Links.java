@@ -41,6 +41,7 @@ final class Links implements NoteLinks {
             Hello hello,
             Founding founding,
             Relocations relocations,
+            IncarnationFile incarnationFile,
             LongSupplier nanos,
             Function<NoteLinks, FailureDetector> newDetector) {
         this.vertx = vertx;
@@ -51,7 +52,7 @@ final class Links implements NoteLinks {
         this.relocations = relocations;
         hadHistory = founding.id() != null;
         detector = newDetector.apply(this);
-        incarnations = new Incarnations(detector);
+        incarnations = new Incarnations(hello.server(), detector, incarnationFile.load(), incarnationFile::save);
     }
 
     @Override
@@ -108,7 +109,7 @@ final class Links implements NoteLinks {
     /** Whether the caller is not the process that its server now is. */
     boolean isReplaced(Hello caller) {
         Route route = byServer.get(caller.server());
-        return incarnations.isReplaced(caller.incarnation())
+        return incarnations.isReplaced(caller.server(), caller.incarnation())
                 || (route != null && route.urgent.leadsToAnotherThan(caller.incarnation()));
     }
 

@@ -143,6 +143,7 @@ public final class Network implements Peers, AutoCloseable {
                 hello,
                 founding,
                 Relocations.of(config, described, memberFile, id -> founding.id() == null || saved.has(id)),
+                new IncarnationFile(dataDir, memberWriter),
                 nanos,
                 notes -> new FailureDetector(
                         new FailureDetector.Setup(

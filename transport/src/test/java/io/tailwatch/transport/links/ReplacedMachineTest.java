@@ -7,7 +7,9 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +26,7 @@ class ReplacedMachineTest {
     private final Member newMachine = LocalNetworks.member(2);
     private final Relays names = new Relays();
     private final Relays fromOld = new Relays();
+    private final Map<Integer, ClusterConfig> views = new HashMap<>();
     private final LocalNetworks networks;
     private final LocalNetworks elsewhere;
     private final Network old;
@@ -36,9 +39,7 @@ class ReplacedMachineTest {
 
     @BeforeEach
     void replaceAMachineThatHangs() {
-        List.of(0, 1)
-                .forEach(id -> networks.start(
-                        names.seenBy(id, config), config.members().get(id)));
+        List.of(0, 1).forEach(this::start);
         await("the old machine", () -> hasUp(0, 2) && hasUp(1, 2));
         for (int other : List.of(0, 1)) {
             names.cut(other, 2);
@@ -75,6 +76,28 @@ class ReplacedMachineTest {
 
         assertThat(heard).isFalse();
         assertThat(old.liveness().hasMajority()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0 1", "2 2 2 2", "012", "2 2 2 2 012"})
+    void norAfterTheOthersHaveRestarted(String turns) throws InterruptedException {
+        for (String together : turns.split(" ", -1)) {
+            together.chars().forEach(digit -> networks.stop(digit - '0'));
+            together.chars().forEach(digit -> start(digit - '0'));
+            networks.awaitAllUp();
+        }
+
+        theOldMachineIsNotHeardWhenItWakes(true);
+    }
+
+    private void start(int server) {
+        if (server == 2) {
+            networks.start(config, newMachine);
+        } else {
+            networks.start(
+                    views.computeIfAbsent(server, id -> names.seenBy(id, config)),
+                    config.members().get(server));
+        }
     }
 
     private boolean hasUp(int server, int other) {
