@@ -1,13 +1,17 @@
-# A server that restarts slowly can win the control group, and hold up every stream
+# A server that restarted slowly could win the control group, and hold up every stream
 
-**Status:** open.
+Status: fixed.
 
-**Found by.** Seed 327609 of the simulation of two clusters, in release 0.5.0.
+**Found by** seed 327609 of the simulation of two clusters, in release 0.5.0.
 
-**How it showed.** The control leader restarted with slow replicas. Streams on the healthy servers gave a tick 1.9 s late. No standby is needed. It has not been shown on real processes.
+**How it showed.** The control leader restarted with slow replicas. Streams on the healthy servers gave a tick 1.9 s late. It was not shown on real processes.
 
 **Cause.** It won the election half a second after its restart, and took over 2 s more to begin leading. No tick was fixed meanwhile.
 
-**Fix.** None yet. A server that has just started could leave an election to the others.
+**Fix.** For 3 s after it gets its first fence, a replica leaves elections to a voter that was running and is not behind it (`Newcomer`). Its own timer starts none, and the voters choose it last. It still votes, and stands if no other can win.
 
-**Test.** `SlowRestartTest`, which is expected to fail.
+**Rejected.** Making every restarted replica wait, which would add 3 s to each power cut.
+
+**Cost.** If the running voter then cannot stand and the voters choose nobody, an election comes up to 3 s later.
+
+**Tests.** `SlowRestartTest`, whose elections are a model, and `ProofTest.aRestartedReplicaLeavesElectionsForAWhileToOneThatWasRunningAndIsNotBehindIt`.

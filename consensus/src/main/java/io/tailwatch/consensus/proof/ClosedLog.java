@@ -47,7 +47,9 @@ final class ClosedLog {
                 .anyMatch(voters -> voters.stream()
                                 .filter(voter -> voter != self)
                                 .map(voter -> statuses.getOrDefault(voter, ReplicaStatus.ABSENT))
-                                .filter(other -> other.doubt() == Doubt.NONE && !other.slow() && other.last().compareTo(fence.last()) > 0)
+                                .filter(other -> other.doubt() == Doubt.NONE
+                                        && !other.slow()
+                                        && other.last().compareTo(fence.last()) > 0)
                                 .count()
                         > voters.size() / 2);
     }

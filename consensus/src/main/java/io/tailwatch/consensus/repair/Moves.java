@@ -88,6 +88,7 @@ public final class Moves {
     private static final Logger LOG = LoggerFactory.getLogger(Moves.class);
 
     private static final int MINORITY_MILLIS = 1_000;
+    private static final int SILENT_MILLIS = 2_000;
     private static final int RETRY_MILLIS = 1_000;
     private static final int MAX_JOINING_ONE_SERVER = 2;
 
@@ -182,7 +183,7 @@ public final class Moves {
         if (seat.isEmpty()
                 && joining.stream()
                         .anyMatch(server -> roomOn(server) == DiskRoom.SHORT
-                                || !reliedOn.stream().allMatch(liveness::isUp))) {
+                                || reliedOn.stream().anyMatch(this::isSilent))) {
             return Optional.of(new Step.GiveUpFeeding());
         }
         if (seat.isPresent() || state != State.IDLE) {
@@ -266,7 +267,7 @@ public final class Moves {
                 ? successor(leader, wanted, 0).isPresent()
                 : voters.size() == wanted.size()
                         && !ready.containsAll(voters)
-                        && voters.stream().allMatch(this::isWell);
+                        && voters.stream().allMatch(voter -> isWell(voter) && !isSilent(voter));
         return canSwapSoon ? Optional.empty() : add(voters, missing.getFirst());
     }
 
@@ -338,6 +339,10 @@ public final class Moves {
 
     private static List<Integer> without(List<Integer> voters, int server) {
         return voters.stream().filter(voter -> voter != server).toList();
+    }
+
+    private boolean isSilent(int voter) {
+        return !liveness.isUp(voter) || rollCall.hasWaitedFor(voter, SILENT_MILLIS);
     }
 
     private boolean isWell(int server) {

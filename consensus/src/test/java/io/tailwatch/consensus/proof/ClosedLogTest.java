@@ -21,12 +21,15 @@ class ClosedLogTest {
         assertThat(log.review(BOUND, wentOn, 5_999)).isEmpty();
 
         assertThat(log.review(BOUND, Map.of(1, LEADER), 900_000)).isEmpty();
-        assertThat(log.review(BOUND, Map.of(1, LEADER, 2, status(49, false)), 900_000)).isEmpty();
-        assertThat(log.review(BOUND, Map.of(1, status(90, false), 2, status(90, false)), 900_000)).isEmpty();
+        assertThat(log.review(BOUND, Map.of(1, LEADER, 2, status(49, false)), 900_000))
+                .isEmpty();
+        assertThat(log.review(BOUND, Map.of(1, status(90, false), 2, status(90, false)), 900_000))
+                .isEmpty();
         assertThat(log.review(BOUND, wentOn, 900_000)).isEqualTo(BOUND);
     }
 
     private static ReplicaStatus status(long lastIndex, boolean leads) {
-        return new ReplicaStatus(Doubt.NONE, 3, 3, lastIndex, List.of(List.of(0, 1, 2)), 5, true, true, leads, false, false, List.of());
+        return new ReplicaStatus(
+                Doubt.NONE, 3, 3, lastIndex, List.of(List.of(0, 1, 2)), 5, true, true, leads, false, false, List.of());
     }
 }

@@ -1,31 +1,30 @@
 package io.tailwatch.consensus.ratis;
 
-import java.time.Duration;
 import static io.tailwatch.consensus.ratis.TestCluster.SHARD;
 import static io.tailwatch.consensus.ratis.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.disk.ReplicaFolder;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that fail for a while cost only time, and files that do not work go only when others hold what they did. */
 class DiskErrorTest {
@@ -137,28 +136,30 @@ class DiskErrorTest {
         }
     }
 
-    /** Five minutes are 300 ticks by default. Nothing deletes the files, so a slower run changes nothing. */
+    /** A shard in that state has no leader. So it is renewed, and the control log forgets it once its ticks have expired. */
     @Test
-    @ExpectedToFail(value = "journal/bug-damaged-replica-keeps-positions.md", withExceptions = AssertionError.class)
     @Execution(CONCURRENT)
-    void damagedFilesGoOnceTheirPositionsHaveExpired() throws IOException, InterruptedException {
-        var quick = new Schedule(false, 5, 2);
-        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG, quick)) {
+    void damagedFilesGoOnceTheirPositionsHaveExpired() throws IOException {
+        try (var cluster = new TestCluster(folder, 5, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             cluster.commit(SHARD, 20, 100);
-            cluster.awaitWhole(SHARD, 0, 1, 2);
-            int[] followers = followers(cluster);
+            int leader = cluster.leader(SHARD);
+            int[] followers = replica(cluster, leader).voters().stream()
+                    .filter(id -> id != leader)
+                    .mapToInt(id -> id)
+                    .toArray();
+            cluster.awaitWhole(SHARD, followers);
             cluster.stop(followers);
             ReplicaFolder damaged = files(cluster, followers[0]);
             Files.writeString(damaged.root().resolve("checkpoint"), "damaged");
             cluster.start(followers[0]);
             await("it waits", () -> cluster.waits(followers[0]));
+            assertThat(damaged.segments()).isNotEmpty();
 
-            Thread.sleep(300 * quick.tickMillis());
+            cluster.host(Map.of(Groups.of(0, 1), cluster.runsOf(leader, followers[0])), leader, followers[0]);
 
-            try (Stream<Path> left = Files.walk(cluster.disk(followers[0]))) {
-                assertThat(left.map(Path::toString)).noneMatch(file -> file.matches(".*group-" + SHARD + "/.*/log_.*"));
-            }
+            Path replaced = cluster.disk(followers[0]).resolve("replaced-group-" + SHARD);
+            await("the files have gone", () -> Files.notExists(damaged.root()) && Files.notExists(replaced));
         }
     }
 
@@ -178,7 +179,9 @@ class DiskErrorTest {
                 return segment.resolveSibling(".").toFile().list((_, name) -> name.startsWith("log_")).length == 0;
             });
 
-            await("it has its vote", () -> cluster.get(followers[1]).voters(SHARD).contains(sick));
+            await(
+                    "it has its vote",
+                    () -> cluster.get(followers[1]).voters(SHARD).contains(sick));
             cluster.stop(followers[1]);
             DurableFiles.deleteTree(obstacle);
             cluster.commit(SHARD, 1, 8);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.disk.RatisNames;
 import io.tailwatch.consensus.placement.Placement;
 import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.transport.Drain;
@@ -419,8 +420,15 @@ class ReplicationTest {
             await("server 3 is made a voter", () -> {
                 grown.set(grown.get() % 4 + 1);
                 return IntStream.range(0, 3)
-                        .mapToObj(server -> cluster.get(server).replica(grown.get()))
-                        .allMatch(replica -> replica != null && replica.voters().size() == 4);
+                                .mapToObj(server -> cluster.get(server).replica(grown.get()))
+                                .filter(replica -> replica != null
+                                        && replica.voters().contains(3)
+                                        && replica.voters().size() == 3)
+                                .filter(replica -> replica.voters()
+                                        .contains(RatisNames.server(
+                                                replica.server().getId())))
+                                .count()
+                        == 2;
             });
             cluster.stop(cluster.leader(grown.get()));
             await(

@@ -241,6 +241,41 @@ class StandstillTest {
 
     @Test
     @Execution(CONCURRENT)
+    void aSwapSurvivesTheLossOfBothItsServersAndOfTheLead() {
+        try (var cluster = new TestCluster(folder, 5, 1, TestCluster.WHOLE_LOG)) {
+            List<Integer> voters = TargetPlacement.founding(cluster.config).get(SHARD);
+            cluster.startAll();
+            cluster.commit(SHARD, 5, 8);
+            cluster.awaitWhole(SHARD, voters.stream().mapToInt(id -> id).toArray());
+            int leader = cluster.leader(SHARD);
+            int leaver = voters.stream().filter(id -> id != leader).findFirst().orElseThrow();
+            var joint = new CompletableFuture<List<List<Integer>>>();
+            cluster.lose((_, request) -> Messenger.group(request) == SHARD
+                    && entriesIn(request).stream()
+                            .anyMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0));
+            cluster.all().forEach(server -> server.place(Set.of(leaver), Set.of()));
+            await(
+                    "a joint change",
+                    () -> voters.stream()
+                            .map(id -> replica(cluster, id, SHARD).voterSets())
+                            .anyMatch(sets -> sets.size() == 2 && joint.complete(sets)));
+            List<Integer> after = joint.join().getFirst();
+            assertThat(after).hasSameSizeAs(voters);
+
+            cluster.stop(IntStream.range(0, 5)
+                    .filter(id -> voters.contains(id) != after.contains(id))
+                    .toArray());
+            after.stream()
+                    .filter(voters::contains)
+                    .forEach(id -> replica(cluster, id, SHARD).machine().fail(new IOException("planted")));
+            cluster.lose((_, _) -> false);
+
+            cluster.commit(SHARD, 1, 8);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aReplicaVotesForAVoterThatItHasNotHeardOf() throws IOException {
         try (var cluster = started(1)) {
             int leader = cluster.leader(SHARD);
@@ -249,7 +284,7 @@ class StandstillTest {
             cluster.mute(stale);
             cluster.add();
             cluster.all().forEach(server -> server.place(Set.of((leader + 2) % 3), Set.of()));
-            await("four voters", () -> leading.voters().size() == 4 && leading.votersSettled());
+            await("the new voter", () -> leading.voters().contains(3) && leading.votersSettled());
             var _ = leading.setVoters(List.of(leader, stale, 3));
             await("three again", () -> leading.voters().size() == 3 && leading.votersSettled());
             cluster.commit(SHARD, 5, 8);
