@@ -47,12 +47,16 @@ final class SimulatedProof implements OwnReplica {
         proof.tend(this, asking, world.millis()).ifPresent(this::ask);
     }
 
+    boolean defers() {
+        return proof.defers(world.millis());
+    }
+
     /** The answers are old by the time that they are weighed. */
     private void ask(Proof.Survey survey) {
         Map<Integer, ReplicaStatus> answers = new TreeMap<>();
         for (int other : survey.servers()) {
             if (other != server.id() && group.areInTouch(server.id(), other)) {
-                group.statusAt(other).ifPresent(status -> answers.put(other, status));
+                group.wordOf(other).ifPresent(status -> answers.put(other, status));
             }
         }
         asking = true;
@@ -82,6 +86,12 @@ final class SimulatedProof implements OwnReplica {
                     fail("is set aside, though its files are sound or no others have all that it acknowledged");
                 }
                 group.delete(server.id());
+            }
+            case Proof.Step.DropLog(Fence fence) -> {
+                replica.dropLog(fence);
+                if (fence.last().index() < replica.acknowledged || !group.keeps(replica.acknowledged)) {
+                    fail("drops its log, though neither its fence nor the others have all that it acknowledged");
+                }
             }
             case Proof.Step.Stop _ -> fail("is told to " + step + ", though there is one history");
         }

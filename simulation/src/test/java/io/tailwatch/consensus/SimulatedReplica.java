@@ -168,6 +168,10 @@ final class SimulatedReplica {
         setFence(new Fence(term, group.log.place(0)));
     }
 
+    boolean defers() {
+        return proof != null && proof.defers();
+    }
+
     boolean isReplaying() {
         return copy != null && copy.applied < copy.committed;
     }
@@ -183,6 +187,13 @@ final class SimulatedReplica {
         if (copy != null) {
             copy.thread.execute(copy::checkpoint);
         }
+    }
+
+    void dropLog(Fence bound) {
+        held = saved == null ? 0 : saved.checkpoint.index();
+        doubt = Doubt.LOST;
+        committedAtStart = 0;
+        fence = fence == null ? null : bound;
     }
 
     void wipe() {
