@@ -24,6 +24,11 @@ public interface Watch {
         return search(riderPoints, limitDm);
     }
 
+    /** The same for a rider whose path this region holds. */
+    default @Nullable Matches searchUnless(BooleanSupplier stop, int riderSlot, long limitDm) {
+        return search(riderSlot, limitDm);
+    }
+
     /** About how many CPU nanoseconds its next search will take, if that is far more than an ordinary rider's; else 0. */
     default int extraNanos() {
         return 0;

@@ -29,6 +29,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongToIntFunction;
@@ -79,6 +80,7 @@ public final class TickSearch {
 
     private final Scope here;
     private final Agenda agenda;
+    private final BooleanSupplier isBrokenOff;
     private final LocalQuery[] queries;
 
     /** By a query's index. Those that are not this region's are {@link Survey#SKIPPED}. */
@@ -98,6 +100,7 @@ public final class TickSearch {
     TickSearch(Scope here, Agenda agenda, Survey ranked) {
         this.here = here;
         this.agenda = agenda;
+        isBrokenOff = agenda::isBrokenOff;
         queries = ranked.queries();
         ranks = ranked.marks();
         int own = 0;
@@ -345,7 +348,7 @@ public final class TickSearch {
             }
         }
         here.engine.expect(watches);
-        for (int i = 0; i < indexes.size(); i++) {
+        for (int i = 0; i < indexes.size() && !agenda.isBrokenOff(); i++) {
             int index = indexes.getInt(i);
             if (Agenda.isWarmAndOrdinary(ranks[index]) && queries[index].noticesLeap()) {
                 ranks[index] = rankOf(queries[index], here);
@@ -372,7 +375,10 @@ public final class TickSearch {
     private void search(int index, long guessDm, Batch batch) {
         LocalQuery local = queries[index];
         int k = local.k;
-        Matches foundHere = local.search(here.watches, here.tick, guessDm);
+        Matches foundHere = local.search(here.watches, here.tick, guessDm, isBrokenOff);
+        if (foundHere == null) {
+            return;
+        }
         PendingMerge pending = probe(index, foundHere.bar(k, guessDm));
         if (pending != null) {
             merge(pending, foundHere, 0, here.whole, batch);
@@ -388,7 +394,7 @@ public final class TickSearch {
     private void searchTrail(int index, RiderTrail trail, Batch batch) {
         LocalQuery local = queries[index];
         trail.moveOn(here.engine.path(local.slot).points(), here.tick);
-        Matches foundHere = local.searchTrail(here.watches, here.tick, trail.places(), agenda::isBrokenOff);
+        Matches foundHere = local.searchTrail(here.watches, here.tick, trail.places(), isBrokenOff);
         if (foundHere == null) {
             return;
         }

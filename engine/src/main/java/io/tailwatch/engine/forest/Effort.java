@@ -1,5 +1,6 @@
 package io.tailwatch.engine.forest;
 
+import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.roads.distance.Field;
 
@@ -16,13 +17,18 @@ final class Effort {
     static final int CENTRE = 250;
     static final int LABEL = 700;
 
+    /** A shorter search is never broken off. */
+    private static final long LONG_NANOS = 10_000_000;
+
+    final Allowance allowance;
     private final Field field;
     private final PathStore paths;
     private long nanos;
     private long lookups;
     private long labelsBefore;
 
-    Effort(Field field, PathStore paths) {
+    Effort(Field field, PathStore paths, Allowance allowance) {
+        this.allowance = allowance;
         this.field = field;
         this.paths = paths;
     }
@@ -37,9 +43,19 @@ final class Effort {
         nanos += count * nanosEach;
     }
 
+    void stopIfLongAndTold() {
+        if (spent() > LONG_NANOS) {
+            allowance.stopIfTold();
+        }
+    }
+
+    private long spent() {
+        return nanos + (field.labelsRead() - labelsBefore) * LABEL;
+    }
+
     /** Returns the nanoseconds since the last call. */
     long take() {
-        long taken = nanos + (field.labelsRead() - labelsBefore) * LABEL;
+        long taken = spent();
         if (lookups > 0) {
             paths.lookups.add(lookups);
         }

@@ -1,5 +1,6 @@
 package io.tailwatch.engine.forest;
 
+import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.engine.store.SlotKeys;
@@ -12,8 +13,10 @@ final class Leads {
 
     private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
     private final Ranking ranking;
+    private final Allowance allowance;
 
-    Leads(Ranking ranking) {
+    Leads(Ranking ranking, Allowance allowance) {
+        this.allowance = allowance;
         this.ranking = ranking;
     }
 
@@ -35,6 +38,7 @@ final class Leads {
 
     /** The floor is cut to the range of an int. From above it is still a floor, and from below it makes the lead due. */
     void add(long floor, int lead) {
+        allowance.list(queue.size());
         queue.enqueue((long) Math.clamp(floor, Integer.MIN_VALUE, Integer.MAX_VALUE) << Integer.SIZE | lead);
     }
 

@@ -2,6 +2,7 @@ package io.tailwatch.engine.prediction;
 
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Matches;
+import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.Rider;
 import io.tailwatch.roads.distance.Distances;
 import java.util.Arrays;
@@ -36,12 +37,16 @@ public final class Predictor {
     /** After comparing so many sketches, it takes three steps at once. */
     private static final int DEAR_COLLECTION = 4000;
 
+    /** After so many, it may be broken off. */
+    private static final int LONG_COLLECTION = 1 << 15;
+
     /** A cold watch guesses no more than this many steps. */
     private static final int MAX_COLD_STEPS = 60;
 
     private final long stepDm;
     private final long farthest;
     private final Predicate<Rider> leaps;
+    private final Allowance allowance;
     private final TermReader reader;
     private final Forecaster forecaster;
     private final Waker waker;
@@ -51,7 +56,8 @@ public final class Predictor {
     private long neighbourScore;
 
     /** With a negative distance it predicts nothing. */
-    public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> leaps) {
+    public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> leaps, Allowance allowance) {
+        this.allowance = allowance;
         this.leaps = leaps;
         Horizon horizon = indexes.horizon;
         stepDm = STEP_DM * horizon.window();
@@ -59,7 +65,7 @@ public final class Predictor {
         Distances distances = indexes.roads.newDistances();
         reader = new TermReader(indexes, distances);
         Sketcher sketcher = new Sketcher(indexes);
-        forecaster = new Forecaster(indexes, sketcher, new ThrongTerms(indexes, distances));
+        forecaster = new Forecaster(indexes, sketcher, new ThrongTerms(indexes, distances), allowance);
         waker = new Waker(indexes, sketcher, reader);
     }
 
@@ -88,13 +94,24 @@ public final class Predictor {
             long bar = forecasts[i].pairs.bar();
             bars[i] = bar <= forecasts[i].guard ? bar : Math.min(forecasts[i].guard, firstGuess(forecasts[i]));
         }
-        waker.wake(forecasts, bars, count);
+        wake(forecasts, count);
         for (int i = 0; i < count; i++) {
             settled[i] = forecasts[i].pairs.bar() <= Math.min(bars[i], forecasts[i].guard) && !forecasts[i].crowded;
             if (settled[i]) {
                 conclude(forecasts[i], Forecast.HIGHEST);
             }
         }
+    }
+
+    private void wake(Forecast[] forecasts, int count) {
+        int listed = 0;
+        int tallied = 0;
+        for (int i = 0; i < count; i++) {
+            listed += forecasts[i].sleepers.size();
+            tallied = Math.max(tallied, forecasts[i].tallied());
+        }
+        allowance.list(listed + tallied);
+        waker.wake(forecasts, bars, count);
     }
 
     /** Returns how many it got to. */
@@ -142,12 +159,15 @@ public final class Predictor {
         while (guess <= farthest && !forecast.crowded) {
             if (Math.min(guess, pairs.bar()) > forecast.guard) {
                 forecaster.widen(forecast, guess);
+                if (forecast.examined > LONG_COLLECTION) {
+                    allowance.stopIfTold();
+                }
             }
             if (forecast.crowded) {
                 break;
             }
             bars[0] = Math.min(Math.min(limit, pairs.bar()), forecast.guard);
-            waker.wake(alone, bars, 1);
+            wake(alone, 1);
             long bar = Math.min(limit, pairs.bar());
             if (bar <= forecast.guard && !forecast.crowded) {
                 conclude(forecast, limit);

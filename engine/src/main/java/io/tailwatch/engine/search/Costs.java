@@ -30,6 +30,9 @@ final class Costs {
     private static final float MOST_ORDINARY = 80_000;
     private static final float MOST_ORDINARY_A_MATCH = 4000;
 
+    /** At least, for a search that did not get far enough to tell. */
+    private static final int BROKEN_OFF = 1_000_000;
+
     private Costs() {}
 
     static float[] predict(PathStore paths, Horizon horizon, Tracker[] trackers, Forest forest) {
@@ -60,6 +63,9 @@ final class Costs {
     /** See {@link Watch#extraNanos}. A rider in a dense crowd is predicted, and may yet cost more than any in the forest. */
     static int extraNanos(Tracker tracker, Horizon horizon) {
         ForestCursor cursor = tracker.cursor;
+        if (tracker.brokenOff) {
+            return Math.max(BROKEN_OFF, cursor == null ? 0 : cursor.nanos());
+        }
         if (cursor != null) {
             return cursor.nanos();
         }

@@ -30,6 +30,7 @@ final class Candidates {
     Candidates(int[] collected, LongPredicate isLeftOut, Key key, int guardDm, PathStore paths, Desk desk) {
         int leaving = key.firstSlotAt(paths.tick());
         count = collected.length;
+        desk.allowance.hold(2L * count * (BYTES_EACH + (long) Integer.BYTES * leaving));
         slots = collected;
         lastingDm = new int[count];
         newestTerms = new int[count];

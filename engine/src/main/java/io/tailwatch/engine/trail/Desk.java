@@ -1,5 +1,6 @@
 package io.tailwatch.engine.trail;
 
+import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.engine.store.Ranking;
@@ -18,13 +19,7 @@ final class Desk {
     /** A shorter search is never broken off, as it would have to start again. */
     private static final int TERMS_OF_A_LONG_SEARCH = 1 << 15;
 
-    /** Leaves the watch's candidates half read. */
-    static final class BrokenOffException extends RuntimeException {
-        private BrokenOffException() {
-            super(null, null, false, false);
-        }
-    }
-
+    final Allowance allowance;
     final Trail trail;
     final Ranking ranking;
     private final Plane plane;
@@ -36,9 +31,8 @@ final class Desk {
     /** The points that it has given out, which is how many terms were read. */
     long terms;
 
-    private BooleanSupplier stop = () -> false;
-
-    Desk(RoadIndex roads, PathStore paths) {
+    Desk(RoadIndex roads, PathStore paths, Allowance allowance) {
+        this.allowance = allowance;
         this.paths = paths;
         plane = roads.plane();
         trail = new Trail(roads, paths.window(), Vectors.AVAILABLE);
@@ -53,13 +47,13 @@ final class Desk {
 
     void begin(BooleanSupplier stopsThisSearch) {
         terms = 0;
-        stop = stopsThisSearch;
+        allowance.begin(stopsThisSearch);
     }
 
     /** Some paths' points in a stretch of the window, path after path. Their cache misses overlap. They hold until the next call. */
     long[] pointsOf(int[] slots, int from, int to, int windowSlot, int stretch) {
-        if (terms > TERMS_OF_A_LONG_SEARCH && stop.getAsBoolean()) {
-            throw new BrokenOffException();
+        if (terms > TERMS_OF_A_LONG_SEARCH) {
+            allowance.stopIfTold();
         }
         if (stretch == 1) {
             for (int i = from; i < to; i++) {

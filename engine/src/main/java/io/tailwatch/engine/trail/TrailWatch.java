@@ -2,6 +2,7 @@ package io.tailwatch.engine.trail;
 
 import io.tailwatch.engine.Matches;
 import io.tailwatch.engine.Watch;
+import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.model.Measure;
@@ -65,8 +66,8 @@ final class TrailWatch implements Watch {
     }
 
     @Override
-    public synchronized Matches search(long[] riderPlaces, long mostDm) {
-        return search(() -> false, riderPlaces, mostDm);
+    public Matches search(long[] riderPlaces, long mostDm) {
+        return Objects.requireNonNull(searchUnless(Allowance.NEVER_STOP, riderPlaces, mostDm));
     }
 
     private Matches search(BooleanSupplier stop, long[] riderPlaces, long mostDm) {
@@ -111,14 +112,16 @@ final class TrailWatch implements Watch {
     public synchronized @Nullable Matches searchUnless(BooleanSupplier stop, long[] riderPlaces, long mostDm) {
         try {
             return search(stop, riderPlaces, mostDm);
-        } catch (Desk.BrokenOffException _) {
+        } catch (Allowance.BrokenOffException _) {
             breakOff();
             return null;
+        } finally {
+            trails.ownDesk().allowance.release();
         }
     }
 
     private void breakOff() {
-        nanos = nanosFor(trails.ownDesk().terms);
+        nanos = Math.max(COSTLY_NANOS, nanosFor(trails.ownDesk().terms));
         release();
     }
 
@@ -240,8 +243,10 @@ final class TrailWatch implements Watch {
             try {
                 collectAnew(current, guardAbove(lastBarDm), desk);
                 keep();
-            } catch (Desk.BrokenOffException _) {
+            } catch (Allowance.BrokenOffException _) {
                 breakOff();
+            } finally {
+                desk.allowance.release();
             }
             desk.countLookups();
         }

@@ -1,8 +1,10 @@
 package io.tailwatch.engine.trail;
 
 import io.tailwatch.engine.Watch;
+import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.ScratchRoom;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.distance.RoadIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -28,6 +30,7 @@ public final class Trails {
     private static final int WATCHES_PER_TASK = 32;
 
     final MemoryBudget budget;
+    private final ScratchRoom scratch;
     private final RoadIndex roads;
     private final PathStore paths;
     private final Set<TrailWatch> watches = Collections.synchronizedSet(new LinkedHashSet<>());
@@ -41,7 +44,8 @@ public final class Trails {
     private long searchedTick;
     private long outlineBytes;
 
-    public Trails(RoadIndex roads, PathStore paths, MemoryBudget budget) {
+    public Trails(RoadIndex roads, PathStore paths, MemoryBudget budget, ScratchRoom scratch) {
+        this.scratch = scratch;
         this.roads = roads;
         this.paths = paths;
         this.budget = budget;
@@ -146,7 +150,7 @@ public final class Trails {
     Desk ownDesk() {
         return desks.computeIfAbsent(Thread.currentThread(), _ -> {
             budget.take(Desk.bytesFor(paths.window()));
-            return new Desk(roads, paths);
+            return new Desk(roads, paths, new Allowance(scratch));
         });
     }
 

@@ -2,7 +2,9 @@ package io.tailwatch.engine.forest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.ScratchRoom;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.city.Cities;
@@ -28,7 +30,11 @@ class GateViewTest {
                 .toArray();
         Distances distances = roads.newDistances();
         Field field = roads.newField(1);
-        GateView view = new GateView(roads.landmarks(), 1, field, new Effort(field, new PathStore(1)));
+        GateView view = new GateView(
+                roads.landmarks(),
+                1,
+                field,
+                new Effort(field, new PathStore(1), new Allowance(new ScratchRoom(Long.MAX_VALUE))));
         SplittableRandom random = new SplittableRandom(1);
         long plainError = 0;
         long error = 0;

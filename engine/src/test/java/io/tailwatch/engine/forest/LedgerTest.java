@@ -3,9 +3,11 @@ package io.tailwatch.engine.forest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.engine.Seats;
+import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Question;
 import io.tailwatch.engine.store.Rider;
+import io.tailwatch.engine.store.ScratchRoom;
 import io.tailwatch.engine.store.SlotKeys;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.VehiclePath;
@@ -38,7 +40,7 @@ class LedgerTest {
         int[] slots = IntStream.range(0, VEHICLES).toArray();
         PathStore paths = new PathStore(WINDOW);
         Forest forest = new Forest(roads, paths);
-        ForestSearch search = new ForestSearch(forest);
+        ForestSearch search = new ForestSearch(forest, new Allowance(new ScratchRoom(Long.MAX_VALUE)));
         List<ForestCursor> cursors = new ArrayList<>();
         Distances distances = roads.newDistances();
         int checked = 0;

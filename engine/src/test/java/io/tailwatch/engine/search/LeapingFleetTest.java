@@ -9,9 +9,11 @@ import io.tailwatch.engine.forest.Forest;
 import io.tailwatch.engine.prediction.Horizon;
 import io.tailwatch.engine.prediction.Indexes;
 import io.tailwatch.engine.prediction.Predictor;
+import io.tailwatch.engine.store.Allowance;
 import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Rider;
+import io.tailwatch.engine.store.ScratchRoom;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Window;
@@ -34,15 +36,20 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every phone leaps in every tick, which is valid load, and the engine holds no more than admission has counted on. */
 class LeapingFleetTest {
+    private static final int FLEET = 40_000;
     private static final RoadIndex ROADS = RoadIndexes.build(CityGenerator.generate(6000, 9));
 
     @ParameterizedTest
@@ -111,24 +118,70 @@ class LeapingFleetTest {
 
     @Test
     void aFleetThatGathersOnOnePointIsNotListedForAWholeBatchOfRiders() throws IllegalAccessException {
-        assertThat(scratchForEachPathOnOnePoint(40_000)).isLessThan(Predictor.MOST_TOGETHER * Long.BYTES);
+        assertThat(scratchForEachPathOnOnePoint(1, Long.MAX_VALUE)).isLessThan(Predictor.MOST_TOGETHER * Long.BYTES);
     }
 
     @Test
-    @ExpectedToFail(value = "the arrays that a thread works in are not charged", withExceptions = AssertionError.class)
     void sixteenThreadsTakeNoMoreForSuchAFleetThanItIsChargedFor() throws IllegalAccessException {
-        assertThat(16 * scratchForEachPathOnOnePoint(40_000)).isLessThan(PredictingEngine.mostBytesPerPath(20));
+        assertThat(scratchForEachPathOnOnePoint(16, 1 << 21)).isLessThan(PredictingEngine.mostBytesPerPath(20));
     }
 
-    /** Late in the window every path is a sleeper of every rider, and their tails still differ. */
-    private static long scratchForEachPathOnOnePoint(int vehicles) throws IllegalAccessException {
-        int window = 20;
-        Engine engine = new PredictingEngine(ROADS, new Window(window), Predictor.FARTHEST_DM, 1 << 21);
-        int[] slots = IntStream.range(0, vehicles).toArray();
-        int edges = ROADS.graph().edgeCount();
+    /** A negative distance sends every rider to the forest. All score the same but for where they came from. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, Predictor.FARTHEST_DM})
+    void aLongSearchStopsWhenToldAndTheNextIsExact(long farthestDm) {
+        Engine engine = new PredictingEngine(ROADS, new Window(20), farthestDm, Long.MAX_VALUE);
+        Watch steady = engine.watch(10, new long[] {0});
+        AtomicInteger brokenOff = new AtomicInteger();
+        gatherOnOnePoint(engine, 2 * FLEET, () -> {
+            Watch stopped = engine.watch(10, new long[] {0, Long.MAX_VALUE});
+            brokenOff.addAndGet(stopped.searchUnless(() -> true, 0, Watch.NO_LIMIT) == null ? 1 : 0);
+            assertThat(stopped.search(0, Watch.NO_LIMIT))
+                    .usingRecursiveComparison()
+                    .isEqualTo(steady.search(0, Watch.NO_LIMIT));
+            stopped.close();
+        });
+        assertThat(brokenOff).hasPositiveValue();
+    }
+
+    /** The threads share out one batch of riders, and search side by side. */
+    private static long scratchForEachPathOnOnePoint(int threadCount, long roomBytes) throws IllegalAccessException {
+        Engine engine = new PredictingEngine(ROADS, new Window(20), Predictor.FARTHEST_DM, roomBytes);
+        engine.keepAtMost(1 << 21);
         List<Watch> watches = LongStream.range(0, Predictor.MOST_TOGETHER)
                 .mapToObj(rider -> engine.watch(10, new long[] {rider}))
                 .toList();
+        int each = watches.size() / threadCount;
+        List<ExecutorService> threads = Stream.generate(Executors::newSingleThreadExecutor)
+                .limit(threadCount)
+                .toList();
+        try {
+            gatherOnOnePoint(
+                    engine,
+                    FLEET,
+                    () -> IntStream.range(0, threadCount)
+                            .mapToObj(i -> CompletableFuture.runAsync(
+                                    () -> search(engine, watches, i * each, (i + 1) * each), threads.get(i)))
+                            .toList()
+                            .forEach(CompletableFuture::join));
+            return (arrayBytes(engine, true) - arrayBytes(engine, false)) / FLEET;
+        } finally {
+            threads.forEach(ExecutorService::shutdown);
+        }
+    }
+
+    private static void search(Engine engine, List<Watch> watches, int from, int to) {
+        engine.expect(watches.subList(from, to));
+        for (int rider = from; rider < to; rider++) {
+            assertThat(watches.get(rider).search(rider, Watch.NO_LIMIT).size()).isEqualTo(10);
+        }
+    }
+
+    /** Late in the window every path is a sleeper of every rider, and their tails still differ. */
+    private static void gatherOnOnePoint(Engine engine, int vehicles, Runnable inEachTick) {
+        int window = 20;
+        int[] slots = IntStream.range(0, vehicles).toArray();
+        int edges = ROADS.graph().edgeCount();
         long[] onePoint =
                 LongStream.generate(() -> Point.of(0, 0)).limit(vehicles).toArray();
         for (int tick = 0; tick <= window; tick++) {
@@ -140,14 +193,9 @@ class LeapingFleetTest {
             }
             engine.append(slots, onePoint, tick == 0 ? 0 : vehicles);
             engine.endLoad(Workers.INLINE);
-            engine.expect(watches);
-            for (int rider = 0; rider < watches.size(); rider++) {
-                assertThat(watches.get(rider).search(rider, Watch.NO_LIMIT).size())
-                        .isEqualTo(10);
-            }
+            inEachTick.run();
             engine.plan(Workers.INLINE, () -> false);
         }
-        return (arrayBytes(engine, true) - arrayBytes(engine, false)) / vehicles;
     }
 
     /** A region may close a watch whose id has gone to another query while a late probe still searches it. */
@@ -165,17 +213,20 @@ class LeapingFleetTest {
         }
         indexes.update(paths.endLoad(), Workers.INLINE);
         MemoryBudget budget = new MemoryBudget(1 << 24);
-        Searcher search = new Searcher(paths, indexes, new Forest(ROADS, paths), new Backlog(), -1);
+        Searcher search = new Searcher(paths, indexes, new Forest(ROADS, paths), new Backlog(), -1, new ScratchRoom(0));
         Tracker tracker = new Tracker(paths, indexes, budget, 3, new long[] {0});
         tracker.watches = 1;
-        long[] found =
-                tracker.search(search, 0, Rider.NO_POINTS, Watch.NO_LIMIT).vehicles();
+        long[] found = Objects.requireNonNull(
+                        tracker.search(search, Allowance.NEVER_STOP, 0, Rider.NO_POINTS, Watch.NO_LIMIT))
+                .vehicles();
         assertThat(budget.used()).isPositive();
 
         tracker.watches = 0;
         tracker.closed();
         assertThat(budget.used()).isZero();
-        assertThat(tracker.search(search, 0, Rider.NO_POINTS, Watch.NO_LIMIT).vehicles())
+        assertThat(Objects.requireNonNull(
+                                tracker.search(search, Allowance.NEVER_STOP, 0, Rider.NO_POINTS, Watch.NO_LIMIT))
+                        .vehicles())
                 .isEqualTo(found);
         assertThat(budget.used()).isZero();
     }

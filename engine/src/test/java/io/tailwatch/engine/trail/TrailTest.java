@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.ScratchRoom;
 import io.tailwatch.paths.VehiclePath;
 import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.Point;
@@ -115,7 +116,7 @@ class TrailTest {
     void outlinesComeOutOfTheBudgetOnlyWhileTrailsAreSearched() {
         PathStore paths = new PathStore(12);
         MemoryBudget budget = new MemoryBudget(0);
-        Trails trails = new Trails(CITY, paths, budget);
+        Trails trails = new Trails(CITY, paths, budget, new ScratchRoom(0));
         paths.moveTo(0, Workers.INLINE);
         for (int vehicle = 0; vehicle < 100; vehicle++) {
             var _ = paths.add(new VehiclePath(vehicle, new long[12], 0));
@@ -139,9 +140,9 @@ class TrailTest {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         PathStore paths = new PathStore(window);
         // The first loads the classes.
-        var _ = new Trails(CITY, paths, new MemoryBudget(0)).ownDesk();
+        var _ = new Trails(CITY, paths, new MemoryBudget(0), new ScratchRoom(0)).ownDesk();
         MemoryBudget budget = new MemoryBudget(0);
-        Trails trails = new Trails(CITY, paths, budget);
+        Trails trails = new Trails(CITY, paths, budget, new ScratchRoom(0));
 
         long before = threads.getCurrentThreadAllocatedBytes();
         var _ = trails.ownDesk();
