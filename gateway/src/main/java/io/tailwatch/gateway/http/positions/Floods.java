@@ -10,7 +10,9 @@ import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +47,12 @@ final class Floods {
     }
 
     /** Senders may share a token or have none, so anything else that tells them apart before the body counts too. */
-    private record Sender(Program program, int sizeClass, Standing standing) {}
+    private record Sender(Program program, int sizeClass, Standing standing) {
+        /** A program's first batch counts against this one too, or it could be a new one with each request. */
+        Sender anyNewOfItsToken() {
+            return new Sender(new Program(program.token, 0), sizeClass, standing);
+        }
+    }
 
     private record Program(@Nullable String token, int machineAndAgent) {}
 
@@ -55,6 +62,16 @@ final class Floods {
         long bytesInFlight;
         boolean hasSaved;
         final CompletableFuture<Boolean> firstOutcome = new CompletableFuture<>();
+
+        boolean awaitsFirstOutcome() {
+            return !firstOutcome.isDone() && bytesInFlight >= TRIAL_BYTES;
+        }
+
+        /** What a doubted sender has under way is taken to be wasted too. */
+        boolean isTooHigh(boolean stranger) {
+            boolean doubted = owesMuch() || (stranger && !hasSaved);
+            return doubted && bytes + (double) bytesInFlight > MOST_DEBT_BYTES;
+        }
 
         boolean owesMuch() {
             return bytes > MOST_DEBT_BYTES / 8.0;
@@ -99,15 +116,22 @@ final class Floods {
                 program,
                 length == null ? -1 : Long.numberOfLeadingZeros(bytes) / 2,
                 Objects.requireNonNullElse(standing.get(), Standing.NEW));
+        List<Sender> liable;
         CompletableFuture<Boolean> firstOutcome;
         synchronized (this) {
+            boolean isNew = !strangers.hasHeard(program);
             boolean stranger = strangers.includes(program, bytes, nanos.getAsLong());
-            Debt debt = debtOf(sender);
-            if (!stranger || debt.firstOutcome.isDone() || debt.bytesInFlight < TRIAL_BYTES) {
-                return CompletableFuture.completedFuture(pass(program, debt, standing, bytes, stranger));
+            liable = stranger && isNew ? List.of(sender, sender.anyNewOfItsToken()) : List.of(sender);
+            Optional<Debt> onTrial = liable.stream()
+                    .map(this::debtOf)
+                    .filter(debt -> stranger && debt.awaitsFirstOutcome())
+                    .findFirst();
+            if (onTrial.isEmpty()) {
+                return CompletableFuture.completedFuture(pass(liable, standing, bytes, stranger));
             }
-            firstOutcome = debt.firstOutcome;
+            firstOutcome = onTrial.get().firstOutcome;
         }
+
         request.pause();
         Context eventLoop = context.vertx().getOrCreateContext();
         return firstOutcome
@@ -117,20 +141,19 @@ final class Floods {
                             if (context.response().closed()) {
                                 throw Bodies.cutOff();
                             }
-                            return pass(program, debtOf(sender), standing, bytes, true);
+                            return pass(liable, standing, bytes, true);
                         },
                         task -> eventLoop.runOnContext(_ -> task.run()));
     }
 
     private synchronized @Nullable Pass pass(
-            Program program, Debt debt, Attribute<Standing> standing, long bytes, boolean stranger) {
-        // What such a sender has under way is taken to be wasted too.
-        boolean doubted = debt.owesMuch() || (stranger && !debt.hasSaved);
-        if (doubted && debt.bytes + (double) debt.bytesInFlight > MOST_DEBT_BYTES) {
+            List<Sender> liable, Attribute<Standing> standing, long bytes, boolean stranger) {
+        List<Debt> charged = liable.stream().map(this::debtOf).toList();
+        if (charged.stream().anyMatch(debt -> debt.isTooHigh(stranger))) {
             return null;
         }
-        debt.bytesInFlight += bytes;
-        return new Pass(program, debt, standing, bytes, stranger);
+        charged.forEach(debt -> debt.bytesInFlight += bytes);
+        return new Pass(liable.getLast().program, charged, standing, bytes, stranger);
     }
 
     private synchronized Debt debtOf(Sender sender) {
@@ -151,19 +174,22 @@ final class Floods {
     /** One request that was let in. */
     final class Pass {
         private final Program program;
-        private final Debt debt;
+        private final List<Debt> charged;
         private final Attribute<Standing> standing;
         private final long statedBytes;
         private final boolean suspect;
         private volatile int bytes;
         private volatile Backlogs.@Nullable Backlog backlog;
 
-        private Pass(Program program, Debt debt, Attribute<Standing> standing, long statedBytes, boolean stranger) {
+        private Pass(
+                Program program, List<Debt> charged, Attribute<Standing> standing, long statedBytes, boolean stranger) {
             this.program = program;
-            this.debt = debt;
+            this.charged = charged;
             this.standing = standing;
             this.statedBytes = statedBytes;
-            suspect = stranger || standing.get() == Standing.WASTING || debt.owesMuch();
+            suspect = stranger
+                    || standing.get() == Standing.WASTING
+                    || charged.stream().anyMatch(Debt::owesMuch);
         }
 
         boolean isSuspect() {
@@ -193,22 +219,25 @@ final class Floods {
                 standing.set(owed > 0 ? Standing.WASTING : Standing.SAVING);
             }
             synchronized (Floods.this) {
-                debt.hasSaved |= owed < 0;
                 backlogs.pay(program, CREDIT * saved * bytes);
-                // Past the limit it owes for one request, so that it is soon seen to have mended.
-                debt.bytes = Math.clamp(debt.bytes + owed, 0, MOST_DEBT_BYTES + Math.min(bytes, MOST_DEBT_BYTES / 4.0));
+                for (Debt debt : charged) {
+                    debt.hasSaved |= owed < 0;
+                    // Past the limit it owes for one request, so that it is soon seen to have mended.
+                    debt.bytes =
+                            Math.clamp(debt.bytes + owed, 0, MOST_DEBT_BYTES + Math.min(bytes, MOST_DEBT_BYTES / 4.0));
+                }
             }
-            debt.firstOutcome.complete(true);
+            charged.forEach(debt -> debt.firstOutcome.complete(true));
         }
 
         void end() {
             synchronized (Floods.this) {
-                debt.bytesInFlight -= statedBytes;
+                charged.forEach(debt -> debt.bytesInFlight -= statedBytes);
                 if (backlog != null) {
                     backlog.answered(bytes);
                 }
             }
-            debt.firstOutcome.complete(true);
+            charged.forEach(debt -> debt.firstOutcome.complete(true));
         }
     }
 }

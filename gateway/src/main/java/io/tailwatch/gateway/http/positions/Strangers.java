@@ -51,11 +51,18 @@ final class Strangers {
     /** The longest unheard first. */
     private final SequencedMap<Object, Habit> habits = new LinkedHashMap<>(16, 0.75f, true);
 
+    /** Those that have sent one batch. They are kept apart, so that any number of them pushes out no other. */
+    private final SequencedMap<Object, Habit> heardOnce = new LinkedHashMap<>();
+
     private long servingSince;
     private long lastRequest;
 
     Strangers(long nowNanos) {
         lastRequest = nowNanos - SETTLING_NANOS;
+    }
+
+    boolean hasHeard(Object sender) {
+        return habits.containsKey(sender) || heardOnce.containsKey(sender);
     }
 
     /** To be called for every request. */
@@ -65,11 +72,13 @@ final class Strangers {
         if (bytes < LEAST_BYTES) {
             return false;
         }
-        boolean isNew = !habits.containsKey(sender);
-        Habit habit = habits.computeIfAbsent(sender, _ -> new Habit(nowNanos));
-        if (habits.size() > MOST_SENDERS) {
-            habits.pollFirstEntry();
+        boolean isNew = !hasHeard(sender);
+        SequencedMap<Object, Habit> kept = isNew ? heardOnce : habits;
+        Habit habit = kept.computeIfAbsent(sender, _ -> isNew ? new Habit(nowNanos) : heardOnce.remove(sender));
+        if (kept.size() > MOST_SENDERS) {
+            kept.pollFirstEntry();
         }
+
         boolean surges = habit.isBrokenBy(bytes, nowNanos);
         if ((isNew || surges) && nowNanos - servingSince >= SETTLING_NANOS) {
             habit.knownFrom = nowNanos + SETTLING_NANOS;

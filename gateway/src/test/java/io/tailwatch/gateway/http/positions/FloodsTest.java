@@ -19,7 +19,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FloodsTest {
     private static final int LARGE = Floods.TRIAL_BYTES;
@@ -145,10 +144,25 @@ class FloodsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a sender is known by its headers", withExceptions = AssertionError.class)
     void aSenderThatChangesItsHeadersIsStillOneSender() throws InterruptedException {
         serveTheFleetForAWhile();
         var _ = post("flood-1", LARGE);
         assertThat(post("flood-2", LARGE).waited()).isTrue();
+    }
+
+    @Test
+    void aFloodThatChangesItsHeadersIsRefusedAndCostsANewSenderOneRepeat() throws InterruptedException {
+        serveTheFleetForAWhile();
+        for (int i = 0; i <= Floods.MOST_DEBT_BYTES / LARGE; i++) {
+            Floods.Pass pass = post("flood-" + i, LARGE).pass();
+            pass.unpackedTo(LARGE);
+            pass.settle(0, 1);
+            pass.end();
+        }
+
+        assertThat(post("flood-again", LARGE).admitted().join()).isNull();
+        assertThat(post("fleet", LARGE).admitted().join()).isNotNull();
+        var _ = post("second fleet", LARGE);
+        assertThat(post("second fleet", LARGE).admitted().join()).isNotNull();
     }
 }
