@@ -23,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a slow, stopping or lost server costs the clients of the others, while it lasts and when it returns. */
 class SickServerTest {
@@ -143,7 +142,6 @@ class SickServerTest {
 
     /** Lost packets stall its connections again and again. */
     @Test
-    @ExpectedToFail(value = "journal/bug-lossy-server-keeps-its-work.md", withExceptions = AssertionError.class)
     void aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks() {
         assertThat(ticksLost(1, 5, (crew, injector) -> {
                     crew.world.run(12_000);
@@ -152,8 +150,27 @@ class SickServerTest {
                         injector.inject(Fault.ZONE_CUT, crew.cluster.server(2), 900);
                         crew.world.run(3_300);
                     }
+                    assertThat(problemsOfAHealthyServer(crew))
+                            .filteredOn(line -> line.contains("slower network"))
+                            .singleElement()
+                            .asString()
+                            .startsWith("server 2 ");
                 }))
                 .allMatch(tick -> tick < FIRST_TICK + 30);
+    }
+
+    @Test
+    void noServerIsBlamedWhenAllLosePacketsOrMostKeepStalling() {
+        for (Fault fault : List.of(Fault.ZONE_CUT, Fault.PAUSE)) {
+            var _ = ticksLost(1, 5, (crew, injector) -> {
+                crew.world.run(12_000);
+                for (int stall = 0; stall < 20; stall++) {
+                    injector.inject(fault, crew.cluster.server(stall % (fault == Fault.PAUSE ? 4 : 5)), 300);
+                    crew.world.run(1000);
+                    assertThat(problemsOfAHealthyServer(crew)).noneMatch(line -> line.contains("slower network"));
+                }
+            });
+        }
     }
 
     @Test

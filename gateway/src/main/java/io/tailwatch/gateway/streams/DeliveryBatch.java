@@ -89,6 +89,10 @@ final class DeliveryBatch {
         }
         pending.subList(left, pending.size()).clear();
         send(group);
+        if (ticks.getFirst().isPutOff()) {
+            pending.forEach(share -> share.streams().forEach(outbox::putOff));
+            pending.clear();
+        }
         if (pending.isEmpty()) {
             stepEnded();
         }

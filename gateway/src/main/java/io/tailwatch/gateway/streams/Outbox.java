@@ -80,6 +80,11 @@ final class Outbox {
         }
     }
 
+    /** Its next event cannot be had just now, so its subscriber must resume. */
+    void putOff(Subscriber stream) {
+        streams.end(stream, Ending.NO_TICKS);
+    }
+
     boolean isWriting(Subscriber stream) {
         return writes.containsKey(stream);
     }

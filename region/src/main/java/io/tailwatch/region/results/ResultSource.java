@@ -6,7 +6,8 @@ import java.util.List;
 public interface ResultSource {
     /**
      * Fills and then ends these: one closed tick, or consecutive past ones for the same queries. It waits for a search
-     * only until the tick's cutoff. On the manual clock there is none, and lost results are computed again.
+     * only until the tick's cutoff. On the manual clock there is none, and lost results are computed again. A past tick whose
+     * results are on servers that have stalled is {@link TickResults#putOff put off}.
      */
     void collect(List<TickResults> ticks, Runnable onNews);
 

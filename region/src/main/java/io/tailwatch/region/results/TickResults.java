@@ -58,6 +58,7 @@ public final class TickResults {
     private boolean everyRegionComplete;
     private boolean everyRegionWhole;
     private boolean ended;
+    private boolean putOff;
     private volatile long positions = FeedEvent.UNCOUNTED;
 
     public TickResults(long tick, WantedQueries queries) {
@@ -181,8 +182,22 @@ public final class TickResults {
         ended = true;
     }
 
+    /** Ends it without making the missing results final. They may be had in a moment, by asking again. */
+    public void putOff() {
+        putOff = true;
+    }
+
+    public boolean isPutOff() {
+        return putOff;
+    }
+
     boolean hasEnded() {
-        return ended;
+        return ended || putOff;
+    }
+
+    /** Whether the tick is known to have been searched, and some of what was found is not here. */
+    boolean lacksParts() {
+        return !searches.isEmpty() && !isFull();
     }
 
     /** Whether every query has been answered or given up, or has a rider that no region holds. */

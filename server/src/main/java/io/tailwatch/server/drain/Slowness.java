@@ -33,6 +33,9 @@ final class Slowness {
 
     private static final double LONGEST_WAY_MILLIS = 300;
 
+    /** So a third break within ten seconds makes a server slow, and two never do. */
+    private static final double MILLIS_A_BREAK = 0.45 * Waits.SLOW_MILLIS;
+
     /** Healthy disks stall now and then, and nobody waits for a follower's. */
     private static final double FOLLOWER_DISK_MILLIS = 1_500;
 
@@ -113,6 +116,7 @@ final class Slowness {
                     case LINK -> Math.min((double) liveness.roundTripMillis(), 2 * LONGEST_WAY_MILLIS);
                     case CORES -> coreWait.sample(elapsed);
                     case DISK -> diskWait;
+                    case LOSS -> MILLIS_A_BREAK * liveness.linkBreaks();
                 };
                 boolean brief = SYMPTOMS.get(i) == Symptom.DISK && isStarting();
                 waits.get(i).add(wait, elapsed, brief ? STARTING_DISK_PERIOD_MILLIS : Waits.PERIOD_MILLIS);
@@ -145,7 +149,7 @@ final class Slowness {
         boolean lasts = switch (symptom) {
             // If every link has become slow, so has the news of that.
             case LINK -> own.slowForMillis() >= NEWS_MILLIS + Math.min(own.latest(), LONGEST_WAY_MILLIS);
-            case CORES -> true;
+            case CORES, LOSS -> true;
             case DISK -> leads.getAsBoolean() || own.slowLatelyMillis() >= FOLLOWER_DISK_MILLIS;
         };
         return lasts && own.mean() >= SLOWER_BY * usualMillis(symptom);

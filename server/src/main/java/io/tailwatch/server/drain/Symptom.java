@@ -9,7 +9,9 @@ enum Symptom {
     /** See {@link CoreWait}. */
     CORES(Drain.Cause.SLOW_CORES),
     /** The age of the oldest write that is not yet on disk. */
-    DISK(Drain.Cause.SLOW_DISK);
+    DISK(Drain.Cause.SLOW_DISK),
+    /** The stalls that lost packets cause. Round trips are short between them. */
+    LOSS(Drain.Cause.SLOW_LINK);
 
     final Drain.Cause cause;
 

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 of five asks for a result that only servers 3 and 4 have, and its links come back one by one. */
 class HealingCutTest {
@@ -36,10 +35,11 @@ class HealingCutTest {
     private final Set<Integer> cut = new HashSet<>();
 
     private final Set<Integer> lostToItAlone = new HashSet<>();
+    private final List<ResultStore> stores;
     private final ResultCollector collector;
 
     HealingCutTest() {
-        List<ResultStore> stores = network.ends.stream()
+        stores = network.ends.stream()
                 .map(end -> new ResultStore(time, end, end, ResultSpace.HEAP_ONLY))
                 .toList();
         Object view = Proxy.newProxyInstance(
@@ -95,9 +95,6 @@ class HealingCutTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a resume waits only 250 ms for servers that all the others miss",
-            withExceptions = AssertionError.class)
     void aResumeOutwaitsAShortStallOfBothHolders() {
         advanceTo(5000);
         network.stalled.addAll(List.of(3, 4));
@@ -107,6 +104,25 @@ class HealingCutTest {
         time.advance(Duration.ofMillis(100));
 
         assertThat(statusOf(resumed)).isEqualTo(Status.EXACT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true, EXACT", "4, false, INCOMPLETE"})
+    void aTickThatWasSearchedIsPutOffForSomeSecondsOfAStall(int tries, boolean theyReturn, Status expected) {
+        stores.get(1).add(new RegionView(TICK, 0, RegionMap.even(2, new int[] {1, 3})), List.of(), true, true);
+        advanceTo(5000);
+        network.stalled.addAll(List.of(3, 4));
+        for (int i = 0; i < tries; i++) {
+            TickResults resumed = collect();
+            time.advance(Duration.ofMillis(740));
+            assertThat(resumed.isPutOff()).isTrue();
+            assertThat(resumed.areFinal(new int[] {0})).isFalse();
+        }
+
+        network.stalled.removeIf(_ -> theyReturn);
+        TickResults resumed = collect();
+        time.advance(Duration.ofMillis(200));
+        assertThat(statusOf(resumed)).isEqualTo(expected);
     }
 
     @Test

@@ -73,6 +73,7 @@ public final class FailureDetector implements Liveness {
     private Set<Integer> joining = Set.of();
     private SelfReport report = SelfReport.NONE;
     private volatile long roundTripMillis;
+    private volatile double linkBreaks;
     private long steps;
     private long toldWallOffset;
     private long toldNews = -1;
@@ -163,6 +164,17 @@ public final class FailureDetector implements Liveness {
     public boolean hasEnded(int server) {
         PeerWatch peer = byId.get(server);
         return peer != null && peer.ended;
+    }
+
+    @Override
+    public long awayMillis(int server) {
+        PeerWatch peer = byId.get(server);
+        return server == self ? 0 : peer == null ? Long.MAX_VALUE : peer.awayMillis;
+    }
+
+    @Override
+    public double linkBreaks() {
+        return linkBreaks;
     }
 
     @Override
@@ -314,6 +326,7 @@ public final class FailureDetector implements Liveness {
         BitSet accused = readReports();
         boolean changed = judge(accused);
         changed |= countMajority(now, turn, accused);
+        noteSilences(awake);
         Bridges.choose(self, aside, peers, awake);
         if (changed) {
             Neighbours.choose(self, peers);
@@ -397,6 +410,15 @@ public final class FailureDetector implements Liveness {
             }
         }
         return changed;
+    }
+
+    private void noteSilences(long awake) {
+        for (PeerWatch peer : peers) {
+            peer.timeAbsence(awake);
+            boolean strained = Math.max(report.allowedSilence(), peer.report.allowedSilence()) > SILENCE;
+            peer.breaks.review(peer.ended ? 0 : peer.unansweredFor(awake), strained, awake);
+        }
+        linkBreaks = Neighbours.usualBreaks(peers, awake);
     }
 
     /** Renews the lease and this server's report. Says whether it has gained or lost its majority. */

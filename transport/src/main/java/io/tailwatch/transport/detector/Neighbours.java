@@ -31,4 +31,14 @@ final class Neighbours {
                 .toArray();
         return trips.length == 0 ? 0 : trips[(trips.length - 1) / 3];
     }
+
+    /** What over half of the links have had, so that a neighbour's bad link does not count against this server. */
+    static double usualBreaks(List<PeerWatch> peers, long awake) {
+        double[] breaks = peers.stream()
+                .filter(peer -> peer.neighbour)
+                .mapToDouble(peer -> peer.breaks.lately(awake))
+                .sorted()
+                .toArray();
+        return breaks.length == 0 ? 0 : breaks[(breaks.length - 1) / 2];
+    }
 }

@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerWatch {
     final int id;
+    final Breaks breaks = new Breaks();
     volatile Verdict verdict = Verdict.SUSPECTED;
     volatile boolean ended;
     volatile boolean quiet;
+    volatile long awayMillis = Long.MAX_VALUE;
     volatile boolean standsAside;
     volatile OptionalInt bridge = OptionalInt.empty();
     SelfReport report = SelfReport.NONE;
@@ -49,6 +51,7 @@ final class PeerWatch {
     private boolean asking;
     private boolean doubted;
     private long accusedAwake = Long.MAX_VALUE;
+    private long presentAwake;
     private long askedAwake;
     private long heardAwake;
     private long echoedAwake;
@@ -171,6 +174,12 @@ final class PeerWatch {
     /** For how long it has not answered although asked, whatever silence it has asked to be excused. */
     long unansweredFor(long awake) {
         return asking ? awake - Math.max(heardAwake, Math.min(askedAwake, accusedAwake - (SILENCE - ASKING))) : 0;
+    }
+
+    /** Once it has been judged. */
+    void timeAbsence(long awake) {
+        presentAwake = verdict == Verdict.UP && !quiet ? awake : presentAwake;
+        awayMillis = wasUp ? (awake - presentAwake) / DetectorTimes.MILLI : Long.MAX_VALUE;
     }
 
     /** Longer than a lost packet stalls a connection for. */

@@ -42,6 +42,7 @@ public final class SteppedNetwork {
     public final List<End> ends;
     private final Platform platform;
     private final Loop wire;
+    private final Map<Integer, Long> stalledSinceMillis = new HashMap<>();
 
     public SteppedNetwork(Platform platform, int servers) {
         this.platform = platform;
@@ -113,6 +114,15 @@ public final class SteppedNetwork {
         @Override
         public boolean hasEnded(int server) {
             return down.contains(server);
+        }
+
+        /** A stall counts from when it is first asked about. */
+        @Override
+        public long awayMillis(int server) {
+            stalledSinceMillis.keySet().retainAll(stalled);
+            return stalled.contains(server)
+                    ? nowMillis() - stalledSinceMillis.computeIfAbsent(server, _ -> nowMillis())
+                    : Liveness.super.awayMillis(server);
         }
 
         @Override

@@ -1,0 +1,32 @@
+package io.tailwatch.region.results;
+
+import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.Zones;
+import java.util.List;
+
+/** Whether both copies of a result may be on silent servers, of which one may be back in a moment. */
+final class StalledHolders {
+    private final Liveness liveness;
+    private final List<Integer> unheard;
+    private final Zones apart;
+
+    StalledHolders(Liveness liveness, List<Integer> unheard) {
+        this.liveness = liveness;
+        this.unheard = unheard;
+        apart = Twins.zonesKeptApart(liveness.members());
+    }
+
+    /** For a tick that closed so long ago. A server that was away by then has none of its results. */
+    boolean mayHave(long ageMillis, long longestStallMillis) {
+        List<Integer> holders = unheard.stream()
+                .filter(server -> liveness.awayMillis(server) < ageMillis)
+                .toList();
+        return apart.sizes(holders).size() > 1
+                && holders.stream()
+                        .anyMatch(server -> !liveness.hasEnded(server) && isAwayFor(server, longestStallMillis));
+    }
+
+    private boolean isAwayFor(int server, long mostMillis) {
+        return (!liveness.isUp(server) || liveness.isQuiet(server)) && liveness.awayMillis(server) < mostMillis;
+    }
+}
