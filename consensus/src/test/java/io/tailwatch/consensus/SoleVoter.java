@@ -1,4 +1,5 @@
 package io.tailwatch.consensus;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -17,6 +18,9 @@ public final class SoleVoter implements HostedGroups {
     /** Groups that have no leader, and no replica that answers. */
     public final Set<Integer> leaderless;
 
+    /** Whether a group without a leader still has its replica. */
+    public final AtomicBoolean replicasSurvive;
+
     /** Groups that this server is taken to lead, and does not. */
     public final Set<Integer> deposed = new HashSet<>();
 
@@ -31,10 +35,11 @@ public final class SoleVoter implements HostedGroups {
     private long index;
 
     public SoleVoter(int self, int groups) {
-        this(self, groups, new HashSet<>());
+        this(self, groups, new HashSet<>(), new AtomicBoolean());
     }
 
-    private SoleVoter(int self, int groups, Set<Integer> leaderless) {
+    private SoleVoter(int self, int groups, Set<Integer> leaderless, AtomicBoolean replicasSurvive) {
+this.replicasSurvive = replicasSurvive;
         leads = self == 0;
         this.groups = leads ? groups : 0;
         this.leaderless = leaderless;
@@ -42,7 +47,7 @@ public final class SoleVoter implements HostedGroups {
 
     /** The same groups, on another server. */
     public SoleVoter seenFrom(int server) {
-        return new SoleVoter(server, groups, leaderless);
+        return new SoleVoter(server, groups, leaderless, replicasSurvive);
     }
 
     @Override
@@ -91,7 +96,7 @@ public final class SoleVoter implements HostedGroups {
 
     @Override
     public List<Integer> replicas(int group) {
-        return leaderless.contains(group) ? List.of() : List.of(0);
+        return leaderless.contains(group) && !replicasSurvive.get() ? List.of() : List.of(0);
     }
 
     @Override

@@ -44,7 +44,7 @@ final class DeliveryBatch {
     /** @param lost whether no server has any result for these ticks, so that none is asked */
     void start(List<Subscriber> streams, int mostTicks, boolean lost, Admission admission) {
         compute(
-                () -> Order.of(parts.book(), streams, fromTick, mostTicks, lost, parts.platform()::threadCpuNanos),
+                () -> Order.of(parts.book(), streams, fromTick, mostTicks, lost),
                 order -> {
                     if (!admission.admits(order)) {
                         order.shares().forEach(DeliveryBatch::tellStreams);

@@ -29,8 +29,8 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
 
     private static final int EVENT_WEIGHT = 4;
 
-    /** Of CPU time, since smaller batches would only wait for a core more often. Other streams that are behind wait meanwhile. */
-    private static final long LONGEST_NANOS = Duration.ofMillis(5).toNanos();
+    /** So many queries are sorted into their ticks in about 5 ms. By a clock, cold code would get the smallest batches. */
+    private static final int MOST_SORTED = 256 << 10;
 
     /**
      * The queries of one event.
@@ -73,7 +73,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
      * changes meanwhile, as each is in this batch alone.
      */
     static Order of(
-            QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost, LongSupplier nanos) {
+            QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost) {
         Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
         streams.forEach(stream ->
                 byKind.computeIfAbsent(stream.kind, _ -> new ArrayList<>(1)).add(stream));
@@ -90,11 +90,11 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
         }
         WantedQueries queries = new WantedQueries(expected);
 
-        long endNanos = nanos.getAsLong() + LONGEST_NANOS;
+long sortedEachTick = candidates.stream().mapToLong(List::size).sum();
         int ticks = 0;
         long bytes = 0;
         for (long weight = 0;
-                ticks == 0 || (ticks < mostTicks && weight < BATCH_WEIGHT && nanos.getAsLong() - endNanos < 0);
+                ticks == 0 || (ticks < mostTicks && weight < BATCH_WEIGHT && ticks * sortedEachTick < MOST_SORTED);
                 ticks++) {
             for (int i = 0; i < shares.size(); i++) {
                 Share share = shares.get(i);

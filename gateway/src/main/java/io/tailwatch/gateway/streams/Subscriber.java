@@ -7,6 +7,9 @@ final class Subscriber {
     /** Its next tick, if it was opened before there was any. */
     static final long BEFORE_ANY_TICK = -1;
 
+    /** A low guess does no harm, since an {@link Order} takes fewer ticks if they prove heavy. */
+    private static final int UNKNOWN_FEED_WEIGHT = 1 << 10;
+
     final Subscription subscription;
     final Subject subject;
     final Order.Kind kind;
@@ -38,7 +41,7 @@ final class Subscriber {
         this.nextTick = nextTick;
         subject = subscription.subject();
         kind = Order.Kind.of(subscription);
-        weight = subject instanceof Subject.Single single ? Order.weight(single.query()) : Order.WRITE_WEIGHT;
+        weight = subject instanceof Subject.Single single ? Order.weight(single.query()) : UNKNOWN_FEED_WEIGHT;
         results = subject instanceof Subject.Single ? 1 : weight / Query.DEFAULT_K;
         openedMillis = nowMillis;
         lastWriteMillis = nowMillis;

@@ -67,7 +67,7 @@ class LargeEventsTest {
         var subscription =
                 new Subscription(new Subject.Feed("a"), Format.FEED_EVENTS, OptionalLong.of(START - 12), 15_000);
         List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), START - 12, 0));
-        assertThat(Order.of(gateway.cluster.book, stream, START - 12, 8, false, () -> 0)
+        assertThat(Order.of(gateway.cluster.book, stream, START - 12, 8, false)
                         .ticks())
                 .isOne();
     }
@@ -92,13 +92,9 @@ class LargeEventsTest {
         var gateway = new SteppedGateway(ON_HEAP);
         var subscription = new Subscription(new Subject.Feed("a"), Format.BINARY, OptionalLong.of(0), 15_000);
         List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), 0, 0));
-        AtomicLong nanos = new AtomicLong();
-        assertThat(Order.of(gateway.cluster.book, stream, 0, 512, true, nanos::get)
-                        .ticks())
-                .isEqualTo(512);
-        assertThat(Order.of(gateway.cluster.book, stream, 0, 512, true, () -> nanos.addAndGet(1_000_000))
-                        .ticks())
-                .isBetween(1, 10);
+        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, true).ticks()).isEqualTo(512);
+        gateway.add("a", 1, LongStream.range(0, 30_000));
+        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, true).ticks()).isBetween(1, 10);
     }
 
     @Test
@@ -120,7 +116,6 @@ class LargeEventsTest {
 
     /** Simulated time. A batch took about this long on a server that had just started. */
     @Test
-    @ExpectedToFail(value = "journal/bug-backlog-held-up-on-a-cold-server.md", withExceptions = AssertionError.class)
     void aColdServerGivesABacklogWithinTheFaultTestsLimit() {
         var gateway = new SteppedGateway(ON_HEAP);
         gateway.add("a", 2, LongStream.range(0, 50));

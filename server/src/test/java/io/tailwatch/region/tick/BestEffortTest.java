@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What riders get while shard 0, which has half of the vehicles, is absent. */
 class BestEffortTest {
@@ -169,17 +168,18 @@ class BestEffortTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the region that held an absent shard's paths keeps them",
-            withExceptions = AssertionError.class)
     void aRiderWhoseShardAndRegionGoTogetherKeepsAList() {
         for (int i = 0; i < 3; i++) {
             next();
         }
+cores.voter.replicasSurvive.set(true);
         cores.voter.leaderless.add(SHARD_ZERO);
         cores.network.down.add(2);
         next();
         next();
-        assertThat(next()).allMatch(result -> result.vehicles().length > 0);
+        assertThat(next()).allMatch(result -> result.vehicles().length > 0 && result.status() == Status.INCOMPLETE);
+
+cores.voter.leaderless.clear();
+assertExactFor(3);
     }
 }

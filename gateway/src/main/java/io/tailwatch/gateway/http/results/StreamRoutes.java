@@ -172,7 +172,9 @@ public final class StreamRoutes {
                 subscription.fromTick().orElse(next.orElse(0)),
                 subscription.subject().firstTick());
         new Ownership(parts).requireStream(firstTick);
-        if (parts.streams().standsStillAt(firstTick, subscription.subject())) {
+        // One that has just started knows no queries until the control group has a leader.
+        boolean isStarting = parts.book().fixedThrough() < 0 && !parts.ready().getAsBoolean();
+        if (isStarting || parts.streams().standsStillAt(firstTick, subscription.subject())) {
             throw new Refusal(503, "this server has no results to stream; try another server");
         }
         // A subscriber that named a tick names it again when it reconnects. Any other has to be told which it got.

@@ -54,6 +54,12 @@ class ManualStreamsTest {
     }
 
     @Test
+    void aServerThatHasYetToHearOfAnyTickTakesNoStreamUntilItIsReady() {
+        api.cluster.ready = false;
+        api.get("/v1/feeds/default/results?from=0").assertRefused(503, "try another server");
+    }
+
+    @Test
     void aQuerysStreamHasExactlyItsTicks() throws IOException {
         api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':3,'until_tick':4}");
         EventStream stream = api.stream("/v1/queries/7/results?from=0");
