@@ -1,5 +1,4 @@
 package io.tailwatch.consensus;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -39,7 +39,7 @@ public final class SoleVoter implements HostedGroups {
     }
 
     private SoleVoter(int self, int groups, Set<Integer> leaderless, AtomicBoolean replicasSurvive) {
-this.replicasSurvive = replicasSurvive;
+        this.replicasSurvive = replicasSurvive;
         leads = self == 0;
         this.groups = leads ? groups : 0;
         this.leaderless = leaderless;

@@ -18,7 +18,7 @@ public enum Warmth {
     }
 
     /** A server that has announced nothing has no warm-up. */
-    static Warmth of(Liveness liveness, int server) {
+    public static Warmth of(Liveness liveness, int server) {
         return liveness.announced(server, SUBJECT)
                 .map(said -> said[0] == 0 ? COLD : WARM)
                 .orElse(WARM);

@@ -43,25 +43,23 @@ final class DeliveryBatch {
 
     /** @param lost whether no server has any result for these ticks, so that none is asked */
     void start(List<Subscriber> streams, int mostTicks, boolean lost, Admission admission) {
-        compute(
-                () -> Order.of(parts.book(), streams, fromTick, mostTicks, lost),
-                order -> {
-                    if (!admission.admits(order)) {
-                        order.shares().forEach(DeliveryBatch::tellStreams);
-                        stepEnded();
-                        return;
-                    }
-                    pending.addAll(order.shares());
-                    ticks = LongStream.range(fromTick, fromTick + order.ticks())
-                            .mapToObj(tick -> new TickResults(tick, order.queries()))
-                            .toList();
-                    if (lost) {
-                        ticks.forEach(TickResults::end);
-                    } else if (order.queries().size() > 0) {
-                        parts.source().collect(ticks, this::release);
-                    }
-                    release();
-                });
+        compute(() -> Order.of(parts.book(), streams, fromTick, mostTicks, lost), order -> {
+            if (!admission.admits(order)) {
+                order.shares().forEach(DeliveryBatch::tellStreams);
+                stepEnded();
+                return;
+            }
+            pending.addAll(order.shares());
+            ticks = LongStream.range(fromTick, fromTick + order.ticks())
+                    .mapToObj(tick -> new TickResults(tick, order.queries()))
+                    .toList();
+            if (lost) {
+                ticks.forEach(TickResults::end);
+            } else if (order.queries().size() > 0) {
+                parts.source().collect(ticks, this::release);
+            }
+            release();
+        });
     }
 
     /** A worker gets about one write's weight at a time, so that a tick's encoding uses every core. */

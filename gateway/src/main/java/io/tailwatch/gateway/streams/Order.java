@@ -4,12 +4,10 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.region.results.WantedQueries;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 
 /**
  * What the streams of a batch want.
@@ -72,8 +70,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
      * Takes fewer ticks than are wanted if they prove heavy, or slow to sort out, as a large feed's are even when they are empty. No stream
      * changes meanwhile, as each is in this batch alone.
      */
-    static Order of(
-            QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost) {
+    static Order of(QueryBook book, List<Subscriber> streams, long fromTick, int mostTicks, boolean lost) {
         Map<Kind, List<Subscriber>> byKind = LinkedHashMap.newLinkedHashMap(streams.size());
         streams.forEach(stream ->
                 byKind.computeIfAbsent(stream.kind, _ -> new ArrayList<>(1)).add(stream));
@@ -90,7 +87,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
         }
         WantedQueries queries = new WantedQueries(expected);
 
-long sortedEachTick = candidates.stream().mapToLong(List::size).sum();
+        long sortedEachTick = candidates.stream().mapToLong(List::size).sum();
         int ticks = 0;
         long bytes = 0;
         for (long weight = 0;

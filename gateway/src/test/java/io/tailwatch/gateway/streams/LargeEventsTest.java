@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeEventsTest {
     private static final ResultSpace ON_HEAP = new ResultSpace(1 << 30, Scratch.NONE, _ -> 0);
@@ -67,8 +66,7 @@ class LargeEventsTest {
         var subscription =
                 new Subscription(new Subject.Feed("a"), Format.FEED_EVENTS, OptionalLong.of(START - 12), 15_000);
         List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), START - 12, 0));
-        assertThat(Order.of(gateway.cluster.book, stream, START - 12, 8, false)
-                        .ticks())
+        assertThat(Order.of(gateway.cluster.book, stream, START - 12, 8, false).ticks())
                 .isOne();
     }
 
@@ -92,9 +90,13 @@ class LargeEventsTest {
         var gateway = new SteppedGateway(ON_HEAP);
         var subscription = new Subscription(new Subject.Feed("a"), Format.BINARY, OptionalLong.of(0), 15_000);
         List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), 0, 0));
-        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, true).ticks()).isEqualTo(512);
+        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, true)
+                        .ticks())
+                .isEqualTo(512);
         gateway.add("a", 1, LongStream.range(0, 30_000));
-        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, true).ticks()).isBetween(1, 10);
+        assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, true)
+                        .ticks())
+                .isBetween(1, 10);
     }
 
     @Test

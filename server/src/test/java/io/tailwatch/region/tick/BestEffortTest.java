@@ -172,14 +172,14 @@ class BestEffortTest {
         for (int i = 0; i < 3; i++) {
             next();
         }
-cores.voter.replicasSurvive.set(true);
+        cores.voter.replicasSurvive.set(true);
         cores.voter.leaderless.add(SHARD_ZERO);
         cores.network.down.add(2);
         next();
         next();
         assertThat(next()).allMatch(result -> result.vehicles().length > 0 && result.status() == Status.INCOMPLETE);
 
-cores.voter.leaderless.clear();
-assertExactFor(3);
+        cores.voter.leaderless.clear();
+        assertExactFor(3);
     }
 }

@@ -49,7 +49,7 @@ public record NamedQuery(long id, OptionalLong addedVersion) {
         return lives.getLast();
     }
 
-    /** The query that has this tick, was to start at it, or ended just before it. Otherwise the newest. */
+    /** The query that has this tick, was to start at it, or ended just before it. Otherwise the next to have a tick, or else the newest. */
     public StandingQuery from(QueryBook book, long tick) {
         List<StandingQuery> lives = known(book).reversed();
         List<StandingQuery> near = lives.stream()
@@ -58,9 +58,10 @@ public record NamedQuery(long id, OptionalLong addedVersion) {
         StandingQuery found = first(near, life -> life.covers(tick))
                 .or(() -> first(near, life -> life.firstTick() == tick))
                 .or(() -> near.stream().findFirst())
+                .or(() -> first(lives.reversed(), life -> life.firstTick() > tick && life.covers(life.firstTick())))
                 .orElse(lives.getFirst());
         // A subscriber of any earlier query may ask for the present, or may have waited for this tick.
-        List<StandingQuery> earlier = lives.subList(lives.indexOf(found), lives.size());
+        List<StandingQuery> earlier = lives.subList(near.isEmpty() ? 0 : lives.indexOf(found), lives.size());
         if (Stream.concat(near.stream(), earlier.stream())
                         .map(life -> life.query().rider())
                         .distinct()

@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http.results;
 
 import io.tailwatch.control.QueryBook;
+import io.tailwatch.control.steering.Warmth;
 import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.AuditedRequest;
 import io.tailwatch.gateway.http.access.QueryTokens;
@@ -20,6 +21,8 @@ import io.tailwatch.gateway.streams.Subject;
 import io.tailwatch.gateway.streams.Subscription;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ApiNames;
+import io.tailwatch.transport.Drain;
+import io.tailwatch.transport.Liveness;
 import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -40,6 +43,7 @@ public final class StreamRoutes {
     private static final long DEFAULT_KEEP_ALIVE_MILLIS = 5_000;
 
     private static final long MAX_KEEP_ALIVE_MILLIS = 300_000;
+    private static final int SHORT_BACKLOG_TICKS = 10;
     private static final Duration FURTHEST_AHEAD = Duration.ofDays(3653);
 
     private final GatewayParts parts;
@@ -177,6 +181,9 @@ public final class StreamRoutes {
         if (isStarting || parts.streams().standsStillAt(firstTick, subscription.subject())) {
             throw new Refusal(503, "this server has no results to stream; try another server");
         }
+        if (firstTick < next.orElse(0) - SHORT_BACKLOG_TICKS && leavesBacklogsToOthers()) {
+            throw new Refusal(503, "this server is still starting, and would be slow to catch up; try another server");
+        }
         // A subscriber that named a tick names it again when it reconnects. Any other has to be told which it got.
         if (subscription.fromTick().isEmpty() && next.isPresent()) {
             Subject subject = subscription.subject();
@@ -204,6 +211,17 @@ public final class StreamRoutes {
             closeAfterReply(context);
         }
         response.write(opening);
+    }
+
+    /** A start takes all of a server's cores, and a subscriber's present would wait behind its past. */
+    private boolean leavesBacklogsToOthers() {
+        Liveness liveness = parts.liveness();
+        return !parts.config().schedule().manual()
+                && Warmth.of(liveness, parts.self().id()) == Warmth.COLD
+                && !parts.ready().getAsBoolean()
+                && liveness.members().stream()
+                        .anyMatch(other -> Warmth.of(liveness, other.id()) == Warmth.WARM
+                                && Drain.accepts(liveness, other.id(), Drain.Work.CLIENTS));
     }
 
     private static void closeAfterReply(RoutingContext context) {

@@ -137,6 +137,20 @@ class ManualStreamsTest {
     }
 
     @Test
+    void aStreamFromBeforeARidersFirstQuerySkipsNoneOfItsTicks() throws IOException {
+        close(4);
+        api.send("PUT", "/v1/queries/7", "{'rider':5}");
+        close(8);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'k':2}");
+        close(10);
+
+        try (EventStream stream = api.stream("/v1/queries/7/results?from=4")) {
+            assertThat(stream.next().tick()).isEqualTo(5);
+        }
+    }
+
+    @Test
     void aCancelledBookingsSubscriberGetsNoOtherRidersResults() {
         close(4);
         api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':9}");
