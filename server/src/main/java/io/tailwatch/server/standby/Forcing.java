@@ -1,6 +1,7 @@
 package io.tailwatch.server.standby;
 
 import static io.tailwatch.server.standby.Switchover.causeOf;
+import static io.tailwatch.server.standby.Switchover.failureOf;
 import static io.tailwatch.server.standby.Switchover.report;
 
 import io.tailwatch.control.Command;
@@ -15,7 +16,6 @@ import io.tailwatch.model.wire.Switch.Stage;
 import io.tailwatch.server.standby.Reach.Reply;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -33,13 +33,12 @@ record Forcing(Follower.Parts parts, Lookout lookout, Waits waits) {
                     if (own == null || tenure.role() != Tenure.Role.FOLLOWING) {
                         return CompletableFuture.completedFuture(report(Stage.STUCK, "it has not been enlisted"));
                     }
-                    return new Grants(parts, source.id(), source.calls())
-                            .renew(own)
-                            .handle((answer, failure) -> failure == null
-                                    ? finishEnlisting(source, answer)
+                    CompletableFuture<Switch.Answer> answer = new Grants(parts, source.id(), source.calls()).renew(own);
+                    return failureOf(answer)
+                            .thenCompose(failure -> failure.isEmpty()
+                                    ? finishEnlisting(source, answer.resultNow())
                                     : CompletableFuture.completedFuture(report(
-                                            Stage.STUCK, "the other cluster has not enlisted it: " + causeOf(failure))))
-                            .thenCompose(report -> report);
+                                            Stage.STUCK, "the other cluster has not enlisted it: " + failure.get())));
                 });
     }
 
@@ -136,9 +135,9 @@ record Forcing(Follower.Parts parts, Lookout lookout, Waits waits) {
     /** An owner whose control group works can hand over in order. */
     CompletableFuture<Report> forceUnlessAlive(
             Tenure.Copy copy, Enlistment own, Supplier<CompletableFuture<Report>> inOrder) {
-        return parts.callOnce(copy.source(), copy.urls(), owner -> new Grants(parts, copy.source(), owner).send(own))
-                .handle((_, failure) -> Optional.ofNullable(failure))
-                .thenCompose(failure -> failure.isEmpty() ? inOrder.get() : force(copy, causeOf(failure.get())));
+        return failureOf(parts.callOnce(
+                        copy.source(), copy.urls(), owner -> new Grants(parts, copy.source(), owner).send(own)))
+                .thenCompose(failure -> failure.isEmpty() ? inOrder.get() : force(copy, failure.get()));
     }
 
     private CompletableFuture<Report> force(Tenure.Copy copy, String silence) {

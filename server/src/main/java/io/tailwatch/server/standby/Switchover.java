@@ -180,17 +180,17 @@ public final class Switchover {
         if (parts.liveness().nowMillis() <= parts.config().schedule().deadlineMillis(limit.tick())) {
             return CompletableFuture.completedFuture(report(Stage.STARTING, "it is serving its last tick"));
         }
-        return parts.callOnce(limit.successor(), limit.urls(), OtherCluster::describe)
-                .handle((other, failure) -> {
-                    if (failure == null) {
-                        return followIfTakenOver(limit, other.tenure());
-                    }
-                    Switch.Report stuck = report(Stage.STUCK, "its successor does not answer: " + causeOf(failure));
-                    return force
-                            ? forcing.refuseUnlessOthersReach(limit.successor(), stuck)
-                            : CompletableFuture.completedFuture(stuck);
-                })
-                .thenCompose(report -> report);
+        CompletableFuture<LogDescription> successor =
+                parts.callOnce(limit.successor(), limit.urls(), OtherCluster::describe);
+        return failureOf(successor).thenCompose(failure -> {
+            if (failure.isEmpty()) {
+                return followIfTakenOver(limit, successor.resultNow().tenure());
+            }
+            Switch.Report stuck = report(Stage.STUCK, "its successor does not answer: " + failure.get());
+            return force
+                    ? forcing.refuseUnlessOthersReach(limit.successor(), stuck)
+                    : CompletableFuture.completedFuture(stuck);
+        });
     }
 
     private CompletableFuture<Switch.Report> followIfTakenOver(Tenure.Limit limit, LogDescription.Tenure successor) {
@@ -250,6 +250,11 @@ public final class Switchover {
 
     static Switch.Report report(Stage stage, String detail) {
         return new Switch.Report(stage, null, detail);
+    }
+
+    /** Gives the cause once the call has ended, if it failed. */
+    static CompletableFuture<Optional<String>> failureOf(CompletableFuture<?> call) {
+        return call.handle((_, failure) -> Optional.ofNullable(failure).map(Switchover::causeOf));
     }
 
     static String causeOf(Throwable failure) {

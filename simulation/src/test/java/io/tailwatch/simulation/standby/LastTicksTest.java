@@ -3,12 +3,14 @@ package io.tailwatch.simulation.standby;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.Switch.Stage;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A successor has taken over, and has yet to copy tick T - 1. */
 class LastTicksTest {
@@ -70,6 +72,20 @@ class LastTicksTest {
         assertThat(Sites.tenure(successor).firstKnownFrom(first - 1)).isEqualTo(first);
         assertThat(Sites.tenure(successor).firstKnownFrom(first - 5)).isEqualTo(first - 5);
         sites.carryOut(successor, Wish.SWITCH, Stage.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-off-map-position-at-the-handover.md", withExceptions = AssertionError.class)
+    void aPositionOffItsMapInTheLastTickCostsNoResults() {
+        var offMap = new PositionBatch.Builder(first - 1);
+        offMap.add(1, Integer.MAX_VALUE, 0);
+        var last = new ShardTick(first - 1, ShardTick.Mark.WHOLE, List.of(offMap.build()));
+        sites.links(successor, old).forEach(link -> link.plantedBug = read -> read.tick() == last.tick() ? last : read);
+
+        sites.await("the handover", () -> sites.tick() > first + 5);
+
+        Tenure owner = Sites.tenure(Sites.tenure(old).owns(first) ? old : successor);
+        assertThat(owner.vouchesFor(first - 2, first)).isTrue();
     }
 
     @Test

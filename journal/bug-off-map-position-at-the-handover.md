@@ -1,0 +1,14 @@
+# A position on a removed road, just before a handover, costs two windows
+
+**Status:** open.
+
+**Found by.** An independent check by a model that wrote none of the product.
+
+**How it showed.** The new map lacked a little-used road, and one vehicle reported from it in tick T − 1. `switch` succeeded, and said that two windows are `incomplete`. Repeats of earlier positions were `expired`. No result was wrong.
+
+**Cause.** A tick with a position that cannot be placed is given up. The standby has confirmed the handover two ticks before it sees that, and cannot take it back.
+
+**Fix.** None tried. A handover that waited for T − 1 would leave T without an owner meanwhile, and results without the position are not exact.
+The owner would have to learn which roads its successor lacks, and refuse them from the confirmation on. `switch --drop-off-map` does without such positions, and so avoids it.
+
+**Test.** `LastTicksTest.aPositionOffItsMapInTheLastTickCostsNoResults`, expected to fail.
