@@ -25,6 +25,8 @@ another's replica, which used up the reserves in five seconds. Replicas and the 
 | Admit vehicles by the disk, as by the heap | Not built. A fleet is admitted before anyone knows how often it reports, so the night's would be charged three times its need. |
 
 Four servers that shared 1.3 GB moved two replicas as it ran short, and now move none. That load was too small to use up the reserve in either build, and the full-size run was not repeated.
+A later run had five tmpfs disks of 160 MB, one server dead, and 400,000 positions a second offered, for which a reserve lasts 6 s. Three disks ran short together and kept 13 of their 16 MB. Every group had a leader at each look, 4 s apart.
+A filler then took every reserve for 15 s. The cluster was back 2 s after it had room, with all the accepted positions that were checked.
 A disk that is too small still refuses all positions until old ticks have left.
 
 ## What made positions late with all five up

@@ -14,6 +14,6 @@ Status: fixed.
 
 **Not covered.** The file is written just after the greeting, since the network thread waits for no disk. A server whose write failed learns it again from the others.
 
-**Cost.** One small write on every server when any restarts.
+**Cost.** One small write on every server when any restarts. An old copy of a folder does no harm. But by reading, one that has run in a clone of the whole cluster takes the original's processes for replaced. Brought back among them, it has them refused until they restart.
 
 **Test.** `ReplacedMachineTest.norAfterTheOthersHaveRestarted`.

@@ -1,5 +1,7 @@
 package io.tailwatch.transport.links;
 
+import io.tailwatch.model.wire.ByteReader;
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -13,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps the {@link Incarnations} with the replicas, in a sealed file. Peers repeat them if it is lost. */
 final class IncarnationFile {
     private static final Logger LOG = LoggerFactory.getLogger(IncarnationFile.class);
+    private static final int FORMAT = 1;
 
     private final Path folder;
     private final Path file;
@@ -28,7 +31,12 @@ final class IncarnationFile {
 
     byte[] load() {
         try {
-            return DurableFiles.read(file);
+            var in = new ByteReader(DurableFiles.read(file));
+            int format = in.unsignedInt();
+            if (format == FORMAT) {
+                return in.block();
+            }
+            LOG.warn("Ignoring {}: it has format {}, and this release reads {}", file, format, FORMAT);
         } catch (NoSuchFileException _) {
             LOG.debug("No {} yet", file);
         } catch (IOException e) {
@@ -49,7 +57,12 @@ final class IncarnationFile {
         try {
             if (contents != null) {
                 DurableFiles.createFolder(folder);
-                DurableFiles.replace(file, DurableFiles.seal(contents));
+                DurableFiles.replace(
+                        file,
+                        DurableFiles.seal(new ByteWriter(64)
+                                .unsigned(FORMAT)
+                                .block(contents)
+                                .toArray()));
             }
         } catch (IOException e) {
             LOG.warn("Could not write {}: {}", file, e.toString());
