@@ -51,7 +51,10 @@ final class Jvm implements AutoCloseable {
     }
 
     void kill() {
-        process.destroyForcibly().onExit().join();
+        // Else onExit would wait for whichever process has its id by now.
+        if (process.isAlive()) {
+            process.destroyForcibly().onExit().join();
+        }
     }
 
     @Override
