@@ -65,6 +65,7 @@ final class Kafka implements AutoCloseable {
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1
+                auto.create.topics.enable=false
                 group.initial.rebalance.delay.ms=0
                 broker.session.timeout.ms=5000
                 broker.heartbeat.interval.ms=500

@@ -231,6 +231,10 @@ final class PipelineTest {
             kafka.await("the new topic", () -> second.write(State.PATIENCE) && first.catchUp(read::add));
             assertThat(read).contains(Entry.ofDevice("d"));
             kafka.await("the loss", first::hasLostEntries);
+
+            kafka.deleteTopic("cut");
+            second.add(Entry.ofDevice("e"));
+            kafka.await("the topic, from a task that had used it", () -> second.write(State.PATIENCE));
         }
     }
 

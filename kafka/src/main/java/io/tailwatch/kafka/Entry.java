@@ -40,8 +40,17 @@ record Entry(
         }
     }
 
-    /** A source's offsets were reset or altered, which voids its lulls so far. */
-    record Reset(String connector) {}
+    /**
+     * Voids a source's lulls so far, as when its offsets were reset or altered.
+     *
+     * @param after if present, only the lulls that follow this offset
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Reset(String connector, @Nullable String after) {
+        Reset(String connector) {
+            this(connector, null);
+        }
+    }
 
     /** When a ride's query's first and last ticks begin. A later span with the same first tick corrects it. */
     record Span(String feed, long query, long firstMillis, long lastMillis) {

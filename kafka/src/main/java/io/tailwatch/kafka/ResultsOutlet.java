@@ -15,6 +15,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -32,6 +33,9 @@ final class ResultsOutlet implements AutoCloseable {
     /** Connect keeps an offset only with a record. So that a restart need not go far back, a lull this long is noted. */
     private static final int LULL_TICKS = 10;
 
+    private static final String NO_RECORD = "";
+
+    private final AtomicBoolean firstOffsetKept = new AtomicBoolean();
     private final Settings settings;
     private final String connector;
     private final String feed;
@@ -68,9 +72,14 @@ final class ResultsOutlet implements AutoCloseable {
         this.state = state;
         connector = settings.connector();
         feed = settings.getString(Settings.FEED);
-        lastWritten = committed == null ? "" : committed.name();
+        lastWritten = committed == null ? NO_RECORD : committed.name();
         time = new ClusterTime(settings);
         client = new TailwatchClient(settings.clientOptions().withClock(time));
+    }
+
+    /** From now on, a start with no offset follows a reset and not a crash. Any thread may call this. */
+    void noteThatConnectHasAnOffset() {
+        firstOffsetKept.set(true);
     }
 
     /** The records of the events that have come, after a short wait for one. */
@@ -78,6 +87,9 @@ final class ResultsOutlet implements AutoCloseable {
         ClusterTime.Reading reading = time.latest();
         if (reading != null && records == null && state.catchUp(this::learn)) {
             records = new ResultRecords(settings, names, findPlace(reading));
+        }
+        if (firstOffsetKept.getAndSet(false)) {
+            state.add(Entry.of(new Entry.Reset(connector, NO_RECORD)));
         }
         placeStored = placeStored || (records != null && state.write(State.PATIENCE));
         if (reading == null || records == null || !placeStored) {
@@ -216,7 +228,10 @@ final class ResultsOutlet implements AutoCloseable {
         } else if (entry.span() != null && entry.span().feed().equals(feed)) {
             spans.note(entry.span());
         } else if (entry.reset() != null && entry.reset().connector().equals(connector)) {
-            lullEnds.clear();
+            if (entry.reset().after() == null
+                    || lastWritten.equals(entry.reset().after())) {
+                lullEnds.clear();
+            }
         } else if (records == null
                 && lull != null
                 && lull.connector().equals(connector)

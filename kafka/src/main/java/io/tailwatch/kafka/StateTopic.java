@@ -48,6 +48,7 @@ final class StateTopic implements State {
     private final LastWrite lastWrite;
     private boolean exists;
     private @Nullable Admin admin;
+    private @Nullable Thread remaker;
     private @Nullable KafkaProducer<byte[], byte[]> producer;
     private @Nullable KafkaConsumer<byte[], byte[]> consumer;
     private @Nullable KafkaConsumer<byte[], byte[]> checker;
@@ -82,7 +83,27 @@ final class StateTopic implements State {
             outage.note(cause.toString());
             Thread.sleep(PAUSE.toMillis());
         }
+        if (exists && (remaker == null || !remaker.isAlive())) {
+            remaker = new Thread(this::remakeIfDeleted, "tailwatch-state");
+            remaker.setDaemon(true);
+            remaker.start();
+        }
         return false;
+    }
+
+    /** Beside the task, whose other work must not wait for a silent broker. */
+    private void remakeIfDeleted() {
+        try {
+            Thread.sleep(PATIENCE.toMillis());
+            Admin own = Admin.create(settings.kafka());
+            try {
+                createIfAbsent(own, System.nanoTime() + 5 * PATIENCE.toNanos());
+            } finally {
+                own.close(Duration.ZERO);
+            }
+        } catch (ExecutionException | InterruptedException | TimeoutException | KafkaException e) {
+            // The task says why it waits, and its next failure tries again.
+        }
     }
 
     /** A broker's name may go with the broker. Kafka's clients then give up for good, with a type that older ones lack. */
@@ -105,28 +126,33 @@ final class StateTopic implements State {
         if (admin == null) {
             admin = Admin.create(settings.kafka());
         }
+        createIfAbsent(admin, untilNanos);
+        exists = true;
+        admin.close(Duration.ZERO);
+        admin = null;
+    }
+
+    private void createIfAbsent(Admin brokers, long untilNanos)
+            throws ExecutionException, InterruptedException, TimeoutException {
         try {
-            if (!await(admin.listTopics().names(), untilNanos).contains(partition.topic())) {
+            if (!await(brokers.listTopics().names(), untilNanos).contains(partition.topic())) {
                 // The brokers' own default is one.
                 int replicas = Math.min(
                         MOST_REPLICAS,
-                        await(admin.describeCluster().nodes(), untilNanos).size());
+                        await(brokers.describeCluster().nodes(), untilNanos).size());
                 NewTopic topic = new NewTopic(partition.topic(), 1, (short) Math.max(1, replicas))
                         .configs(Map.of(
                                 "cleanup.policy",
                                 "compact,delete",
                                 "retention.ms",
                                 Long.toString(RETENTION.toMillis())));
-                await(admin.createTopics(List.of(topic)).all(), untilNanos);
+                await(brokers.createTopics(List.of(topic)).all(), untilNanos);
             }
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof TopicExistsException)) {
                 throw e;
             }
         }
-        exists = true;
-        admin.close(Duration.ZERO);
-        admin = null;
     }
 
     @Override
@@ -260,6 +286,9 @@ final class StateTopic implements State {
     @Override
     @SuppressWarnings("deprecation") // Workers before Kafka 4.1 have no other way to close a consumer at once.
     public void close() {
+        if (remaker != null) {
+            remaker.interrupt();
+        }
         if (admin != null) {
             admin.close(Duration.ZERO);
         }

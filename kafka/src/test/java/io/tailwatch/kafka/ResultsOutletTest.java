@@ -115,6 +115,23 @@ class ResultsOutletTest {
         assertThat(restartAndReadThrough(closed + 200).get(0)).isGreaterThanOrEqualTo(closed);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void withNoOffsetItGoesBackToItsFirstStartOnlyIfConnectNeverHadOne(boolean hadOne) throws InterruptedException {
+        offset = null;
+        long closed = cluster.schedule.lastClosedAt(NOW);
+        lullOfRelease050("", closed - 50);
+        try (ResultsOutlet outlet = start()) {
+            readThrough(outlet, closed - 40);
+            if (hadOne) {
+                outlet.noteThatConnectHasAnOffset();
+            }
+            readThrough(outlet, closed - 30);
+        }
+        offset = null;
+        assertThat(restartAndReadThrough(closed + 200).get(0) >= closed).isEqualTo(hadOne);
+    }
+
     @Test
     void aProxysAnswerSkipsAndRepeatsNoTick() throws InterruptedException {
         try (ResultsOutlet outlet = start()) {
