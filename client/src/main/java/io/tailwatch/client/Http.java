@@ -10,10 +10,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLSocketFactory;
-import org.jspecify.annotations.Nullable;
 
 /** Single attempts at a named server, with the cluster's CA and the caller's token. */
 final class Http implements AutoCloseable {
@@ -21,10 +21,8 @@ final class Http implements AutoCloseable {
 
     private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(10);
 
-    final TokenRefusals tokenRefusals = new TokenRefusals();
-
     private final HttpClient client;
-    private final AtomicReference<@Nullable String> token;
+    private final AtomicReference<Credential> credential;
 
     /** One for all streams, so that they can resume each other's TLS sessions. */
     private final SSLSocketFactory streamSockets;
@@ -35,7 +33,7 @@ final class Http implements AutoCloseable {
     Http(ClientOptions options) {
         readTimeout = Duration.ofSeconds(30).plus(options.patience().multipliedBy(4));
         client = newClient(options);
-        token = new AtomicReference<>(options.token());
+        credential = new AtomicReference<>(new Credential(options.token()));
         streamSockets = client.sslContext().getSocketFactory();
     }
 
@@ -50,13 +48,17 @@ final class Http implements AutoCloseable {
     }
 
     /** Returns what takes the change back, unless another has followed it. */
-    Runnable useToken(String newToken) {
-        String earlier = token.getAndSet(newToken);
-        tokenRefusals.forget();
-        return () -> {
-            token.compareAndSet(newToken, earlier);
-            tokenRefusals.forget();
-        };
+    Runnable use(Credential next) {
+        Credential earlier = credential.getAndSet(next);
+        return () -> credential.compareAndSet(next, earlier);
+    }
+
+    void useToken(String token) {
+        credential.set(new Credential(token));
+    }
+
+    Credential credential() {
+        return Objects.requireNonNull(credential.get());
     }
 
     Reply send(URI server, Call call, Duration timeout) throws InterruptedException {
@@ -84,12 +86,13 @@ final class Http implements AutoCloseable {
 
     /** A balancer may keep a connection on one server, which must not be the only one to be asked about the token. */
     private HttpResponse.BodySubscriber<byte[]> bodyOf(HttpResponse.ResponseInfo head, Backoff time) {
-        Reply earlier = head.statusCode() == Reply.UNKNOWN_TOKEN ? tokenRefusals.unconfirmed() : null;
+        Reply earlier =
+                head.statusCode() == Reply.UNKNOWN_TOKEN ? credential().refusals.unconfirmed() : null;
         return earlier == null ? new TimedBody(time.left()) : new HangUp(earlier.body());
     }
 
-    StreamConnection stream(URI target, String accept, OptionalLong lastEventId) throws IOException {
-        return new StreamConnection(target, accept, lastEventId, token.get(), streamSockets, readTimeout);
+    StreamConnection stream(URI target, String accept, OptionalLong lastEventId, Credential with) throws IOException {
+        return new StreamConnection(target, accept, lastEventId, with.token, streamSockets, readTimeout);
     }
 
     StreamConnection openExport(URI target, Duration longestSilence) throws IOException {
@@ -97,7 +100,7 @@ final class Http implements AutoCloseable {
                         target,
                         PositionBatchCodec.MEDIA_TYPE,
                         OptionalLong.empty(),
-                        token.get(),
+                        credential().token,
                         streamSockets,
                         longestSilence)
                 .ask();
@@ -108,7 +111,7 @@ final class Http implements AutoCloseable {
                         server.resolve(path),
                         accept,
                         OptionalLong.empty(),
-                        token.get(),
+                        credential().token,
                         streamSockets,
                         DOWNLOAD_SILENCE)
                 .ask();
@@ -123,7 +126,7 @@ final class Http implements AutoCloseable {
 
     private HttpRequest.Builder request(URI server, String path) {
         HttpRequest.Builder builder = HttpRequest.newBuilder(server.resolve(path));
-        String secret = token.get();
+        String secret = credential().token;
         return secret == null ? builder : builder.header("Authorization", "Bearer " + secret);
     }
 

@@ -26,6 +26,7 @@ final class Leg implements Runnable {
 
     final Endpoint endpoint;
     final Request request;
+    final Credential credential;
     final BlockingQueue<Reply> firstReply = new ArrayBlockingQueue<>(1);
 
     // Guarded by the subscription.
@@ -40,7 +41,14 @@ final class Leg implements Runnable {
     private @Nullable Thread reader;
     private @Nullable StreamConnection unanswered;
 
-    Leg(Subscription subscription, Router router, Endpoint endpoint, Request request, long nowMillis) {
+    Leg(
+            Subscription subscription,
+            Router router,
+            Endpoint endpoint,
+            Request request,
+            Credential credential,
+            long nowMillis) {
+        this.credential = credential;
         this.subscription = subscription;
         this.router = router;
         this.endpoint = endpoint;
@@ -82,7 +90,7 @@ final class Leg implements Runnable {
         } catch (EOFException e) {
             subscription.ended(this, Reply.streamEnded(endpoint.url));
         } catch (IOException e) {
-            subscription.ended(this, router.judgeTrust(endpoint, Reply.failed(endpoint.url, e)));
+            subscription.ended(this, router.judgeTrust(endpoint, Reply.failed(endpoint.url, e), credential));
         } catch (RuntimeException | Error e) {
             subscription.failed(this, e);
         } finally {
@@ -95,7 +103,7 @@ final class Leg implements Runnable {
             return Reply.noTurn(endpoint.url);
         }
         try (StreamConnection connection = ask()) {
-            Reply reply = router.judgeTrust(endpoint, subscription.answered(this, connection));
+            Reply reply = router.judgeTrust(endpoint, subscription.answered(this, connection), credential);
             if (reply.status() != 200) {
                 return reply;
             }
@@ -125,7 +133,8 @@ final class Leg implements Runnable {
             StreamConnection connection = router.http.stream(
                     endpoint.url.resolve(request.target()),
                     EventReader.mediaType(router.options.json()),
-                    request.lastEventId());
+                    request.lastEventId(),
+                    credential);
             setUnanswered(connection);
             return connection.ask();
         } finally {

@@ -59,7 +59,12 @@ public final class RideEvidence {
     /** Takes the query's next result. A tick that it has counted or passed is ignored. */
     public synchronized void add(Result result) {
         boolean hasLostTheRider = result.status() == Status.NO_PATH && !counts.isEmpty();
-        if (result.status().isStale() || hasLostTheRider || result.tick() <= through) {
+        if (hasLostTheRider || result.tick() <= through) {
+            return;
+        }
+        if (result.status().isStale()) {
+            resultsInDoubt = memoryTicks;
+            counts.values().forEach(count -> count.isLeast = true);
             return;
         }
         if (through != Long.MIN_VALUE && result.tick() > through + 1) {

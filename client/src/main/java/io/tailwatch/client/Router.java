@@ -165,6 +165,10 @@ final class Router implements AutoCloseable {
 
     /** A certificate that is not trusted is one server's fault, unless no other's is trusted or still may be. */
     Reply judgeTrust(Endpoint endpoint, Reply reply) {
+        return judgeTrust(endpoint, reply, http.credential());
+    }
+
+    Reply judgeTrust(Endpoint endpoint, Reply reply, Credential sent) {
         if (!reply.isUntrusted()) {
             if (reply.isSuccess()) {
                 endpoint.untrusted = false;
@@ -172,7 +176,7 @@ final class Router implements AutoCloseable {
             } else if (reply.status() == ClientException.NO_REPLY && !reply.hidesOutcome()) {
                 endpoint.wasUnreachable = true;
             }
-            return http.tokenRefusals.judge(endpoint, reply, endpoints);
+            return sent.refusals.judge(endpoint, reply, endpoints);
         }
         endpoint.untrusted = true;
         return endpoints.stream().anyMatch(other -> !other.untrusted && (hasTrustedOne || !other.wasUnreachable))

@@ -219,16 +219,21 @@ public final class Subscription implements AutoCloseable {
         if (legs.size() == MAX_LEGS) {
             legs.remove(MAX_LEGS - 1).drop();
         }
-        legs.add(startLeg(endpoint, now));
+        legs.add(startLeg(endpoint, router.http.credential(), now));
     }
 
-    private Leg startLeg(Endpoint endpoint, long now) {
+    private Leg startLeg(Endpoint endpoint, Credential credential, long now) {
         Long version = query == null ? null : query.addedVersion();
         String target = path + "/results?keepalive_ms=" + keepAliveMillis
                 + (version == null ? "" : "&" + Queries.ADDED_VERSION + "=" + version)
                 + (cursor.nextTick() == FROM_NOW ? "" : "&from=" + cursor.nextTick());
         Leg leg = new Leg(
-                this, router, endpoint, new Leg.Request(target, nextTick(), cursor.lastDelivered(), version), now);
+                this,
+                router,
+                endpoint,
+                new Leg.Request(target, nextTick(), cursor.lastDelivered(), version),
+                credential,
+                now);
         threads.execute(leg);
         return leg;
     }
@@ -252,10 +257,10 @@ public final class Subscription implements AutoCloseable {
     }
 
     /** Returns once the stream comes from a new connection, or has ended. If it throws, nothing changed. */
-    void reopen(Backoff step) throws InterruptedException {
+    void reopen(Credential credential, Backoff step) throws InterruptedException {
         while (!isOver()) {
             Endpoint endpoint = router.best(nextTick());
-            Reply reply = trySuccessor(endpoint, step);
+            Reply reply = trySuccessor(endpoint, credential, step);
             if (reply.status() == 200) {
                 return;
             }
@@ -270,10 +275,14 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
-    private Reply trySuccessor(Endpoint endpoint, Backoff step) throws InterruptedException {
+    synchronized boolean usesOnly(Credential credential) {
+        return legs.stream().allMatch(leg -> leg.credential.equals(credential));
+    }
+
+    private Reply trySuccessor(Endpoint endpoint, Credential credential, Backoff step) throws InterruptedException {
         Leg leg;
         synchronized (this) {
-            leg = startLeg(endpoint, router.options.clock().millis());
+            leg = startLeg(endpoint, credential, router.options.clock().millis());
             successor = leg;
         }
         try {

@@ -58,16 +58,29 @@ final class Subscriptions implements AutoCloseable {
         return byQuery.values().stream().flatMap(List::stream).toList();
     }
 
-    /** Gives each a new connection. */
-    void reopen() throws InterruptedException {
+    /** Gives each a new connection. Other requests get the token only after that, since it may be refused. */
+    void changeTo(Credential next) throws InterruptedException {
         Backoff backoff = router.newBackoff();
         if (!reopening.tryLock(TimeUnit.NANOSECONDS.convert(backoff.leftForAttempt()), TimeUnit.NANOSECONDS)) {
             throw new ClientException(ClientException.NO_REPLY, "another change of the token is still under way");
         }
         try {
-            workers.forEach(all(), open -> open.reopen(backoff));
+            workers.forEach(all(), open -> open.reopen(next, backoff));
+            adopt(next, backoff);
         } finally {
             reopening.unlock();
+        }
+    }
+
+    private void adopt(Credential next, Backoff backoff) throws InterruptedException {
+        Runnable undo = router.http.use(next);
+        try {
+            List<Subscription> connectedMeanwhile =
+                    all().stream().filter(open -> !open.usesOnly(next)).toList();
+            workers.forEach(connectedMeanwhile, open -> open.reopen(next, backoff));
+        } catch (InterruptedException | RuntimeException | Error failure) {
+            undo.run();
+            throw failure;
         }
     }
 

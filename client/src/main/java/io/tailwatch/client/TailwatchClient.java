@@ -51,13 +51,7 @@ public final class TailwatchClient implements AutoCloseable {
      * stream cannot be opened with it, this throws and the old one stays in use.
      */
     public void useToken(String token) throws InterruptedException {
-        Runnable undo = router.http.useToken(ClientOptions.checked(token));
-        try {
-            subscriptions.reopen();
-        } catch (InterruptedException | RuntimeException | Error failure) {
-            undo.run();
-            throw failure;
-        }
+        subscriptions.changeTo(new Credential(ClientOptions.checked(token)));
     }
 
     /**

@@ -50,7 +50,7 @@ final class TokenRefusals {
         return unconfirmed;
     }
 
-    synchronized void forget() {
+    private void forget() {
         refusers.clear();
         refusals = 0;
         doubt = null;
@@ -64,6 +64,8 @@ final class TokenRefusals {
         if (doubt == null) {
             doubt = new Backoff(LONGEST_DOUBT);
         }
-        return wasTaken && !others.isEmpty() && !doubt.left().isNegative();
+        // A new process finds healthy servers slow.
+        return others.stream().anyMatch(other -> wasTaken || !other.wasUnreachable)
+                && !doubt.left().isNegative();
     }
 }

@@ -11,7 +11,9 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -108,5 +110,17 @@ class OldTokenFileTest {
                         assertThat(e.mayHaveTakenEffect()).isFalse();
                     });
         }
+    }
+
+    @Test
+    void aNewClientWaitsForTheServersThatItFindsSlow() {
+        URI url = URI.create("http://server.invalid");
+        List<Endpoint> both = List.of(new Endpoint(url, 2, () -> 0), new Endpoint(url, 2, () -> 0));
+        both.get(1).suspect();
+
+        assertThat(new TokenRefusals()
+                        .judge(both.get(0), Reply.of(url, 401, new byte[0]), both)
+                        .blamesServer())
+                .isTrue();
     }
 }

@@ -46,9 +46,14 @@ class RideEvidenceTest {
         List<Sighting> before = evidence.longestFirst();
         tick--;
         list(1, Status.EXACT, 1, 2);
+        assertThat(evidence.longestFirst()).isEqualTo(before);
         list(200, Status.INCOMPLETE, 2, 3);
         list(200, Status.LATE, 2, 3);
-        assertThat(evidence.longestFirst()).isEqualTo(before);
+        assertThat(evidence.longestFirst())
+                .allMatch(Sighting::isLeastCount)
+                .usingRecursiveComparison()
+                .ignoringFields("isLeastCount")
+                .isEqualTo(before);
 
         list(119, Status.EXACT, 2);
         assertThat(evidence.longestFirst()).map(Sighting::vehicle).containsExactly(2L, 1L);
@@ -123,6 +128,14 @@ class RideEvidenceTest {
         list(1, Status.EXACT, 1, 2);
         list(1, Status.EXACT, 1, 2, 3);
         assertThat(evidence.longestFirst()).map(Sighting::isLeastCount).containsExactly(true, true, false);
+    }
+
+    @Test
+    void soIsOneWhoseFirstResultsWereStale() {
+        list(18, Status.LATE, 1);
+        list(7, Status.EXACT, 1);
+
+        assertThat(evidence.longestFirst()).map(Sighting::isLeastCount).containsExactly(true);
     }
 
     private void riderAt(double lat, double lon, double north, double east) {

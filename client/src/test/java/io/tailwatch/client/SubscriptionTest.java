@@ -24,8 +24,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -278,6 +281,47 @@ class SubscriptionTest {
             Thread.currentThread().interrupt();
             assertThatCode(() -> client.useToken("new")).isInstanceOf(InterruptedException.class);
             assertThat(client.status().asText()).isEqualTo("Bearer old");
+        }
+    }
+
+    @Test
+    void otherRequestsGetANewTokenOnlyOnceTheStreamsHaveItAndALateStreamGetsItToo() throws Exception {
+        BlockingQueue<String> streams = new LinkedBlockingQueue<>();
+        CountDownLatch agreed = new CountDownLatch(1);
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    String token = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
+                    String path = exchange.getRequestURI().getPath();
+                    if (!path.endsWith("/results")) {
+                        FakeServer.reply(exchange, 200, "'" + token + "'");
+                        return;
+                    }
+                    streams.add(path + " " + token);
+                    if (token.endsWith("new")) {
+                        agreed.await();
+                    }
+                    write(exchange, event(from(exchange), 2000, false));
+                    Thread.sleep(Long.MAX_VALUE);
+                });
+                TailwatchClient client = new TailwatchClient(
+                        options(server).withCredentials(null, "old").withPatience(Duration.ofMinutes(1)))) {
+            CountDownLatch heard = new CountDownLatch(1);
+            client.subscribeToFeed("early", 0, 99, (event, received) -> heard.countDown());
+            heard.await();
+            streams.clear();
+            FutureTask<Boolean> change = new FutureTask<>(() -> {
+                client.useToken("new");
+                return true;
+            });
+            new Thread(change).start();
+            assertThat(streams.take()).endsWith("new");
+
+            assertThat(client.status().asText()).isEqualTo("Bearer old");
+            client.subscribeToFeed("late", 0, 99, (event, received) -> {});
+            assertThat(streams.take()).isEqualTo("/v1/feeds/late/results Bearer old");
+            agreed.countDown();
+            change.get();
+            assertThat(streams).contains("/v1/feeds/late/results Bearer new");
+            assertThat(client.status().asText()).isEqualTo("Bearer new");
         }
     }
 
