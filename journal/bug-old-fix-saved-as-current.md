@@ -9,6 +9,7 @@ Found by an independent check by a model that wrote none of the product. Fixes o
 **Fix.** A name counts by its words, in any style. Some reading of its value must lie in the tick, and one that cannot be read makes the position `invalid`, with its name.
 
 A time without a zone was at first read in all 113 offsets that are a multiple of 15 minutes. It now counts only in the 44 that places have, and only in UTC if its name says so. So a UTC sender's fix of 15, 30 or 45 minutes ago is refused.
+A name's other words counted only before the word for the time, so `timestamp_gps` was ignored. They now count in any order.
 An empty object or list is no time, like an empty text; it had made the position `invalid`.
 
 **What no rule can mend.** At 08:00 UTC, `07:00:00` is both a fix from London that is an hour old and a current one from the Azores. The requests are the same bytes, so a server must save the old fix or refuse the right one.

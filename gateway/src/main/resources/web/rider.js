@@ -6,7 +6,7 @@ import { countFor, Evidence } from './evidence.js';
 import { MatchTable, Stays } from './list.js';
 import { recallQuery, recallRider, remember, rememberQuery } from './memory.js';
 import { RiderRecord } from './record.js';
-import { clock, closedTick, isCutOff, now, pause, Refusal } from './servers.js';
+import { authorization, clock, closedTick, isCutOff, now, pause, Refusal } from './servers.js';
 import { Trails } from './trails.js';
 import {
   alarmOver, ENDED, listWarning, OLD_LIST, OLD_PATHS, OVERDUE, OVERDUE_TICKS, pathWarning, REFUSED, STARTS_LATER, verdictOn, WAITING,
@@ -291,7 +291,10 @@ async function addQuery(rider, measure, signal, onFailure) {
   const until = clock().clock === 'manual' ? null : clock().fixed_through + OWN_QUERY_TICKS;
   const body = JSON.stringify({ rider, k: OWN_K, measure, feed: 'map', until_tick: until });
   const added = await persist(() => call(`v1/queries/${query}`, { method: 'PUT', body }), signal, onFailure);
-  const end = () => persist(() => call(`v1/queries/${query}`, { method: 'DELETE', keepalive: true })).catch(() => {});
+  const remove = (headers) => persist(() => call(`v1/queries/${query}`, { method: 'DELETE', keepalive: true, headers }));
+  // A new token ends the watch, and may be mistyped. But the one that added the query may have been removed.
+  const asAdded = authorization();
+  const end = () => remove(asAdded).catch(() => remove({})).catch(() => {});
   if (signal.aborted) end();
   signal.addEventListener('abort', end);
   return { ...added, rider, measure, own: true };

@@ -46,6 +46,7 @@ export const isPassing = (error) => !(error instanceof Refusal) || error.status 
 
 export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const authorization = () => (hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {});
 export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
 /** Whether the latest server to answer had no majority. It is known before the search for a better one has ended. */
 export const isCutOff = () => cutOff;
@@ -67,8 +68,7 @@ export const send = (path, options) =>
   sendTo(current, path, { ...options, signal: AbortSignal.any([options.signal, leaving.signal]) });
 
 async function sendTo(server, path, options) {
-  const token = sessionStorage.getItem(TOKEN);
-  const headers = { ...options.headers, ...(token && { Authorization: `Bearer ${token}` }) };
+  const headers = { ...authorization(), ...options.headers };
   // A browser's cache makes a request wait for another tab's of the same address, and a stream never ends.
   const cache = path.startsWith('v1/map/') ? 'default' : 'no-store';
   const response = await fetch(server + path, { cache, ...options, headers });

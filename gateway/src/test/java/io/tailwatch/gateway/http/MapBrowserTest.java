@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -189,5 +190,24 @@ class MapBrowserTest extends MapInBrowser {
         await(
                 "regions are drawn",
                 () -> !browser.findElements(By.className("regions")).isEmpty());
+    }
+
+    @Test
+    void aMistypedTokenLeavesNoQueryOfThePage(@TempDir Path folder) {
+        Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
+        api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
+        String secret = secretFor(tokens, Tokens.Right.QUERY);
+        IntSupplier queries = () -> api.send("GET", "/v1/feeds/map/queries", "", "Authorization", "Bearer " + secret)
+                .json()
+                .size();
+        open("/?rider=5");
+        awaitSignIn();
+        browser.findElement(By.id("token")).sendKeys(secret, Keys.ENTER);
+        await("the page follows its query", () -> api.parts.streams().openCount() > 0);
+        assertThat(queries.getAsInt()).isOne();
+
+        browser.findElement(By.id("change-token")).click();
+        browser.findElement(By.id("token")).sendKeys("typo", Keys.ENTER);
+        await("the query ends", () -> queries.getAsInt() == 0);
     }
 }

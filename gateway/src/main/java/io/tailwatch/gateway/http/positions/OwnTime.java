@@ -40,15 +40,16 @@ record OwnTime(Form form, double value) {
     }
 
     private static final Pattern BETWEEN_WORDS = Pattern.compile("[^A-Za-z0-9]+|(?<=[a-z])(?=[A-Z])");
-    private static final String OF_THE_FIX =
-            "_?((gps|gnss|fix|location|position|event|device|vehicle|recorded|measured|captured|observed|unix|epoch|utc)_?)*";
-    private static final String UNIT = "(_?(unix|epoch|utc|iso|(m|u|n|milli|micro|nano|_)(s|secs?|seconds)))*";
+    private static final String WORD =
+            "gps|gnss|fix|location|position|event|device|vehicle|recorded|measured|captured|observed|unix|epoch|utc|iso|(m|u|n|milli|micro|nano|_)(s|secs?|seconds)";
+    private static final String BEFORE = "_?((" + WORD + ")_?)*";
+    private static final String AFTER = "(_?(" + WORD + "))*";
 
     /** Any other word makes it the time of something else, such as a pickup or a report's arrival. */
     private static final Pattern SURE_NAMES =
-            Pattern.compile(OF_THE_FIX + "((date_?)?time(_?stamp)?|ts|tst|(?<=ed_?)at(_?time)?)" + UNIT);
+            Pattern.compile(BEFORE + "((date_?)?time(_?stamp)?|ts|tst|(?<=ed_?)at(_?time)?)" + AFTER);
 
-    private static final Pattern LIKELY_NAMES = Pattern.compile(OF_THE_FIX + "(tick|epoch)" + UNIT + "|t");
+    private static final Pattern LIKELY_NAMES = Pattern.compile(BEFORE + "(tick|epoch)" + AFTER + "|t");
     private static final int LONGEST_TEXT = 80;
 
     private static final double[] UNITS_A_SECOND = {1, 1e3, 1e6, 1e9};

@@ -435,6 +435,9 @@ class PositionsApiTest {
             40         | 'time':10                             | true
             1800000000 | 'timestamp':1799999999300             | false
             1800000000 | 'time':'2027-01-15T09:00:00+01:00'    | false
+            1800000000 | 'timestamp_gps':1799999970            | true
+            1800000000 | 'timeFixMs':1799999970000             | true
+            1800000000 | 'time_to_fix':1799999970              | false
             1800000000 | 'time':{},'ts':[]                     | false
             1800000000 | 'time':'2027-01-15T07:45:00'          | true
             1800000000 | 'time':'2027-01-15T07:30:00'          | true
