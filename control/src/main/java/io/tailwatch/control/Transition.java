@@ -366,8 +366,7 @@ final class Transition {
                 || old.lastTick() < earliestTick
                 || old.addedVersion() != addedVersion
                 || old.query().equals(next)) {
-            boolean hasRunOut = old != null && old.addedVersion() == addedVersion && old.lastTick() < earliestTick;
-            if (!admit(command, List.of(next)).isEmpty() || hasRunOut) {
+            if (!admit(command, List.of(next)).isEmpty() || !isRepeat(addedVersion, next.id(), command)) {
                 throw new ChangeException(
                         Kind.CONFLICT,
                         "no query %d with added_version %d stands, so none is replaced"
@@ -394,6 +393,22 @@ final class Transition {
             queries = before;
             throw refused;
         }
+    }
+
+    /** Whether the id's newest query, which has the replacement's body, is the named one or took its place. */
+    private boolean isRepeat(long addedVersion, long id, Command.AddQueries command) {
+        List<StoredQuery> lives = queries.lives(id).reversed();
+        StoredQuery newest = lives.getFirst();
+        if (newest.addedVersion() == addedVersion) {
+            return newest.lastTick() >= earliestTick(command);
+        }
+        if (lives.size() == 1) {
+            return wasAddedSince(newest.query(), command.unchangedSince());
+        }
+        StoredQuery before = lives.get(1);
+        return before.addedVersion() == addedVersion
+                && before.deleted()
+                && (!before.hasTicks() || before.lastTick() + 1 == newest.firstTick());
     }
 
     /**

@@ -54,6 +54,13 @@ class ReplacementTest {
     }
 
     @Test
+    void notEvenIfTheNextRideHasTheReplacementsBody() {
+        log.end(101, 7);
+        log.add(104, SECOND);
+        assertThat(replaceNow(SECOND).refusal()).isEqualTo(Kind.CONFLICT);
+    }
+
+    @Test
     void norIsOneThatHasRunOutByItsOwnBody() {
         Query brief = new Query(8, 1, 3, Query.DEFAULT_FEED, List.of(), Query.AT_ONCE, 103);
         long version = log.add(100, brief).addedVersions()[0];
