@@ -16,6 +16,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -127,6 +129,7 @@ final class CertificateCommand {
             footer = "  tailwatch certificate new-authority --cluster marrow")
     void newAuthority(@Mixin FolderOption cluster, @Mixin Lifetime lifetime) throws IOException, InterruptedException {
         ClusterFolder folder = withKeys(cluster);
+        requireOwner(folder);
         CertificateAuthority.addSuccessor(folder.path(), folder.config().clusterId(), lifetime.get());
         new Rollout(folder, List.of()).report("ca.pem", hasAuthorities(folder));
         System.out.println("Give ca.pem to every client too. Then run: tailwatch certificate renew");
@@ -150,6 +153,20 @@ final class CertificateCommand {
         insistence.requireAll(folder, "their new certificates", hasOwn(folder));
         authority.dropOthers();
         new Rollout(folder, List.of()).report("ca.pem", hasAuthorities(folder));
+    }
+
+    /** Two clusters that each made an authority would stop trusting each other. */
+    private static void requireOwner(ClusterFolder folder) throws IOException, InterruptedException {
+        Set<String> roles = ConcurrentHashMap.newKeySet();
+        var _ = new Rollout(folder, List.of()).lagging((_, status) -> {
+            roles.add(status.path("tenure").path("role").asText());
+            return true;
+        });
+        if (roles.contains("following") || roles.contains("handed_over")) {
+            throw new BadInputException(
+                    "this cluster shares its authority with the one that owns the ticks. Run new-authority only"
+                            + " with that one's folder, and copy its ca.pem and ca.key to " + folder.path());
+        }
     }
 
     private static ClusterFolder withKeys(FolderOption cluster) throws IOException {

@@ -161,6 +161,7 @@ class SwitchCommandTest {
         Server spare = start("spare", graph, "--standby-of @/old");
         Run.succeeding(folder, "switch --to @/spare --allow-force");
         assertRefused(init("chained", "--standby-of @/spare"), "itself a standby");
+        assertRefused("certificate new-authority --cluster @/spare", "copy its ca.pem and ca.key");
         assertRefused("switch --to @/new --allow-force", "--release");
         assertRefused("switch --to @/new", "--release");
         assertRefused("switch --to @/old --release --force", "answers");
