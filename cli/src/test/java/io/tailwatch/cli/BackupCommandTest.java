@@ -1,4 +1,8 @@
 package io.tailwatch.cli;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.control.QueryFile;
+import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.log.lease.Enlistment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -229,6 +233,28 @@ class BackupCommandTest {
                         "backup --cluster @/old --url http://127.0.0.1:%d,https://%s --out @/second"
                                 .formatted(other.getAddress().getPort(), host)))
                 .contains("1 standing query");
+    }
+
+    @Test
+    void aSiteThatMayHaveBeenReplacedByForceGivesNoBackup() throws Exception {
+        var lapsed = new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("new", List.of(), 1, 900, true));
+        var settings = QueryFile.Settings.of(1, 3, Schedule.WALL, "cost");
+        byte[] header = Json.write(new QueryFile.Header(QueryFile.FORMAT, "old", "old", 901_000, 1, 0, 900, 0, -1, null, lapsed, "graph", settings));
+        HttpServer replaced = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        replaced.createContext("/", exchange -> {
+            exchange.getResponseHeaders().add("Content-Type", QueryFile.MEDIA_TYPE);
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(header);
+            exchange.getResponseBody().write('\n');
+            exchange.close();
+        });
+        replaced.start();
+        started.add(() -> replaced.stop(0));
+
+        Process backup = Run.prepare(folder, "backup --url http://127.0.0.1:%d --out @/backup".formatted(replaced.getAddress().getPort())).start();
+
+        assertThat(new String(backup.getInputStream().readAllBytes(), UTF_8)).contains("lease has run out");
+        assertThat(backup.waitFor()).isEqualTo(2);
     }
 
     @Test

@@ -159,11 +159,17 @@ public final class Archiver {
             follow(seen);
         }
         open.closeSettled(withTicks.stream().map(Lookout.Sighting::log).toList(), followed);
-        if (withTicks.stream().allMatch(seen -> seen.found().log().tenure().hasHandedOver())) {
+        if (withTicks.stream().allMatch(seen -> hasStopped(seen.log()))) {
             waitOut(round);
         } else {
             admittedNanos = System.nanoTime();
         }
+    }
+
+    /** A cluster that was replaced by force never learns of it, and only stays at the end of its lease. */
+    private static boolean hasStopped(LogDescription log) {
+        LogDescription.Forcible lease = log.tenure().forcible();
+        return log.tenure().hasHandedOver() || (lease != null && log.fixedThrough() >= lease.afterTick());
     }
 
     private BadInputException ofAnotherCluster(Lookout.Sighting seen) {

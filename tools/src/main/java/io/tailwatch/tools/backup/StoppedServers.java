@@ -146,6 +146,8 @@ public final class StoppedServers {
         }
         if (role != Tenure.Role.OWNING) {
             notes.accept("Warning: another cluster owned the queries, and may have had newer changes.");
+        } else if (queries.tenure().enlistment() != null) {
+            notes.accept("Warning: if this cluster's standby was forced, it may have had newer changes.");
         }
         DataStamp stamp = found.log().stamp();
         var settings = QueryFile.Settings.of(stamp.shards(), stamp.window(), stamp.schedule(), partitionOf(found));

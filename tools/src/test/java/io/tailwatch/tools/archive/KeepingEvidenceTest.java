@@ -450,6 +450,16 @@ class KeepingEvidenceTest extends ArchiverFixture {
     }
 
     @Test
+    void aClusterAtTheEndOfItsLeaseIsNoSignThatAllIsArchived() throws Exception {
+        first.tenure = new LogDescription.Tenure("owning", 0L, 0L, null, new LogDescription.Forcible("b", 40), false);
+        start();
+        closeAndAwait(first, 1, 40);
+        first.awaitRound();
+
+        assertThat(said).anyMatch(line -> line.contains("no cluster at these addresses is taking positions"));
+    }
+
+    @Test
     void anEmptyFileThatAFullDiskLeftHidesNoTicks() throws Exception {
         start();
         closeAndAwait(first, 1, 40);

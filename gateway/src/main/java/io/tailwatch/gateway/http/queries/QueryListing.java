@@ -69,16 +69,18 @@ public final class QueryListing {
 
     /**
      * For an archive, which must also learn of a query that began and ended between two of its requests. A cluster's last tick
-     * is fixed as it hands over, so it answers after that too.
+     * is fixed as it hands over, so it answers after that too. So does one whose lease has run out: it has fixed only its own ticks.
      */
     public CompletableFuture<?> history(RoutingContext request) {
         long from = Numbers.tick("from", request.request().getParam("from", "0"));
         long after = after(request);
         int limit = limit(request);
         Refusal.requireMajority(parts.liveness());
-        CompletableFuture<Void> synced = book.tenure().role() == Tenure.Role.HANDED_OVER
-                ? CompletableFuture.completedFuture(null)
-                : queries.sync();
+        CompletableFuture<Void> synced = switch (book.tenure().role()) {
+            case HANDED_OVER -> CompletableFuture.completedFuture(null);
+            case OWNING -> Refusal.unavailableIfFails(book.sync(), "read the queries");
+            case FOLLOWING -> queries.sync();
+        };
         return named(request, synced)
                 .thenApplyAsync(
                         source -> {

@@ -1,4 +1,5 @@
 package io.tailwatch.gateway.http.export;
+import io.tailwatch.log.lease.Enlistment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -118,6 +119,17 @@ class LogApiTest {
             }
         }
         return ticks;
+    }
+
+    @Test
+    void aClusterWhoseLeaseHasRunOutStillListsTheQueriesOfItsOwnTicks() {
+        try (TestGateway replaced = new TestGateway(Schedule.WALL)) {
+            replaced.cluster.now = 1_000_000;
+            replaced.cluster.book.tenure = new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("next", List.of(), 1, 900, true));
+
+            replaced.get("/v1/queries").assertRefused(503, "lease has run out");
+            assertThat(replaced.get("/v1/queries/history").json().has("queries")).isTrue();
+        }
     }
 
     @Test
