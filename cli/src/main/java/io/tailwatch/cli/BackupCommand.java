@@ -149,7 +149,8 @@ final class BackupCommand implements Callable<Integer> {
             throw new BadInputException(
                     "this cluster is being restored, is a standby or has handed over: back up the one that owns the queries");
         }
-        if (header.settings().schedule().tickAt(header.takenAtMs()) > header.tenure().grantedThrough()) {
+        if (header.settings().schedule().tickAt(header.takenAtMs())
+                > header.tenure().grantedThrough()) {
             throw new BadInputException(
                     "this cluster's lease has run out, so its standby may have taken over: back up the one that owns the queries");
         }

@@ -1,8 +1,4 @@
 package io.tailwatch.cli;
-import io.tailwatch.model.Schedule;
-import io.tailwatch.control.QueryFile;
-import io.tailwatch.log.lease.Tenure;
-import io.tailwatch.log.lease.Enlistment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,11 +9,15 @@ import com.sun.net.httpserver.HttpServer;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.Restorer;
 import io.tailwatch.gateway.http.tokens.Tokens;
+import io.tailwatch.log.lease.Enlistment;
+import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
@@ -239,22 +239,26 @@ class BackupCommandTest {
     void aSiteThatMayHaveBeenReplacedByForceGivesNoBackup() throws Exception {
         var lapsed = new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("new", List.of(), 1, 900, true));
         var settings = QueryFile.Settings.of(1, 3, Schedule.WALL, "cost");
-        byte[] header = Json.write(new QueryFile.Header(QueryFile.FORMAT, "old", "old", 901_000, 1, 0, 900, 0, -1, null, lapsed, "graph", settings));
+        byte[] header = Json.write(new QueryFile.Header(
+                QueryFile.FORMAT, "old", "old", 901_000, 1, 0, 900, 0, -1, null, lapsed, "graph", settings));
         HttpServer replaced = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         replaced.createContext("/", exchange -> {
             exchange.getResponseHeaders().add("Content-Type", QueryFile.MEDIA_TYPE);
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(header);
-            exchange.getResponseBody().write('\n');
+            exchange.getResponseBody().write("\n{\"end\":0}\n".getBytes(UTF_8));
             exchange.close();
         });
         replaced.start();
         started.add(() -> replaced.stop(0));
 
-        Process backup = Run.prepare(folder, "backup --url http://127.0.0.1:%d --out @/backup".formatted(replaced.getAddress().getPort())).start();
+        Run backup = Run.of(
+                folder,
+                "backup --url http://127.0.0.1:%d --out @/backup"
+                        .formatted(replaced.getAddress().getPort()));
 
-        assertThat(new String(backup.getInputStream().readAllBytes(), UTF_8)).contains("lease has run out");
-        assertThat(backup.waitFor()).isEqualTo(2);
+        assertThat(backup.err()).contains("lease has run out");
+        assertThat(backup.exitCode()).isEqualTo(2);
     }
 
     @Test

@@ -1,5 +1,4 @@
 package io.tailwatch.gateway.http.export;
-import io.tailwatch.log.lease.Enlistment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.LogReader;
 import io.tailwatch.client.ShardStream;
 import io.tailwatch.gateway.http.TestGateway;
+import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
@@ -125,10 +125,12 @@ class LogApiTest {
     void aClusterWhoseLeaseHasRunOutStillListsTheQueriesOfItsOwnTicks() {
         try (TestGateway replaced = new TestGateway(Schedule.WALL)) {
             replaced.cluster.now = 1_000_000;
-            replaced.cluster.book.tenure = new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("next", List.of(), 1, 900, true));
+            replaced.cluster.book.tenure =
+                    new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("next", List.of(), 1, 900, true));
 
             replaced.get("/v1/queries").assertRefused(503, "lease has run out");
-            assertThat(replaced.get("/v1/queries/history").json().has("queries")).isTrue();
+            assertThat(replaced.get("/v1/queries/history").json().has("queries"))
+                    .isTrue();
         }
     }
 
