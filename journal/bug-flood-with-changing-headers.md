@@ -1,11 +1,15 @@
-# A flood that changes its headers passes the gateway's guard
+# A flood that changed its headers passed the gateway's guard
 
-Status: open.
+Status: fixed in part.
 
 **Found by.** The project's own notes: see [one sender's flood](one-senders-flood.md).
 
-**Cause.** Programs that share a token are told apart by their headers, so that one's flood does not cost the others. A sender that changes them with each request is a new one each time, and meets only the leaders' limits.
+**Cause.** Programs that share a token are told apart by their headers, so that one's flood does not cost the others. A sender that changed them with each request was a new one each time, and met only the leaders' limits.
 
-**To try.** Count a token's unknown senders as one. A token for each source already keeps a flood from the others.
+**Fix.** A new program's first batch also counts against one debt for all of its token's new programs. Those that were heard once are kept apart, so that they push out no known one.
 
-**Test.** `FloodsTest.aSenderThatChangesItsHeadersIsStillOneSender`, expected to fail.
+**Cost.** During such a flood, a new sender with the same token has its first batch refused, and must repeat it.
+
+**What is left.** A flood that uses each set of headers twice gets its second batches read. So does one of batches under 1 KiB. Before the body is read, those look just like honest senders that repeat, or like phones. A token for each source keeps it from the others.
+
+**Tests.** `FloodsTest.aSenderThatChangesItsHeadersIsStillOneSender` and `aFloodThatChangesItsHeadersIsRefusedAndCostsANewSenderOneRepeat`.

@@ -1,13 +1,18 @@
-# A server that loses many packets keeps its work
+# A server that lost many packets kept its work
 
-Status: open.
+Status: fixed.
 
 **Found by** fault runs of an earlier release.
 
-**How it shows.** Ticks are stale for as long as the loss lasts, and `problems` does not name the server. A rolling restart, a lost zone or a very slow link can also cost more than three stale ticks; [performance](../docs/performance.md#what-faults-cost) has the figures.
+**How it showed.** Ticks were stale for as long as the loss lasted, and `problems` did not name the server.
 
-**Cause,** by reading. A server judges its link by the round trips to its quicker neighbours, which lost packets leave short. Each stall ends before the others give it up for long, and nothing counts the stalls.
+**Cause.** A server judged its link by the round trips to its quicker neighbours, which lost packets leave short. Each stall ended before the others gave it up for long, and nothing counted the stalls.
 
-**Not tried.** A server could count how often it loses its majority, and drain itself as for a slow link. Under overload all servers do so together, and none may then give up its work.
+**Fix.** A server counts each neighbour's silences of over 250 ms. With about three in ten seconds on over half of its links, and four times what the others tell of, it drains as for a slow link.
+A silence does not count if either end has lately stood still or had no core to spare. Otherwise the one sound server of an overloaded cluster would blame itself.
 
-**Test.** `SickServerTest.aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks`, expected to fail. The other costs depend on speed, which no test asserts.
+With 15% of its packets dropped each way, one of five real servers was named and drained after 19 s.
+
+**Cost.** Loss goes unnoticed while servers are saturated, or pause for over 120 ms every ten seconds.
+
+**Tests.** `SickServerTest.aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks` and `noServerIsBlamedWhenAllLosePacketsOrMostKeepStalling`.

@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** A trail search that has read 32,768 terms looks at a flag between batches. The flag is raised when the tick's round ends, or a pause is hurried. The watch then forgets what it had, and its query ranks as costly, so it shares a step with no other.
 Shorter searches are never broken off, since starting again would cost more than finishing.
 
-**Not covered.** A search in the forest cannot be broken off either. No run has shown one to hold up a tick.
+Searches of the forest [followed later](bug-fleet-on-one-point-exhausted-the-heap.md).
 
 **Cost.** A trail query whose cold search takes longer than a tick is now always `incomplete`.
 
