@@ -18,12 +18,14 @@ import io.tailwatch.log.leader.ShardLeader;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.log.read.Absence;
+import io.tailwatch.log.read.PartReads;
 import io.tailwatch.log.read.PathQuestion;
 import io.tailwatch.log.read.PathReader;
 import io.tailwatch.log.read.PathService;
 import io.tailwatch.log.read.Standby;
 import io.tailwatch.log.read.VehicleReads;
 import io.tailwatch.log.replica.LocalReplicas;
+import io.tailwatch.log.replica.Remains;
 import io.tailwatch.log.replica.ReplicaRoom;
 import io.tailwatch.log.replica.Retention;
 import io.tailwatch.log.replica.ScratchFiles;
@@ -59,18 +61,31 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The position log as one server takes part in it: as a gateway to every shard, as the leader of some, and as a replica
  * of a few more.
  */
 public final class ShardedLog implements PositionLog {
-    /** What the log needs of the disk, besides its Raft groups. */
-    public record Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfGroup) {
+    /**
+     * What the log needs of the disk, besides its Raft groups.
+     *
+     * @param dataDir null if the groups keep no files
+     */
+    public record Storage(
+            Supplier<DiskWatch.Disk> disk,
+            IntFunction<Scratch> scratchOfGroup,
+            @Nullable Path dataDir) {
+        public Storage(Supplier<DiskWatch.Disk> disk, IntFunction<Scratch> scratchOfGroup) {
+            this(disk, scratchOfGroup, null);
+        }
+
         public static Storage in(Path dataDir, Executor writeBack) {
             return new Storage(
                     () -> DiskWatch.Disk.of(dataDir),
-                    group -> new ScratchFiles(dataDir.resolve("scratch").resolve("group-" + group), writeBack));
+                    group -> new ScratchFiles(dataDir.resolve("scratch").resolve("group-" + group), writeBack),
+                    dataDir);
         }
     }
 
@@ -104,6 +119,7 @@ public final class ShardedLog implements PositionLog {
     private final VehicleReads vehicleReads;
     private final PathReader reader;
     private final PathService service;
+    private final PartReads partReads;
 
     private volatile boolean starting = true;
     private volatile long searchedThrough = -1;
@@ -142,6 +158,7 @@ public final class ShardedLog implements PositionLog {
         vehicleReads = new VehicleReads(parts, leaders, config.window());
         reader = new PathReader(shards, absence, peers, loop);
         service = new PathService(replicas, absence, clock, platform, loop);
+        partReads = new PartReads(parts);
     }
 
     /** A fresh replica of one generation of a shard. It takes the place of any earlier one. */
@@ -164,6 +181,13 @@ public final class ShardedLog implements PositionLog {
         });
         parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
         parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
+        if (storage.dataDir() != null) {
+            partReads.serve(new Remains(
+                    storage.dataDir(),
+                    config.clusterId(),
+                    () -> new ShardMachine(
+                            config, plane, Scratch.NONE, heap.newSpareShare(), parts.platform(), () -> {})));
+        }
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
         var standby = new Standby(parts, new Window(config.window()), () -> searchedThrough);
         parts.loop().every(TEND_READS, () -> {
@@ -267,6 +291,11 @@ public final class ShardedLog implements PositionLog {
                 ? PathQuestion.newestPositions(shard, tick)
                 : PathQuestion.positions(shard, tick);
         return ask(question, reader::readUnlessAway, PathQuestion::positionsIn);
+    }
+
+    @Override
+    public CompletableFuture<TickPositions> readPart(int shard, long tick) {
+        return partReads.read(shard, tick);
     }
 
     @Override

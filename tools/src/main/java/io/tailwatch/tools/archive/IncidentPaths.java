@@ -7,6 +7,7 @@ import io.tailwatch.client.Sighting;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.RoadGraph;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -106,6 +107,13 @@ final class IncidentPaths {
         collection.put("from_tick", rider.firstListed).put("until_tick", rider.lastListed);
         if (origin.wallClock()) {
             collection.put("tick_ms", origin.tickMs());
+        }
+        long[] incomplete = results.stream()
+                .filter(result -> result.status() == Status.INCOMPLETE)
+                .mapToLong(Result::tick)
+                .toArray();
+        if (incomplete.length > 0) {
+            collection.putPOJO("incomplete_ticks", incomplete);
         }
         ArrayNode features = collection.put("window", window).putArray("features");
         tracks.values().stream()

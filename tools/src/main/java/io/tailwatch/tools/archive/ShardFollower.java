@@ -2,7 +2,6 @@ package io.tailwatch.tools.archive;
 
 import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ShardStream;
-import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.ShardTick;
@@ -16,6 +15,12 @@ import java.util.function.LongConsumer;
 
 /** Keeps one shard's ticks as they come. One thread follows the present, and another asks again for what was away. */
 final class ShardFollower {
+    /** Rounds between two requests for the parts of a hole, which cost the servers a replay. Another replica may have come back. */
+    private static final int ROUNDS_AFTER_PARTS = 30;
+
+    private static final int ROUNDS_AFTER_NONE = 5;
+
+    private final ArchiveFolder folder;
     private final int shard;
     private final Contact contact;
     private final Report report;
@@ -24,6 +29,9 @@ final class ShardFollower {
     private final Awaited awaited;
     private final PositionWriter present;
     private final PositionWriter holes;
+
+    /** Earlier ticks are copies. Any that are missed are reported with their owner's history. */
+    private final long ownFrom;
 
     /** The first tick that is not written, awaited or missed. */
     private long next;
@@ -36,6 +44,7 @@ final class ShardFollower {
     ShardFollower(
             ArchiveFolder folder, ArchiveFolder.Listing files, int shard, long heldThrough, Following.Shared shared)
             throws IOException {
+        this.folder = folder;
         this.shard = shard;
         contact = shared.contact();
         report = shared.report();
@@ -48,8 +57,8 @@ final class ShardFollower {
         long last = Math.max(series.lastTick(true).orElse(-1), heldThrough);
         last = awaited.runs().stream().mapToLong(Run::last).reduce(last, Math::max);
         Origin origin = folder.origin();
-        next = Math.max(
-                last + 1, Math.max(origin.knownFrom(), origin.oldestNeededBy(origin.keptFrom(), Measure.TRAIL)));
+        next = Math.max(last + 1, origin.wholeFrom());
+        ownFrom = origin.firstTick();
         hasBegun = last >= 0 || shared.succeedsAnother();
     }
 
@@ -95,7 +104,7 @@ final class ShardFollower {
                 stops.told(first, tick.get());
                 switch (mark) {
                     case GONE -> goneThrough = tick.get().tick();
-                    case AWAY -> awayThrough = tick.get().tick();
+                    case AWAY, PART -> awayThrough = tick.get().tick();
                     case WHOLE, LEAPT -> {
                         write(found, present, tick.get());
                         hasBegun = true;
@@ -115,8 +124,8 @@ final class ShardFollower {
     }
 
     private void miss(Run ticks) {
-        if (hasBegun) {
-            report.say(missed(ticks));
+        if (hasBegun && ticks.last() >= ownFrom) {
+            report.say(missed(new Run(Math.max(ownFrom, ticks.first()), ticks.last())));
         }
     }
 
@@ -131,11 +140,16 @@ final class ShardFollower {
 
     /** Until the cluster has handed over, and none is left. */
     void fillHoles() throws IOException, InterruptedException {
-        while (!hasEnded || !awaited.runs().isEmpty()) {
+        for (int roundsToParts = 0;
+                !hasEnded || !awaited.runs().isEmpty();
+                roundsToParts = Math.max(0, roundsToParts - 1)) {
             contact.awaitRenewal();
+            List<Run> runs = awaited.runs();
+            boolean takesParts = roundsToParts == 0 && !runs.isEmpty();
+            roundsToParts = takesParts ? ROUNDS_AFTER_NONE : roundsToParts;
             try {
-                for (Run hole : awaited.runs()) {
-                    fill(contact.latest(), hole);
+                for (Run hole : runs) {
+                    roundsToParts = fill(contact.latest(), hole, takesParts) ? ROUNDS_AFTER_PARTS : roundsToParts;
                 }
             } catch (ClientException _) {
                 // They stay awaited. The thread of the present reports lasting trouble.
@@ -143,10 +157,16 @@ final class ShardFollower {
         }
     }
 
-    private void fill(Contact.Found found, Run hole) throws IOException, InterruptedException {
+    /** Says whether it was given any part. */
+    private boolean fill(Contact.Found found, Run hole, boolean takesParts) throws IOException, InterruptedException {
         TickRanges got = new TickRanges();
         TickRanges gone = new TickRanges();
+        TickRanges newParts = new TickRanges();
+        boolean hasParts = false;
         try (ShardStream stream = found.reader().open(found.log(), shard, hole.first(), hole.last())) {
+            if (takesParts) {
+                stream.takeParts();
+            }
             for (long first = hole.first(); first <= hole.last(); first = stream.nextTick()) {
                 Optional<ShardTick> tick = stream.next();
                 if (tick.isEmpty()) {
@@ -157,6 +177,12 @@ final class ShardFollower {
                     got.add(first, first);
                 } else if (tick.get().mark() == Mark.GONE) {
                     gone.add(first, tick.get().tick());
+                } else if (tick.get().mark() == Mark.PART) {
+                    hasParts = true;
+                    if (Parts.keep(
+                            folder, shard, PositionBatch.join(first, tick.get().batches()))) {
+                        newParts.add(first, first);
+                    }
                 }
             }
         } finally {
@@ -166,7 +192,11 @@ final class ShardFollower {
             }
             got.runs().forEach(run -> report.say("Got %s of shard %d, which had been away".formatted(run, shard)));
             gone.runs().forEach(run -> report.say(missed(run)));
+            newParts.runs()
+                    .forEach(run -> report.say(
+                            "Kept what is left of %s of shard %d, which may be only a part".formatted(run, shard)));
         }
+        return hasParts;
     }
 
     private String missed(Run ticks) {

@@ -2,16 +2,18 @@ package io.tailwatch.tools.archive;
 
 import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.LogDescription;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -21,11 +23,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive has every tick or says which it lacks, deletes none on one clock's word, and hides no doubt. */
 class KeepingEvidenceTest extends ArchiverFixture {
@@ -326,36 +328,125 @@ class KeepingEvidenceTest extends ArchiverFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-force-hid-copied-ticks.md", withExceptions = AssertionError.class)
     void takesTheTicksThatAForcedSuccessorHadCopied() throws Exception {
         start();
         closeAndAwait(first, 1, 40);
         stop();
         MockCluster forced = successor(town, WINDOW, 100, 100);
         forced.hadCopied = tick -> tick <= 70;
+        forced.copies = new LogDescription.Copies(0, true);
         atAddress = forced;
 
         start();
         closeAndAwait(forced, 2, 110);
 
-        assertThatCode(() -> assertRight(10, 70)).doesNotThrowAnyException();
+        assertRight(10, 70);
+        assertRefused(60, 110, "missing ticks 71 to 99");
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bug-archive-away-for-two-switches.md", withExceptions = AssertionError.class)
-    void takesTheCopiesOfAPredecessorThatItNeverMet() throws Exception {
+    /** The second cluster owned ticks 50 to 99, and is gone. */
+    private MockCluster missTwoSwitches(long archived, Consumer<MockCluster> change) throws Exception {
         start();
-        closeAndAwait(first, 1, 40);
+        closeAndAwait(first, 1, archived);
         stop();
         MockCluster third = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
         third.takeOver(successor(town, WINDOW, 50, 0), 100, 0);
+        third.copies = new LogDescription.Copies(0, true);
         third.queries = first.queries;
+        change.accept(third);
         atAddress = third;
-
         start();
         closeAndAwait(third, 2, 110);
+        return third;
+    }
 
-        assertThatCode(() -> assertRight(10, 110)).doesNotThrowAnyException();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 41})
+    void takesTheCopiesOfAPredecessorThatItNeverMet(int oldestCopy) throws Exception {
+        var _ = missTwoSwitches(40, third -> third.marks = (_, tick) -> tick < oldestCopy ? Mark.GONE : Mark.WHOLE);
+        assertRight(10, 110);
+        assertRight(42, 45);
+        assertThat(said).noneMatch(line -> line.contains("Missed"));
+    }
+
+    @Test
+    void saysWhichTicksNoCopyHas() throws Exception {
+        MockCluster third = missTwoSwitches(40, it -> it.marks = (_, tick) -> tick < 60 ? Mark.GONE : Mark.WHOLE);
+        assertRefused(10, 110, "missing ticks 41 to 59");
+        assertRight(80, 110);
+        third.awaitRound();
+        third.closed = 500;
+        awaitSaying("Missed ticks 41 to 59");
+    }
+
+    @Test
+    void theCopiesOfAnUnmetClusterWithOtherRoadsAreReadOnlyByName() throws Exception {
+        var _ = missTwoSwitches(40, third -> third.copies = new LogDescription.Copies(0, false));
+        assertRefused(60, 90, "missing ticks 60 to 90");
+        assertThat(incident(OptionalInt.of(2), 60, 90).results()).hasSize(31);
+    }
+
+    @Test
+    void aCopyThatShowsAnUnmetSecondOwnerIsNotPassedOver() throws Exception {
+        var _ = missTwoSwitches(
+                60,
+                third -> third.positions =
+                        tick -> tick < 50 ? Town.traffic(tick) : new PositionBatch.Builder(tick).build());
+        assertRight(10, 49);
+        assertRefused(40, 60, "history 2 has other positions than history 1 in ticks 50 to 60");
+    }
+
+    @Test
+    void aCopyFillsTheHoleOfAShardThatWasAwayAtItsOwner() throws Exception {
+        first.marks = (shard, tick) -> shard == 1 && tick >= 20 && tick <= 30 ? Mark.AWAY : Mark.WHOLE;
+        var _ = missTwoSwitches(40, _ -> {});
+        assertRight(10, 110);
+    }
+
+    @Test
+    void anArchiveThatBeginsAfterASwitchTakesTheCopiesToo() throws Exception {
+        MockCluster next = successor(town, WINDOW, 100, 0);
+        next.copies = new LogDescription.Copies(0, true);
+        atAddress = next;
+        start();
+        closeAndAwait(next, 1, 110);
+        assertRight(10, 110);
+    }
+
+    @Test
+    void keepsWhatIsLeftOfALostGenerationAndNeverCallsItWhole() throws Exception {
+        first.marks =
+                (shard, tick) -> shard != 1 || tick < 30 || tick > 40 ? Mark.WHOLE : tick < 38 ? Mark.PART : Mark.AWAY;
+        start();
+        closeAndAwait(first, 1, 70);
+        awaitSaying("Kept what is left of ticks 30 to 37 of shard 1");
+
+        assertRefused(10, 70, "missing ticks 30 to 40 of shard 1");
+        assertRefused(10, 35, "which --partial reads");
+        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 70, true);
+        List<Result> results = partial.results();
+        assertThat(partial.gaps()).containsExactly("ticks 30 to 40");
+        assertThat(results)
+                .allMatch(result -> (result.status() == Status.INCOMPLETE)
+                        == (result.tick() >= 30 && result.tick() <= 40 + 2 * WINDOW - 2));
+
+        first.marks = (_, _) -> Mark.WHOLE;
+        awaitSaying("Got ticks 30 to 40");
+        assertRight(10, 70);
+        Result whole = incident(OptionalInt.empty(), 37, 37).results().getFirst();
+        assertThat(results.get(27).sameAnswer(whole)).isTrue();
+    }
+
+    @Test
+    void aStopThatItDidNotSeeCanBeReadAsIncomplete() throws Exception {
+        first.marks = (_, tick) -> tick >= 30 && tick <= 40 ? Mark.LEAPT : Mark.WHOLE;
+        start();
+        closeAndAwait(first, 1, 70);
+
+        assertRefused(10, 70, "no shard was running in ticks 30 to 40");
+        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 31, true);
+        assertThat(new String(partial.findings(partial.results()).geoJson(), StandardCharsets.UTF_8))
+                .contains("\"incomplete_ticks\":[30,31]");
     }
 
     @Test

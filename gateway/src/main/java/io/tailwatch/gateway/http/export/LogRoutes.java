@@ -70,7 +70,8 @@ public final class LogRoutes {
                 Math.max(keptFrom, Math.min(tenure.knownFrom(), fixedThrough + 1)),
                 tenure.shown(),
                 List.copyOf(urls.values()),
-                leaders));
+                leaders,
+                copy == null ? null : new LogDescription.Copies(tenure.firstKnownFrom(0), copy.alike())));
     }
 
     private Tenure knownTenure() {
@@ -138,7 +139,10 @@ public final class LogRoutes {
             if (tick > lastTick()) {
                 response.end();
             } else if (!skipsUnknown()) {
-                after(parts.log().readTickUnlessAway(shard, tick), this::send, this::skip);
+                after(
+                        parts.log().readTickUnlessAway(shard, tick),
+                        saved -> send(saved, saved.leapt() ? Mark.LEAPT : Mark.WHOLE),
+                        this::sendPartOrSkip);
             }
         }
 
@@ -152,17 +156,30 @@ public final class LogRoutes {
             return true;
         }
 
-        private void send(TickPositions saved) {
+        private void send(TickPositions saved, Mark mark) {
             requireSettled(tick);
             if (skipsUnknown()) {
                 return;
             }
             long read = tick;
             CompletableFuture<byte[]> encoded = CompletableFuture.supplyAsync(
-                    () -> ShardTickCodec.encode(
-                            read, saved.points().length, byEdgeId(saved), saved.leapt() ? Mark.LEAPT : Mark.WHOLE),
+                    () -> ShardTickCodec.encode(read, saved.points().length, byEdgeId(saved), mark),
                     parts.platform().workers(parts.log().priorityOfReading(read)));
             after(encoded, bytes -> writeThrough(read, bytes), this::fail);
+        }
+
+        private void sendPartOrSkip(Throwable failure) {
+            if (takesParts && Failures.cause(failure) instanceof PositionLog.AwayException away) {
+                after(parts.log().readPart(shard, tick), left -> send(left, Mark.PART), cause -> {
+                    if (Failures.cause(cause) instanceof PositionLog.AwayException none) {
+                        skipThrough(Math.min(away.throughTick(), none.throughTick()), Mark.AWAY);
+                    } else {
+                        fail(cause);
+                    }
+                });
+            } else {
+                skip(failure);
+            }
         }
 
         private void skip(Throwable failure) {
