@@ -1,16 +1,22 @@
-# A stream's backlog is held up on a server that has just started
+# A stream's backlog was held up on a server that had just started
 
-Status: open. One more cause is fixed.
+Status: fixed in part.
 
 **Found by** `tailwatch faults --seed 31 --faults majority-down,long-outage` on four cores, as `HELD_UP`. [An earlier entry](backlog-on-busy-cores.md) has the profile.
 
-**How it shows.** A feed resumes 150 ticks back after a restart of all, and reaches the present more than 1.25 s after its server first takes a query.
+**How it showed.** A feed resumed 150 ticks back after a restart, and reached the present more than 1.25 s after its server first took a query.
 
-**One cause.** A batch took only as many ticks as it could sort out in 5 ms by the clock. Waiting for a core thus made more batches, each of which waited again.
+| Cause | Fix |
+| --- | --- |
+| A server took streams up to 9 s before it knew of any tick. | It answers 503 until it does, or is ready. |
+| A batch took the ticks that it could sort in 5 ms, which is one tick in cold code. Counting CPU time in place of the clock had gained nothing. | It counts the queries that it sorts. |
+| A feed got an eighth of a batch if seven single queries waited at the same tick, or its size was unknown. | Streams share a batch by weight. |
+| With those three, `all-down-one-late` still failed at 1.5 s. The late server wrote 190 ticks while it rebuilt its replicas. | Until it is warm or ready, a server refuses a backlog of over ten ticks, if another is warm. That backlog then took 0.25 s. |
 
-**Fix.** The 5 ms are CPU time. With 1 ms of waiting between any two readings of a simulated clock, a backlog of 160 ticks looks its feed up 5 times instead of 33.
+With all four, that command and `all-down-one-late` each passed in one run. The command had also passed without them.
 
-**What is left.** That command passed once without this fix and once with it, about 0.5 s and 0.7 s into its limit, so the runs show no gain. Both had up to a dozen writes for a backlog, 50 to 600 ms apart, while five cold servers shared four cores.
-A stream also opens some seconds before its server can serve it.
+**Cost.** A subscriber that knows only the starting server waits for its warm-up, which was 12 s in that run.
 
-**Tests.** `LargeEventsTest.waitingForACoreDoesNotCutABacklogIntoSmallBatches`, and `aColdServerGivesABacklogWithinTheFaultTestsLimit`, which is expected to fail.
+**What is left.** When five cold servers share four cores, a collection of 100 ms of CPU stops one for up to 750 ms. A resume of six ticks took 1.17 s, so the test can still fail. A lower priority for the compilers was not tried. No test asserts speed.
+
+**Tests.** `LargeEventsTest.aColdServerGivesABacklogWithinTheFaultTestsLimit`, `ManualStreamsTest.aServerThatHasYetToHearOfAnyTickTakesNoStreamUntilItIsReady` and `LiveStreamsTest.aServerThatIsStartingLeavesLongBacklogsToOneThatIsWarm`.

@@ -12,4 +12,4 @@ Status: fixed in part.
 
 **What is left.** A flood that uses each set of headers twice gets its second batches read. So does one of batches under 1 KiB. Before the body is read, those look just like honest senders that repeat, or like phones. A token for each source keeps it from the others.
 
-**Tests.** `FloodsTest.aSenderThatChangesItsHeadersIsStillOneSender` and `aFloodThatChangesItsHeadersIsRefusedAndCostsANewSenderOneRepeat`.
+**Tests.** `FloodsTest.aSenderThatChangesItsHeadersIsStillOneSender` and `aFloodThatChangesItsHeadersIsRefusedAndCostsANewSenderOneRepeat`. `aFloodThatUsesEachSetOfHeadersTwiceIsRefusedToo` is expected to fail.

@@ -13,6 +13,6 @@ A silence does not count if either end has lately stood still or had no core to 
 
 With 15% of its packets dropped each way, one of five real servers was named and drained after 19 s.
 
-**Cost.** Loss goes unnoticed while servers are saturated, or pause for over 120 ms every ten seconds.
+**What is left.** A rolling restart or a lost zone can still cost [more than three stale ticks](../docs/performance.md#what-faults-cost). Loss goes unnoticed while servers are saturated, or pause for over 120 ms every ten seconds.
 
 **Tests.** `SickServerTest.aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks` and `noServerIsBlamedWhenAllLosePacketsOrMostKeepStalling`.

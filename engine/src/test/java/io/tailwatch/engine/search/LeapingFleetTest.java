@@ -44,6 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -142,6 +143,49 @@ class LeapingFleetTest {
             stopped.close();
         });
         assertThat(brokenOff).hasPositiveValue();
+    }
+
+    /** Each large search overdraws, while other threads hold or await the locks of the same riders. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, Predictor.FARTHEST_DM})
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void threadsThatShareRidersAndHaveNoRoomAllFinishAndAreExact(long farthestDm) {
+        int vehicles = 5000;
+        Engine roomy = new PredictingEngine(ROADS, new Window(20), farthestDm, Long.MAX_VALUE);
+        List<Watch> alone = watchesOfFour(roomy);
+        Queue<List<Matches>> answers = new ArrayDeque<>();
+        gatherOnOnePoint(roomy, vehicles, () -> answers.add(searchAll(roomy, alone, false)));
+
+        Engine cramped = new PredictingEngine(ROADS, new Window(20), farthestDm, 0);
+        cramped.keepAtMost(1 << 20);
+        List<List<Watch>> byThread =
+                Stream.generate(() -> watchesOfFour(cramped)).limit(12).toList();
+        try (ExecutorService threads = Executors.newFixedThreadPool(byThread.size())) {
+            gatherOnOnePoint(cramped, vehicles, () -> {
+                List<Matches> right = answers.remove();
+                byThread.stream()
+                        .map(own -> CompletableFuture.supplyAsync(() -> searchAll(cramped, own, true), threads))
+                        .toList()
+                        .forEach(found -> assertThat(found.join())
+                                .usingRecursiveComparison()
+                                .isEqualTo(right));
+            });
+        }
+    }
+
+    private static List<Watch> watchesOfFour(Engine engine) {
+        return LongStream.range(0, 4)
+                .mapToObj(rider -> engine.watch(10, new long[] {rider}))
+                .toList();
+    }
+
+    private static List<Matches> searchAll(Engine engine, List<Watch> watches, boolean stopsFirst) {
+        engine.expect(watches);
+        return IntStream.range(0, watches.size())
+                .mapToObj(rider -> Objects.requireNonNullElseGet(
+                        watches.get(rider).searchUnless(() -> stopsFirst, rider, Watch.NO_LIMIT),
+                        () -> watches.get(rider).search(rider, Watch.NO_LIMIT)))
+                .toList();
     }
 
     /** The threads share out one batch of riders, and search side by side. */

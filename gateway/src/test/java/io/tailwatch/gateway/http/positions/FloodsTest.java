@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FloodsTest {
     private static final int LARGE = Floods.TRIAL_BYTES;
@@ -164,5 +165,22 @@ class FloodsTest {
         assertThat(post("fleet", LARGE).admitted().join()).isNotNull();
         var _ = post("second fleet", LARGE);
         assertThat(post("second fleet", LARGE).admitted().join()).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-flood-with-changing-headers.md", withExceptions = AssertionError.class)
+    void aFloodThatUsesEachSetOfHeadersTwiceIsRefusedToo() throws InterruptedException {
+        serveTheFleetForAWhile();
+        int read = 0;
+        for (int i = 0; i < 24; i++) {
+            Floods.Pass pass = post("flood-" + i / 2, LARGE).admitted().join();
+            if (pass != null) {
+                pass.unpackedTo(LARGE);
+                pass.settle(0, 1);
+                pass.end();
+                read++;
+            }
+        }
+        assertThat(read).isLessThan(12);
     }
 }
