@@ -246,6 +246,8 @@ class SendingTest {
             long tick = batchIn(exchange).tick();
             if (!seen.add(tick)) {
                 copied.add(tick);
+                // A prompt answer would teach the client that the servers are fast.
+                Thread.sleep(Long.MAX_VALUE);
             } else if (tick < usual) {
                 together.awaitAdvanceInterruptibly(together.arrive());
             } else {
