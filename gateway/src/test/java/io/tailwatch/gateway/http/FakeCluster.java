@@ -316,6 +316,6 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public Optional<byte[]> announced(int server, String subject) {
-        return Optional.ofNullable(announced.get(subject));
+        return Optional.ofNullable(announced.getOrDefault(server + " " + subject, announced.get(subject)));
     }
 }

@@ -4,6 +4,7 @@ import static io.tailwatch.gateway.http.TestGateway.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.control.steering.Warmth;
 import io.tailwatch.gateway.http.EventStream;
 import io.tailwatch.gateway.http.FakeCluster;
 import io.tailwatch.gateway.http.TestGateway;
@@ -12,6 +13,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.FeedCodec;
+import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -141,6 +143,18 @@ class LiveStreamsTest {
         EventStream stream = api.stream("/v1/feeds/default/results?keepalive_ms=200", "Accept", FeedCodec.MEDIA_TYPE);
         cluster.pass(200);
         assertThat(stream.frame()).isEmpty();
+    }
+
+    @Test
+    void aServerThatIsStartingLeavesLongBacklogsToOneThatIsWarm() throws IOException {
+        cluster.ready = false;
+        cluster.members.add(new Member(1, "127.0.0.1", 1, 2));
+        Warmth.COLD.announce(cluster);
+        assertThat(api.stream("/v1/queries/7/results?from=950").next().tick()).isEqualTo(950);
+
+        cluster.announce("1 warmth", new byte[] {1});
+        api.get("/v1/queries/7/results?from=950").assertRefused(503, "still starting");
+        assertThat(api.stream("/v1/queries/7/results?from=999").next().tick()).isEqualTo(999);
     }
 
     @Test
