@@ -149,7 +149,8 @@ final class Floods {
     private synchronized @Nullable Pass pass(
             List<Sender> liable, Attribute<Standing> standing, long bytes, boolean stranger) {
         List<Debt> charged = liable.stream().map(this::debtOf).toList();
-        if (charged.stream().anyMatch(debt -> debt.isTooHigh(stranger))) {
+        // What other new senders have under way counts against this one only once they have wasted much.
+        if (charged.getFirst().isTooHigh(stranger) || charged.getLast().isTooHigh(false)) {
             return null;
         }
         charged.forEach(debt -> debt.bytesInFlight += bytes);

@@ -183,4 +183,13 @@ class FloodsTest {
         }
         assertThat(read).isLessThan(12);
     }
+
+    @Test
+    void oneNewSendersLateBatchCostsLaterOnesNothing() throws InterruptedException {
+        serveTheFleetForAWhile();
+        post("late", LARGE).pass().end();
+        for (int i = 0; i < 10; i++) {
+            assertThat(post("honest-" + i, LARGE).admitted().join()).isNotNull();
+        }
+    }
 }
