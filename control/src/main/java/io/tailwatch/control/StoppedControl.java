@@ -63,15 +63,40 @@ public final class StoppedControl {
         ifSuccessor = null;
     }
 
+    /** Only a standby can be enlisted and forced, and only its entries name its source. */
+    private static ControlState asStandbyIfShown(ControlState state, byte[] command) {
+        if (!state.clusterState().tenure().equals(Tenure.SUCCESSOR)) {
+            return state;
+        }
+        String source = switch (Json.read(command, Command.class)) {
+            case Command.FeedFrom feed -> feed.source();
+            case Command.Copied ticks -> ticks.source();
+            default -> null;
+        };
+        return source == null
+                ? state
+                : new ControlState(
+                        state.manual(),
+                        state.version(),
+                        state.lead(),
+                        state.clusterState().with(Tenure.standbyOf(source, List.of())),
+                        state.endedKeptTicks(),
+                        state.recentlyFixed(),
+                        state.changes(),
+                        state.queries(),
+                        state.copied());
+    }
+
     private void apply(byte[] command) {
         if (ifSuccessor != null && Json.read(command, Command.class) instanceof Command.CopyQueries) {
             // A founder copies too, once it has handed over and follows its successor.
             state = state.clusterState().tenure().role() == Tenure.Role.FOLLOWING ? state : ifSuccessor;
             ifSuccessor = null;
         }
-        state = Transition.apply(state, command).state();
+        state = Transition.apply(asStandbyIfShown(state, command), command).state();
         ifSuccessor = ifSuccessor == null
                 ? null
-                : Transition.apply(ifSuccessor, command).state();
+                : Transition.apply(asStandbyIfShown(ifSuccessor, command), command)
+                        .state();
     }
 }

@@ -8,6 +8,7 @@ import io.tailwatch.consensus.disk.DataStamp;
 import io.tailwatch.consensus.disk.ReplicaFolder;
 import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.disk.StoppedControlLog;
+import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
@@ -66,6 +67,28 @@ class StoppedControlTest {
         owner.apply(addition);
 
         assertThat(fileOf(replay(copyOfTheOwner())).nextLives())
+                .extracting(life -> life.query().id())
+                .containsExactly(7L);
+    }
+
+    @Test
+    void aStandbyThatWasForcedHasItsOwnChangesToo() throws IOException {
+        List<Command> commands = new ArrayList<>();
+        commands.add(new Command.FeedFrom("old", new Tenure.Feed("founded from-0", 500)));
+        commands.addAll(copyOfTheOwner());
+        commands.add(new Command.Copied("old", 900, 0, true, 0));
+        commands.add(new Command.AllowForce("new"));
+        commands.add(new Command.Grant(new Enlistment("new", List.of(), commands.size(), 930, true), false));
+        commands.add(new Command.Force(931, 0));
+        commands.add(new Command.AddQueries(
+                1000,
+                QueryCodec.encode(List.of(Query.of(7, 1, 10))),
+                (long) commands.size(),
+                QueryLimit.NONE,
+                true,
+                Command.AT_ONCE));
+
+        assertThat(fileOf(replay(commands)).nextLives())
                 .extracting(life -> life.query().id())
                 .containsExactly(7L);
     }
