@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.client.ShardStream;
+import io.tailwatch.log.lease.Lease;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.ShardTick.Mark;
 import io.tailwatch.model.wire.LogDescription;
@@ -17,6 +18,8 @@ final class SeenStops {
 
     /** The newest tick that was asked for by about its close. */
     private long timelyTick = -1;
+
+    private long stoodStillThrough = -1;
 
     SeenStops(int shard, InstantSource clock) {
         this.shard = shard;
@@ -35,6 +38,13 @@ final class SeenStops {
         boolean stoodStill = answer.mark() == Mark.LEAPT || answer.mark() == Mark.AWAY;
         if (stoodStill && (firstTick == timelyTick || stopped.contains(firstTick - 1))) {
             stopped.add(firstTick, answer.tick());
+            stoodStillThrough = answer.tick();
+        } else if (answer.mark() == Mark.WHOLE
+                && answer.batches().isEmpty()
+                && stopped.contains(firstTick - 1)
+                && firstTick - stoodStillThrough <= Lease.TICKS) {
+            // A shard catches up as its lease grows, and a step of one tick is not marked as a leap.
+            stopped.add(firstTick, firstTick);
         }
     }
 

@@ -191,7 +191,7 @@ final class ShardFollower {
                 awaited.remove(new TickRanges().addAll(got).addAll(gone));
             }
             got.runs().forEach(run -> report.say("Got %s of shard %d, which had been away".formatted(run, shard)));
-            gone.runs().forEach(run -> report.say(missed(run)));
+            gone.within(ownFrom, hole.last()).runs().forEach(run -> report.say(missed(run)));
             newParts.runs()
                     .forEach(run -> report.say(
                             "Kept what is left of %s of shard %d, which may be only a part".formatted(run, shard)));

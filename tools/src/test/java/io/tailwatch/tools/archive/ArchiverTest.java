@@ -140,6 +140,24 @@ class ArchiverTest extends ArchiverFixture {
         assertThat(results(81, 100)).hasSize(20);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOutageLastsThroughTicksThatAreSealedOneByOneIfTheyAreEmpty(boolean areEmpty) throws Exception {
+        first.positions = areEmpty ? ArchiverTest::stoppedFrom41To60 : Town::traffic;
+        first.marks = (_, tick) -> (tick > 40 && tick <= 46) || (tick > 50 && tick <= 60) ? Mark.LEAPT : Mark.WHOLE;
+        nowMillis = 42_000;
+        start();
+        closeAndAwait(first, 1, 40);
+        sufferOutage();
+        closeAndAwait(first, 1, 100);
+
+        if (areEmpty) {
+            assertThat(results(30, 80)).isEqualTo(town.results(WINDOW, ArchiverTest::stoppedFrom41To60, 5, 30, 80));
+        } else {
+            assertRefused(30, 80, "no shard was running in ticks 51 to 60");
+        }
+    }
+
     private void sufferOutage() throws Exception {
         atAddress = null;
         awaitSaying("Waiting for tick 41");
