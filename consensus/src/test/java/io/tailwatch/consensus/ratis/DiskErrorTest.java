@@ -5,26 +5,26 @@ import static io.tailwatch.consensus.ratis.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.disk.ReplicaFolder;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that fail for a while cost only time, and files that do not work go only when others hold what they did. */
 class DiskErrorTest {
@@ -136,28 +136,56 @@ class DiskErrorTest {
         }
     }
 
-    /** Five minutes are 300 ticks by default. Nothing deletes the files, so a slower run changes nothing. */
+    /** A shard in that state has no leader. So it is renewed, and the control log forgets it once its ticks have expired. */
     @Test
-    @ExpectedToFail(value = "journal/bug-damaged-replica-keeps-positions.md", withExceptions = AssertionError.class)
     @Execution(CONCURRENT)
-    void damagedFilesGoOnceTheirPositionsHaveExpired() throws IOException, InterruptedException {
-        var quick = new Schedule(false, 5, 2);
-        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG, quick)) {
+    void damagedFilesGoOnceTheirPositionsHaveExpired() throws IOException {
+        try (var cluster = new TestCluster(folder, 5, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             cluster.commit(SHARD, 20, 100);
-            cluster.awaitWhole(SHARD, 0, 1, 2);
-            int[] followers = followers(cluster);
+            int leader = cluster.leader(SHARD);
+            int[] followers = replica(cluster, leader).voters().stream()
+                    .filter(id -> id != leader)
+                    .mapToInt(id -> id)
+                    .toArray();
+            cluster.awaitWhole(SHARD, followers);
             cluster.stop(followers);
             ReplicaFolder damaged = files(cluster, followers[0]);
             Files.writeString(damaged.root().resolve("checkpoint"), "damaged");
             cluster.start(followers[0]);
             await("it waits", () -> cluster.waits(followers[0]));
+            assertThat(damaged.segments()).isNotEmpty();
 
-            Thread.sleep(300 * quick.tickMillis());
+            cluster.host(Map.of(Groups.of(0, 1), cluster.runsOf(leader, followers[0])), leader, followers[0]);
 
-            try (Stream<Path> left = Files.walk(cluster.disk(followers[0]))) {
-                assertThat(left.map(Path::toString)).noneMatch(file -> file.matches(".*group-" + SHARD + "/.*/log_.*"));
-            }
+            Path replaced = cluster.disk(followers[0]).resolve("replaced-group-" + SHARD);
+            await("the files have gone", () -> Files.notExists(damaged.root()) && Files.notExists(replaced));
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aLogThatStaysClosedGoesOnceItsGroupHasGoneOnAndItsReplicaCanStillVote() throws IOException {
+        try (var cluster = started(TestCluster.tuning(Duration.ofHours(1), Duration.ofMillis(1_500)))) {
+            int[] followers = followers(cluster);
+            int sick = followers[0];
+            Path segment = files(cluster, sick).segments().getFirst().file();
+            Path obstacle = cluster.disk(sick).resolve("probe-group-" + SHARD + ".draft");
+            Files.createDirectories(obstacle.resolve("full"));
+            replica(cluster, sick).machine().fail(new IOException("planted"));
+
+            await("its log is deleted", () -> {
+                cluster.commit(SHARD, 1, 8);
+                return segment.resolveSibling(".").toFile().list((_, name) -> name.startsWith("log_")).length == 0;
+            });
+
+            await(
+                    "it has its vote",
+                    () -> cluster.get(followers[1]).voters(SHARD).contains(sick));
+            cluster.stop(followers[1]);
+            DurableFiles.deleteTree(obstacle);
+            cluster.commit(SHARD, 1, 8);
+            cluster.awaitWhole(SHARD, sick);
         }
     }
 
@@ -297,7 +325,11 @@ class DiskErrorTest {
     }
 
     private TestCluster started() {
-        var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG);
+        return started(TestCluster.WHOLE_LOG);
+    }
+
+    private TestCluster started(Tuning tuning) {
+        var cluster = new TestCluster(folder, 3, 1, tuning);
         cluster.startAll();
         cluster.commit(SHARD, 20, 100);
         cluster.awaitWhole(SHARD, 0, 1, 2);

@@ -54,6 +54,12 @@ class ManualStreamsTest {
     }
 
     @Test
+    void aServerThatHasYetToHearOfAnyTickTakesNoStreamUntilItIsReady() {
+        api.cluster.ready = false;
+        api.get("/v1/feeds/default/results?from=0").assertRefused(503, "try another server");
+    }
+
+    @Test
     void aQuerysStreamHasExactlyItsTicks() throws IOException {
         api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':3,'until_tick':4}");
         EventStream stream = api.stream("/v1/queries/7/results?from=0");
@@ -126,6 +132,20 @@ class ManualStreamsTest {
         try (EventStream stream = api.stream(results + "2&from=0")) {
             assertThat(stream.header("Tailwatch-Added-Version")).isEqualTo("2");
             assertThat(stream.header("Tailwatch-Rider")).isEqualTo("6");
+            assertThat(stream.next().tick()).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void aStreamFromBeforeARidersFirstQuerySkipsNoneOfItsTicks() throws IOException {
+        close(4);
+        api.send("PUT", "/v1/queries/7", "{'rider':5}");
+        close(8);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'k':2}");
+        close(10);
+
+        try (EventStream stream = api.stream("/v1/queries/7/results?from=4")) {
             assertThat(stream.next().tick()).isEqualTo(5);
         }
     }
