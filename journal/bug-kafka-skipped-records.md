@@ -28,4 +28,15 @@ A task that was dead or frozen needs up to a tick and a close delay to see that 
 
 `SinkBenchmark` with `-Dtasks=1 -Dservers=1 -Ddevices=150000` gave 371,000 and 373,000 positions a second before, and 312,000 to 375,000 in five runs after, with a median of 359,000. Two more runs gave no figure. In the one whose logs were kept, the benchmark's own producer was stuck for two minutes on a topic that had just been created.
 
+Both were run three times more, with the same settings on four cores, after [ids were checked for one hash](bug-kafka-merged-ids.md) too. A compiler shared the cores at the end of 0.5.0's last run.
+
+| Seconds until some and all, in each run | 0.5.0 | 0.6.0 |
+| --- | --- | --- |
+| A cold start | 3.3, 13.3; 3.5, 15.5; 3.3, 11.3 | 3.5, 11.5; 3.3, 14.3; 5.5, 14.5 |
+| Connector paused | 1.0, 1.0; 0.8, 0.8; 0.8, 0.8 | 0.9, 0.9; 0.9, 0.9; 0.4, 1.4 |
+| Worker killed | 1.5, 2.5; 1.2, 3.2; 0.7, 1.7 | 3.6, 3.6; 3.2, 4.2; 4.0, 5.0 |
+| Servers killed | 0.5, 3.5; 1.0, 4.0; 1.5, 2.5 | 0.9, 5.9; 0.8, 4.8; 1.6, 4.6 |
+
+Positions a second were 390,000 and 344,000 with 0.5.0, of which one run gave no figure, and 359,000, 321,000, 342,000 with 0.6.0.
+
 **Test.** `BacklogTest`, `SinkSeedsTest`, and `PipelineTest.aBacklogIsPassedOverAndThenGetsItsDeadLetters`
