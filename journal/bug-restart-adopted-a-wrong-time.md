@@ -13,6 +13,9 @@ A learned time is corrected only within the bounds of the first round trip.
 
 **Rejected.** Withholding only a disputed time. The dispute ends with the peer's run, and a clock that goes wrong during an outage is never disputed.
 
+**What the first fix broke.** A server withheld its time from any peer that had not told its own. Two that learned it together each waited for the other, and a second independent check found that they stopped three servers of five.
+Every heartbeat now has the time, and says whether it may be learned.
+
 **Cost.** If a bare majority is up and one of them restarts with a clock that has newly gone wrong, they wait until it is set or another server returns. Nothing tells that from the other's fault.
 
-**Test.** The other three of `SlewedClocksTest`.
+**Test.** The other three of `SlewedClocksTest`, and `TwoWrongClocksTest.soDoTwoThatRestartTogetherWithUnlikeClocks`.

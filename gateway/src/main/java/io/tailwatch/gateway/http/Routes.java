@@ -131,8 +131,12 @@ final class Routes {
         api.get("/v1/queries/:id/results", StreamRoutes.parameters(NamedQuery.PARAMETER))
                 .handler(results::inTurn)
                 .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
+        Replies.Endpoint issue = request -> access.issue(request, queries::sync);
         api.post("/v1/queries/:id/token", "seconds", "origin", "paths", NamedQuery.PARAMETER)
-                .handler(access.with(Right.QUERY, json(audit.of(request -> access.issue(request, queries::sync)))));
+                .handler(access.with(
+                        Right.QUERY,
+                        json(request -> (Access.asksForPaths(request) ? audit.ofRead(issue) : audit.of(issue))
+                                .answer(request))));
         api.get("/v1/feeds/:feed/results", StreamRoutes.parameters())
                 .handler(results::inTurn)
                 .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
  * @param members the sender's list, if the receiver may lack it
  * @param wallOffset what the sender adds to its monotonic clock to get its own wall clock
  * @param agreedOffset the same for the majority's time, if it knows that
+ * @param teaches whether a receiver that has no time may take that one
  * @param asks whether the sender wants an answer
  * @param hurries whether it wants that at once
  * @param echo the latest beat that the sender has had from the receiver
@@ -27,6 +28,7 @@ record Beat(
         long sent,
         long wallOffset,
         OptionalLong agreedOffset,
+        boolean teaches,
         boolean asks,
         boolean hurries,
         Echo echo,
@@ -52,6 +54,7 @@ record Beat(
                 in.unsigned() == 1 ? OptionalLong.of(in.signed()) : OptionalLong.empty(),
                 in.unsigned() == 1,
                 in.unsigned() == 1,
+                in.unsigned() == 1,
                 new Echo(in.unsigned(), in.signed(), in.signed(), in.unsigned()),
                 in.block(),
                 in.unsigned(),
@@ -64,7 +67,7 @@ record Beat(
         out.unsigned(run).signed(membersVersion).block(members).signed(sent).signed(wallOffset);
         out.unsigned(agreedOffset.isPresent() ? 1 : 0);
         agreedOffset.ifPresent(out::signed);
-        out.unsigned(asks ? 1 : 0).unsigned(hurries ? 1 : 0);
+        out.unsigned(teaches ? 1 : 0).unsigned(asks ? 1 : 0).unsigned(hurries ? 1 : 0);
         out.unsigned(echo.run()).signed(echo.sent()).signed(echo.received()).unsigned(echo.newsCount());
         return out.block(ages)
                 .unsigned(newsAfter)

@@ -251,6 +251,10 @@ final class PeerWatch {
                         .isPresent();
     }
 
+    boolean teaches() {
+        return latest != null && latest.teaches();
+    }
+
     boolean keepsTime() {
         return latest != null && latest.agreedOffset().isPresent();
     }

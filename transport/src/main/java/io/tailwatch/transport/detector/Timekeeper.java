@@ -145,11 +145,13 @@ final class Timekeeper {
         return wallOffset;
     }
 
+    OptionalLong agreedOffset() {
+        return clock.agreedOffset();
+    }
+
     /** A peer with no time of its own would adopt a wrong one, and then seem to confirm it. */
-    OptionalLong agreedOffsetFor(PeerWatch peer) {
-        return peer.keepsTime() || (!omitsGap() && confirmedAmong.contains(Run.of(peer)))
-                ? clock.agreedOffset()
-                : OptionalLong.empty();
+    boolean mayTeach(PeerWatch peer) {
+        return !omitsGap() && confirmedAmong.contains(Run.of(peer));
     }
 
     /** Whether the peer's next beat is awaited, to end a doubt. */
@@ -209,7 +211,9 @@ final class Timekeeper {
             if (now - peer.inTouchAt(now) < LEASE && peer.hasAnsweredSince(doubtedAt)) {
                 heard.add(peer);
                 peer.wallOffset().ifPresent(clocks::add);
-                peer.agreedOffset().ifPresent(agreed::add);
+                if (peer.teaches() || clock.agreedOffset().isPresent()) {
+                    peer.agreedOffset().ifPresent(agreed::add);
+                }
             }
         }
         if (clocks.size() < members.majority()) {

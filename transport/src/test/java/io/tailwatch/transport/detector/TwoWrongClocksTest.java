@@ -40,6 +40,16 @@ class TwoWrongClocksTest {
     }
 
     @Test
+    void soDoTwoThatRestartTogetherWithUnlikeClocks() {
+        cluster.wallErrors[1] *= 2;
+        requireRightTimeFor(1000);
+        cluster.restart(0);
+        cluster.restart(1);
+        requireRightTimeFor(2500);
+        assertThat(cluster.all.subList(0, 3)).allMatch(Liveness::hasMajority);
+    }
+
+    @Test
     void ifAllThreeRestartTheyWaitForAFourthClock() {
         for (int server = 0; server < 3; server++) {
             cluster.restart(server);

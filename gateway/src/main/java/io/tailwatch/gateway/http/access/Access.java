@@ -293,7 +293,7 @@ public final class Access {
         if (caller == null || tokens == null) {
             throw new Refusal(400, "this cluster has no tokens, so it can give out none");
         }
-        boolean paths = Numbers.flag("paths", request.request().getParam("paths"));
+        boolean paths = asksForPaths(request);
         if (paths) {
             require(request, caller, new Need(Right.VEHICLES, false));
         }
@@ -307,5 +307,10 @@ public final class Access {
                     "expires_ms",
                     grant.exp() * 1000);
         });
+    }
+
+    /** Of a request for a phone's token. */
+    public static boolean asksForPaths(RoutingContext request) {
+        return Numbers.flag("paths", request.request().getParam("paths"));
     }
 }

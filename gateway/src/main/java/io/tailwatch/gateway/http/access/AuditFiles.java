@@ -1,9 +1,8 @@
 package io.tailwatch.gateway.http.access;
 
 import io.tailwatch.runtime.disk.DurableFiles;
-import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -43,20 +42,37 @@ final class AuditFiles {
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
     private static final int MAX_WRITER_CHARS = 60;
+    private static final int MOST_UNWRITTEN_BYTES = 64 << 10;
 
     /** In place of the dot before a time that no majority had confirmed. */
     private static final String UNCONFIRMED = "@";
 
+    /** No handle is kept, since the operator may move the file away. */
     private static final class OpenFile {
-        final Path path;
-        final OutputStream unbuffered;
-        final OutputStream out;
+        final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
+        Path path;
+
+        /** For the unwritten lines, if the file has gone. With its old name, the next move would overwrite the first. */
+        Path successor;
+
         long bytes;
 
         OpenFile(Path path) throws IOException {
             this.path = path;
-            unbuffered = Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-            out = new BufferedOutputStream(unbuffered, 64 << 10);
+            successor = path;
+            write();
+        }
+
+        void flush() throws IOException {
+            if (unwritten.size() > 0) {
+                path = Files.exists(path) ? path : successor;
+                write();
+            }
+        }
+
+        private void write() throws IOException {
+            Files.write(path, unwritten.toByteArray(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            unwritten.reset();
         }
     }
 
@@ -108,21 +124,28 @@ final class AuditFiles {
             DurableFiles.createFolder(folder);
             requireRoom(writer);
             awaitsTime |= !isTimeConfirmed;
-            file = new OpenFile(folder.resolve(
-                    asFileName(writer) + (isTimeConfirmed ? "." : UNCONFIRMED) + TIME.format(now) + suffix));
+            file = new OpenFile(pathFor(writer, now));
             open.put(writer, file);
+        } else if (file.unwritten.size() == 0) {
+            file.successor = pathFor(writer, now);
         }
         file.bytes += line.length + 1;
-        file.out.write(line);
-        file.out.write('\n');
+        file.unwritten.writeBytes(line);
+        file.unwritten.write('\n');
         if (file.bytes >= fileBytes) {
             open.remove(writer);
             try {
-                file.out.close();
+                file.flush();
             } finally {
                 deleteOld(now);
             }
+        } else if (file.unwritten.size() >= MOST_UNWRITTEN_BYTES) {
+            flush(writer);
         }
+    }
+
+    private Path pathFor(String writer, Instant began) {
+        return folder.resolve(asFileName(writer) + (isTimeConfirmed ? "." : UNCONFIRMED) + TIME.format(began) + suffix);
     }
 
     private void requireRoom(String writer) throws IOException {
@@ -140,10 +163,9 @@ final class AuditFiles {
         OpenFile file = open.get(writer);
         if (file != null) {
             try {
-                file.out.flush();
+                file.flush();
             } catch (IOException e) {
                 open.remove(writer);
-                file.unbuffered.close();
                 throw e;
             }
         }
@@ -172,7 +194,7 @@ final class AuditFiles {
         IOException failure = null;
         for (OpenFile file : open.values()) {
             try {
-                file.out.close();
+                file.flush();
             } catch (IOException e) {
                 failure = e;
             }

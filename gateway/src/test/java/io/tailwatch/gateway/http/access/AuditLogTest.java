@@ -430,4 +430,18 @@ class AuditLogTest {
             }
         }
     }
+
+    @Test
+    void linesGoToANewFileOnceTheirsIsMovedAway() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            assertThat(api.get("/v1/queries").json().has("queries")).isTrue();
+            try (Stream<Path> files = Files.list(api.parts.auditFolder())) {
+                for (Path file : files.toList()) {
+                    Files.delete(file);
+                }
+            }
+            assertThat(api.get("/v1/queries").json().has("queries")).isTrue();
+            assertThat(lines(api.parts.auditFolder())).hasSize(1);
+        }
+    }
 }

@@ -21,6 +21,7 @@ import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -275,5 +276,13 @@ class QueryTokenTest {
         try (EventStream again = api.stream(path + "&from=4")) {
             assertThat(again.nextSummary()).isEqualTo("4 [EXACT]");
         }
+    }
+
+    @Test
+    void noneThatReadsPathsIsGivenWithoutItsAuditLine() throws IOException {
+        Files.createFile(api.parts.auditFolder());
+        api.send("POST", "/v1/queries/7/token?paths=true", "", as(Right.values()))
+                .assertRefused(503, "audit");
+        assertThat(token("")).isNotEmpty();
     }
 }
