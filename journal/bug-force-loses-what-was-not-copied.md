@@ -30,3 +30,6 @@ A sender that waits for each reply gets one request into each tick, and loses th
 Not built: sending each batch to the standby before its seal. The standby would then hold positions that the owner's log may yet drop, so its log would need a way to take them back.
 
 **Test.** `EnlistedStandbyTest` and `ThreeClusterSeedsTest`. `SwitchSeedsTest.forceLosesNothingThatWasAcknowledged` is about positions, and is expected to fail.
+
+**A bug that the fix caused.** While the standby was paused, every change held a request for 2.5 s. Those took all of a Java client's connections, and its positions came late.
+Once a server has waited in vain, it now answers at once until the standby has caught up. Changes and positions still share connections during the first 2.5 s.

@@ -26,9 +26,12 @@ final class Receipts {
     /** For all changes that this server's view shows. */
     CompletableFuture<Void> whenCopied() {
         long version = parts.queries().snapshot().lastChange();
-        return waits.until(() -> survivesForce(version), PATIENCE).thenAccept(copied -> {
+        // Requests that all waited for a standby that is away would take the connections that a client's positions
+        // need.
+        Duration patience = problem().isPresent() ? Duration.ZERO : PATIENCE;
+        return waits.until(() -> survivesForce(version), patience).thenAccept(copied -> {
             if (!copied) {
-                missed = version;
+                missed = patience.isZero() ? missed : version;
                 throw new ChangeException(
                         ChangeException.Kind.UNKNOWN,
                         "the standby that may be forced has not copied the change; repeat the request");

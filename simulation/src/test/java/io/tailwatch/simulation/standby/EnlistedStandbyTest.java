@@ -49,6 +49,9 @@ class EnlistedStandbyTest {
 
         assertThat(sites.ended(Sites.add(owner, 1))).isCompletedExceptionally();
         assertThat(Sites.problems(owner)).anyMatch(problem -> problem.contains("lacks the newest queries"));
+        Running server = owner.server(0).running();
+        assertThat(sites.ended(server.core().whenChangesAreCopied())).isCompletedExceptionally();
+        assertThat(server.core().whenChangesAreCopied()).as("the next, at once").isCompletedExceptionally();
         assertThat(sites.ended(Sites.add(owner, 1))).isCompletedExceptionally();
 
         sites.world.run(10_000);
