@@ -16,7 +16,18 @@ final class Holdings {
     /** No cluster is stopped, rolled back and started in less than this. */
     static final Duration QUICKEST_ROLLBACK = Duration.ofSeconds(2);
 
-    private record OfShard(TickRanges held, TickRanges leapt, Map<Long, Integer> positions) {}
+    private record OfShard(TickRanges held, TickRanges leapt, Map<Long, Integer> positions) {
+        /** A shard that took positions was running, even if it sealed them late. */
+        TickRanges stopped() {
+            TickRanges empty = new TickRanges();
+            positions.forEach((tick, count) -> {
+                if (count == 0) {
+                    empty.add(tick, tick);
+                }
+            });
+            return leapt.within(empty);
+        }
+    }
 
     private final Origin origin;
     private final List<OfShard> shards;
@@ -25,7 +36,8 @@ final class Holdings {
     Holdings(Origin origin, ArchiveFolder.Listing files, long fromTick, long untilTick) throws IOException {
         this.origin = origin;
         long from = Math.max(fromTick, origin.wholeFrom());
-        long until = untilTick + leastSuspectTicks();
+        // The ticks that were open at a stop have positions, so it shows only after them.
+        long until = untilTick + Series.TICKS_A_FILE + leastSuspectTicks();
         OfShard whole = scan(files.get(Series.WHOLE_TICKS), from, until);
         shards = new ArrayList<>(Parallel.map(
                 Math.max(1, origin.shards()), shard -> scan(files.get(Series.ofShard(shard)), from, until)));
@@ -96,7 +108,7 @@ final class Holdings {
      * the servers' disks were rolled back and those ticks had positions and results.
      */
     TickRanges unseenStops() {
-        List<Run> stops = shards.stream().map(OfShard::leapt).reduce(TickRanges::within).orElseThrow().runs().stream()
+        List<Run> stops = shards.stream().map(OfShard::stopped).reduce(TickRanges::within).orElseThrow().runs().stream()
                 .filter(stop -> stop.last() - stop.first() + 1 >= leastSuspectTicks())
                 .toList();
         TickRanges suspect = new TickRanges();

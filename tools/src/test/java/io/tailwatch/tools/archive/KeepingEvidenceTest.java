@@ -344,6 +344,20 @@ class KeepingEvidenceTest extends ArchiverFixture {
         assertRefused(60, 110, "missing ticks 71 to 99");
     }
 
+    @Test
+    void aRideThatStoodOnBothSidesOfAForcedSwitchCanBeReadInPart() throws Exception {
+        start();
+        closeAndAwait(first, 1, 40);
+        MockCluster forced = successor(town, WINDOW, 70, 70);
+        atAddress = forced;
+        closeAndAwait(forced, 2, 110);
+
+        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 110, true);
+
+        assertThat(partial.gaps()).containsExactly("ticks 41 to 69");
+        assertThat(partial.results()).hasSize(101);
+    }
+
     /** The second cluster owned ticks 50 to 99, and is gone. */
     private MockCluster missTwoSwitches(long archived, Consumer<MockCluster> change) throws Exception {
         start();
@@ -457,6 +471,17 @@ class KeepingEvidenceTest extends ArchiverFixture {
         first.awaitRound();
 
         assertThat(said).anyMatch(line -> line.contains("no cluster at these addresses is taking positions"));
+    }
+
+    @Test
+    void ticksThatTookPositionsWereNoStopUnlessOneFollowsThem() throws Exception {
+        first.marks = (_, tick) -> (tick >= 20 && tick <= 40) || (tick >= 60 && tick <= 70) ? Mark.LEAPT : Mark.WHOLE;
+        first.savedInLeap = tick -> tick <= 62;
+        start();
+        closeAndAwait(first, 1, 80);
+
+        assertRight(10, 59);
+        assertRefused(10, 60, "no shard was running in tick 60");
     }
 
     @Test

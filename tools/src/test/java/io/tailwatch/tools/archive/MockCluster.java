@@ -50,6 +50,8 @@ final class MockCluster {
     /** By shard and tick. */
     volatile BiFunction<Integer, Long, Mark> marks = (_, _) -> Mark.WHOLE;
 
+    volatile LongPredicate savedInLeap = _ -> false;
+
     /** Before it was forced to take over. */
     volatile LongPredicate hadCopied = _ -> false;
 
@@ -175,7 +177,11 @@ final class MockCluster {
         Mark mark = tick < tenure.knownFrom() && !hadCopied.test(tick) ? Mark.GONE : marks.apply(shard, tick);
         mark = mark == Mark.PART && !takesParts ? Mark.AWAY : mark;
         PositionBatch all = positions.apply(tick);
-        int[] own = IntStream.range(0, mark == Mark.WHOLE || mark == Mark.PART ? all.size() : 0)
+        int[] own = IntStream.range(
+                        0,
+                        (mark == Mark.WHOLE || mark == Mark.PART || (mark == Mark.LEAPT && savedInLeap.test(tick)))
+                                ? all.size()
+                                : 0)
                 .filter(i -> all.vehicles()[i] % shards == shard)
                 .toArray();
         return ShardTickCodec.encode(
