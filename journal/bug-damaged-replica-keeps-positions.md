@@ -1,20 +1,18 @@
-# A closed replica's files kept positions for over five minutes
+# A closed replica's files keep positions for over five minutes
 
-Status: fixed.
+Status: open. A fix was built, and could lose saved positions.
 
-**Found by** a reading of [the privacy page](../docs/privacy.md#what-is-kept), which stated it.
+**Found by** a reading of [the privacy page](../docs/privacy.md#what-is-kept), which states it.
 
-**How it showed.** A replica that could not be opened kept its log for as long as that lasted. On a full disk of three that was for good.
+**How it shows.** A replica stays closed while its shard goes on, and no spare server takes its place, as with one full disk of three. Its log stays for as long as that lasts.
 
 **Cause.** Only an open replica purges its log.
 
-**Fix.** A closed replica gets from the other voters a bound on all that it has acknowledged. Its log is deleted 100 s later, if the shard has a leader and a majority is past that bound without it (`ClosedLog`). No clock can therefore delete a last copy.
-The vote stays, and the bound becomes its fence, so it [can still stand in](bug-sick-disk-then-death-stops-a-majority.md) for a server that dies.
+**A wrong guess.** That damaged files which wait for an absent voter are such a case. That shard has no leader, so it is renewed, and the old generation's files go when its ticks expire. A run on real servers showed that.
 
-**A wrong guess.** That damaged files which wait for an absent voter were such a case. That shard has no leader, so it is renewed, and the old generation's files go when its ticks expire. The first test missed this, since its cluster had no control log.
+**The fix that failed.** The log was deleted after 100 s, if a majority had gone past all that it had acknowledged. But a replica without its log vouches for nobody, so it used up the one lost disk that a group survives.
+An independent check then emptied another disk, and every shard was lost. Taking its vote first would only narrow that, since it gets the vote back before it has caught up.
 
-**Not covered.** A disk that hangs or fails may delete nothing. A replica that opens and fails by turns, as for lack of heap, begins the wait again each time.
+**The fix that is left to try.** Delete the log only of a replica that has no vote, and give it none until it has caught up.
 
-**Cost.** A replica that was closed for over 100 s is sent the whole log.
-
-**Tests.** `DiskErrorTest.aLogThatStaysClosedGoesOnceItsGroupHasGoneOnAndItsReplicaCanStillVote` and `damagedFilesGoOnceTheirPositionsHaveExpired`, `ClosedLogTest`.
+**Tests.** `DiskErrorTest.aLogThatStaysClosedGoesOnceItsPositionsHaveExpired` is expected to fail. `damagedFilesGoOnceTheirPositionsHaveExpired` passes.

@@ -1,20 +1,17 @@
-# A sick disk and then a death stopped two healthy servers of three
+# A sick disk and then a death stop two healthy servers of three
 
-Status: fixed.
+Status: open. A fix was built, and did more harm.
 
 **Found by** an independent check by a model that wrote none of the product.
 
-**How it showed.** One server's disk hung for 15 s, and another server died before it worked again. The two that ran waited for the dead one. Release 0.5.0 went on.
+**How it shows.** One server's disk hangs for 15 s, and another server dies before it works again. The two that run wait for the dead one. Release 0.5.0 went on.
 
-**Cause.** [A sick replica lost its vote](bug-sick-voter-stopped-a-restart.md), which [only both others can give back](bug-pause-then-death-stops-a-majority.md). It lost it because it could not vouch for a server that restarts.
+**Cause.** [A sick replica loses its vote](bug-sick-voter-stopped-a-restart.md), which [only both others can give back](bug-pause-then-death-stops-a-majority.md).
 
-**Fix.** It now can, and so keeps its vote. A process that has had a fence knows all that its replica has promised, and answers from memory while its disk hangs or its files are closed.
-Ratis tells where a log ends only under a lock that a hung disk may hold. So `LogEnd` notes that before each entry is acknowledged or sent. A leader's sent entries count, since it may yet commit them on a follower's old answer.
+**The fix that failed.** A sick server gave its word from memory, on a thread that no disk holds up, and kept its vote. On real servers this case then cost 0.2 s, and a restart beside a full disk 2 s.
+But that word ends with its process. With one disk full, a power cut or a restart of all stopped the cluster, for as long as the disk stayed sick. Another independent check showed that, and the fix was taken out.
 
-**Rejected.** Answering from memory whenever the disk fails. A replica that is still open, as the control group's is in the reserve, must go on saying that it leads.
+**Why no rule gives both.** Let sick C keep its vote, and let all lose power, after which C never starts. A and B then hold just what they would if C had recovered and gone on with B while A was off, and B's disk had been rolled back. So they must wait.
+A full disk's files could be read for its word, which was not built. That would not help a hung or failing one.
 
-**Not covered.** A server that starts on a sick disk has no fence, and loses its votes as a dead one does.
-
-**Cost.** One more read lock for each append. Its effect on speed was not measured.
-
-**Tests.** `WaitingMajorityTest.twoOfThreeGoOnIfOneDiesBeforeAnothersDiskWorksAgain`, and `WordFromMemoryTest`, which also has an emptied and a rolled-back disk beside the sick one.
+**Test.** `WaitingMajorityTest.twoOfThreeGoOnIfOneDiesBeforeAnothersDiskWorksAgain`, expected to fail. `SickVoterTest.theOthersResumeAfterAPowerCutThatTheSickOneDoesNotSurvive` has the other side.

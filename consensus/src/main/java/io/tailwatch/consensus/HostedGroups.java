@@ -62,9 +62,9 @@ public interface HostedGroups extends Groups {
     /** Whether this server's disk refuses to be written or read. Never waits. */
     boolean diskFails();
 
-    /** Never waits. */
-    default boolean diskHangs() {
-        return diskWaitMillis() >= HUNG_DISK_MILLIS;
+    /** Whether this server's disk neither fails nor hangs. Never waits. */
+    default boolean hasWorkingDisk() {
+        return !diskFails() && diskWaitMillis() < HUNG_DISK_MILLIS;
     }
 
     /** The group's voters as its leader last said, caught up or not. During a change, those before it and after. */

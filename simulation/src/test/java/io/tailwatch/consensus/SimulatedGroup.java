@@ -210,30 +210,10 @@ final class SimulatedGroup {
                 log.restartsThrough(replica.held)));
     }
 
-    /** What the server tells another. */
-    Optional<ReplicaStatus> wordOf(int server) {
-        return consensus.running(server).diskHangs()
-                ? statusFromMemory(server).or(() -> statusAt(server))
-                : statusAt(server).or(() -> statusFromMemory(server));
-    }
-
-    private Optional<ReplicaStatus> statusFromMemory(int server) {
-        SimulatedReplica replica = replicas.get(server);
-        if (replica == null || replica.fence == null) {
-            return Optional.empty();
-        }
-        long held = replica.held;
-        var promises = new ReplicaStatus.Promises(
-                replica.term, log.place(held), List.of(log.votersAt(held)), log.votersIndex(held));
-        return Optional.of(ReplicaStatus.fromMemory(replica.doubt, replica.fence, promises, log.restartsThrough(held)));
-    }
-
     boolean answersRollCall(int server) {
-        if (!areInTouch(leader(), server)) {
-            return false;
-        }
-        SimulatedGroups called = consensus.running(server);
-        return (called.diskFails() || called.diskHangs() ? statusFromMemory(server) : wordOf(server)).isPresent();
+        return areInTouch(leader(), server)
+                && statusAt(server).isPresent()
+                && consensus.running(server).hasWorkingDisk();
     }
 
     long keptUpMillis(int follower) {

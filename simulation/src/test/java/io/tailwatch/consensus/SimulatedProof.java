@@ -56,7 +56,7 @@ final class SimulatedProof implements OwnReplica {
         Map<Integer, ReplicaStatus> answers = new TreeMap<>();
         for (int other : survey.servers()) {
             if (other != server.id() && group.areInTouch(server.id(), other)) {
-                group.wordOf(other).ifPresent(status -> answers.put(other, status));
+                group.statusAt(other).ifPresent(status -> answers.put(other, status));
             }
         }
         asking = true;
@@ -86,12 +86,6 @@ final class SimulatedProof implements OwnReplica {
                     fail("is set aside, though its files are sound or no others have all that it acknowledged");
                 }
                 group.delete(server.id());
-            }
-            case Proof.Step.DropLog(Fence fence) -> {
-                replica.dropLog(fence);
-                if (fence.last().index() < replica.acknowledged || !group.keeps(replica.acknowledged)) {
-                    fail("drops its log, though neither its fence nor the others have all that it acknowledged");
-                }
             }
             case Proof.Step.Stop _ -> fail("is told to " + step + ", though there is one history");
         }

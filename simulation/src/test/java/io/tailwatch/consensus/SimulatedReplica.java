@@ -189,13 +189,6 @@ final class SimulatedReplica {
         }
     }
 
-    void dropLog(Fence bound) {
-        held = saved == null ? 0 : saved.checkpoint.index();
-        doubt = Doubt.LOST;
-        committedAtStart = 0;
-        fence = fence == null ? null : bound;
-    }
-
     void wipe() {
         close();
         load(new Volume(EMPTY, 1, Doubt.LOST, null));

@@ -66,4 +66,21 @@ class SickVoterTest {
                             .allMatch(group -> crew.cluster.consensus.workingMillis(group) > 3000);
                 })));
     }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISK_ERRORS", "HUNG_DISK"})
+    void theOthersResumeAfterAPowerCutThatTheSickOneDoesNotSurvive(Fault sickness) {
+        Simulation.pass(new Scenario(0, 3, 1, 3, false, 10, (crew, injector) -> {
+            crew.world.run(8000);
+            injector.inject(sickness, crew.cluster.server(2), 600_000);
+            crew.world.run(15_000);
+            crew.cluster
+                    .servers()
+                    .forEach(server -> injector.inject(Fault.POWER_CUT, server, server.host.id == 2 ? 600_000 : 1000));
+            crew.world.run(20_000);
+
+            assertThat(List.of(Groups.CONTROL, Groups.of(0, 0)))
+                    .allMatch(group -> crew.cluster.consensus.workingMillis(group) > 3000);
+        }));
+    }
 }

@@ -54,6 +54,9 @@ class WaitingMajorityTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "journal/bug-sick-disk-then-death-stops-a-majority.md",
+            withExceptions = AssertionError.class)
     void twoOfThreeGoOnIfOneDiesBeforeAnothersDiskWorksAgain() {
         assertThat(holds(3, (crew, injector) -> {
                     injector.inject(Fault.HUNG_DISK, crew.cluster.server(2), 16_000);

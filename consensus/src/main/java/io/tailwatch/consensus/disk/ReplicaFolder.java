@@ -88,15 +88,6 @@ public final class ReplicaFolder {
         }
     }
 
-    /** From its end, so that a crash leaves no gap. False if there was none. */
-    public boolean deleteLog() throws IOException {
-        List<Segment> segments = segments();
-        for (Segment segment : segments.reversed()) {
-            Files.deleteIfExists(segment.file());
-        }
-        return !segments.isEmpty();
-    }
-
     /** A purge that failed, or was cut short by a power cut, leaves a gap, and Ratis loads no log that has one. */
     private void deleteSegmentsBeforeGap(long checkpointIndex) throws IOException {
         List<Segment> segments = segments();

@@ -67,9 +67,6 @@ public final class Proof {
         /** The others hold all that the damaged files did. */
         record SetAside() implements Step {}
 
-        /** See {@link ClosedLog}. The vote stays, and a replica that has a fence takes this one. */
-        record DropLog(Fence fence) implements Step {}
-
         /** For an empty replica with no leader to send it one, as when the election needs its vote. */
         record FetchSnapshot(int source, List<UnprovenRestart> restarts) implements Step {}
 
@@ -85,9 +82,6 @@ public final class Proof {
     private static final int SILENT_SERVER_MILLIS = 5_000;
     private static final int STRANGER_MILLIS = 15_000;
 
-    /** 100 s by default. A replica that opens sooner catches up from its own log. */
-    private static final int CLOSED_LOG_PATIENCES = 12;
-
     private final int self;
     private final int group;
     private final Liveness liveness;
@@ -95,7 +89,6 @@ public final class Proof {
     private final TargetPlacement placement;
     private final Duration vouchWait;
     private final Newcomer newcomer = new Newcomer();
-    private final ClosedLog closedLog;
 
     private State state = State.CONTENT;
     private long contentAt;
@@ -121,7 +114,6 @@ public final class Proof {
         this.directory = directory;
         this.placement = placement;
         this.vouchWait = vouchWait;
-        closedLog = new ClosedLog(self, CLOSED_LOG_PATIENCES * placement.patienceMillis());
         restartWait(now);
     }
 
@@ -147,7 +139,6 @@ public final class Proof {
             askAllAt = now + vouchWait.toMillis();
             askedIfItVotes = false;
             mayBeVoter = false;
-            closedLog.forget();
             problem = null;
         }
     }
@@ -216,21 +207,12 @@ public final class Proof {
         if (!own.isEmpty() && answers.values().stream().anyMatch(other -> dropsUs(own, other, answers))) {
             return endIn(State.DROPPED, new Step.Delete());
         }
-        if (!isMember()) {
+        if (status.isEmpty() || !isMember()) {
             return List.of();
         }
         Map<Integer, ReplicaStatus> statuses = new HashMap<>(answers);
-        statuses.put(self, status.orElse(ReplicaStatus.ABSENT));
-        return status.isPresent() ? decide(own, statuses, survey.wide(), now) : reviewClosedLog(own, statuses, now);
-    }
-
-    private List<Step> reviewClosedLog(OwnReplica own, Map<Integer, ReplicaStatus> statuses, long now) {
-        if (own.isOpen() || group == Groups.CONTROL) {
-            return List.of();
-        }
-        return closedLog.review(Fence.from(self, ids(liveness.counted()), statuses), statuses, now).stream()
-                .<Step>map(Step.DropLog::new)
-                .toList();
+        statuses.put(self, status.get());
+        return decide(own, statuses, survey.wide(), now);
     }
 
     /**
@@ -299,8 +281,7 @@ public final class Proof {
             if ((own.isEmpty() || setAside) && newest.voters().contains(self) && fence.isPresent() && leaderless) {
                 int source = Collections.max(
                                 statuses.entrySet(),
-                                Map.Entry.comparingByValue(Comparator.comparing(ReplicaStatus::last)
-                                        .thenComparing(status -> !status.slow())))
+                                Comparator.comparing(entry -> entry.getValue().last()))
                         .getKey();
                 steps.add(new Step.FetchSnapshot(source, newest.restarts()));
             }

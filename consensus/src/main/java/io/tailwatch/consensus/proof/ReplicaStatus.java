@@ -11,7 +11,7 @@ import java.util.List;
  * @param caughtUp its log has reached its fence, and so holds all that it has acknowledged
  * @param settledLeader it leads the group, and its voters are committed
  * @param missesLeader it has no leader that it means to keep, and could vote for another now
- * @param slow it would be long in beginning to lead: it has just started, has many entries to apply, or has a sick disk
+ * @param slow it would be long in beginning to lead: it has just started, or has many committed entries yet to apply
  */
 public record ReplicaStatus(
         Doubt doubt,
@@ -26,32 +26,8 @@ public record ReplicaStatus(
         boolean missesLeader,
         boolean slow,
         List<UnprovenRestart> restarts) {
-    /** A replica has voted in no term past {@code term}, and has neither acknowledged nor sent an entry past {@code last}. */
-    public record Promises(long term, LogPlace last, List<List<Integer>> voterSets, long votersIndex) {}
-
     public static final ReplicaStatus ABSENT =
             new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, false, false, false, List.of());
-
-    /**
-     * The word of a replica whose disk is sick, or whose files are closed. Its process has run since it got its fence, and so
-     * knows all that it has promised.
-     */
-    public static ReplicaStatus fromMemory(
-            Doubt doubt, Fence fence, Promises promises, List<UnprovenRestart> restarts) {
-        return new ReplicaStatus(
-                doubt,
-                Math.max(promises.term(), fence.term()),
-                promises.last().term(),
-                promises.last().index(),
-                promises.voterSets(),
-                promises.votersIndex(),
-                /* fenced= */ true,
-                fence.reachedBy(promises.last()),
-                /* settledLeader= */ false,
-                /* missesLeader= */ false,
-                /* slow= */ true,
-                restarts);
-    }
 
     List<Integer> voters() {
         return voterSets.stream().flatMap(List::stream).distinct().sorted().toList();

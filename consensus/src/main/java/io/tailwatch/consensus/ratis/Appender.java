@@ -54,7 +54,6 @@ final class Appender extends LogAppenderBase {
     private final int group;
     private final int follower;
     private final HostedMachine machine;
-    private final LogEnd logEnd;
     private final Executor thread;
 
     /** Whoever sets this may send, and owns the fields that are not volatile until the round trip has ended. */
@@ -77,14 +76,12 @@ final class Appender extends LogAppenderBase {
             FollowerInfo info,
             LocalServer local,
             int group,
-            HostedMachine machine,
-            LogEnd logEnd) {
+            HostedMachine machine) {
         super(division, state, info);
         this.local = local;
         this.group = group;
         this.follower = RatisNames.server(info.getId());
         this.machine = machine;
-        this.logEnd = logEnd;
         thread = OwnThread.named("feed-" + group + "-" + follower);
         this.goal = division.getRaftLog().getLastCommittedIndex();
     }
@@ -199,7 +196,6 @@ final class Appender extends LogAppenderBase {
             return append(List.of(), null).thenCompose(bytes -> bytes.length > 0 ? sendSnapshot() : retry());
         }
         List<LogEntryProto> batch = probing ? List.of() : batch(next);
-        logEnd.note(getRaftLog());
         long committed = getRaftLog().getLastCommittedIndex();
         return append(batch, previous).thenCompose(bytes -> {
             if (Arrays.equals(bytes, AppendReply.NEEDS_SNAPSHOT)) {

@@ -94,7 +94,6 @@ final class FenceFinder {
             case Proof.Step.RaiseTerm(long term) -> raiseTerm(term);
             case Proof.Step.Replay _ -> keeper.replay(open());
             case Proof.Step.SetAside _ -> keeper.setAsideDamaged();
-            case Proof.Step.DropLog(Fence fence) -> dropLog(fence);
             case Proof.Step.FetchSnapshot fetch -> fetchSnapshot(fetch);
             case Proof.Step.Delete _ -> delete();
             case Proof.Step.Stop _ -> keeper.stopAsUndone();
@@ -106,14 +105,6 @@ final class FenceFinder {
             open().raiseTerm(term);
         } catch (IOException e) {
             LOG.debug("The replica of {} is no voter yet", Groups.name(group), e);
-        }
-    }
-
-    private void dropLog(Fence fence) {
-        try {
-            keeper.dropLog(fence);
-        } catch (IOException e) {
-            LOG.warn("Cannot delete the log of {}: {}", Groups.name(group), e.toString());
         }
     }
 

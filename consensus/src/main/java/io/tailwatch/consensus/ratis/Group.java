@@ -6,7 +6,6 @@ import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.TargetPlacement;
-import io.tailwatch.consensus.proof.ReplicaStatus;
 import io.tailwatch.consensus.repair.Feeding;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
@@ -96,11 +95,6 @@ final class Group {
             return CompletableFuture.completedFuture(Messenger.REFUSED);
         }
         return reply.thenCompose(later -> later);
-    }
-
-    /** A roll call asks only whether there is a status. */
-    static byte[] word(Messenger.Kind asked, ReplicaStatus status) {
-        return asked == Messenger.Kind.ROLL_CALL ? new byte[1] : Json.write(status);
     }
 
     /** Called often, and cheap when there is nothing to do. Never waits. */
@@ -225,11 +219,10 @@ final class Group {
         try {
             if (closed) {
                 return CompletableFuture.completedFuture(reply);
-            } else if (kind == Messenger.Kind.STATUS || kind == Messenger.Kind.ROLL_CALL) {
-                reply = keeper.status()
-                        .or(keeper::statusFromMemory)
-                        .map(status -> word(kind, status))
-                        .orElse(reply);
+            } else if (kind == Messenger.Kind.STATUS) {
+                reply = keeper.status().map(Json::write).orElse(reply);
+            } else if (kind == Messenger.Kind.ROLL_CALL) {
+                reply = keeper.status().isPresent() ? new byte[1] : reply;
             } else if (kind == Messenger.Kind.GIVE_SNAPSHOT) {
                 var in = new ByteReader(request, Messenger.HEADER);
                 keeper.noteProgress();

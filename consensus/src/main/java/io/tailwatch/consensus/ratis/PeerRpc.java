@@ -36,7 +36,6 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
     private final int group;
     private final ReplicaFolder folder;
     private final HostedMachine machine;
-    private final LogEnd logEnd;
     private final Predicate<RequestVoteRequestProto> mayAskForVote;
     private final Map<Integer, Appender> appenders = new ConcurrentHashMap<>();
     private final AtomicLong votesAsked = new AtomicLong();
@@ -51,12 +50,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
         this.group = group;
         this.folder = folder;
         this.machine = machine;
-        logEnd = new LogEnd(machine);
         this.mayAskForVote = mayAskForVote;
-    }
-
-    LogEnd logEnd() {
-        return logEnd;
     }
 
     /** For how long the follower has kept up with this leader, or -1 if it is behind, silent or may not vote. */
@@ -89,7 +83,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-        Appender appender = new Appender(division, state, follower, local, group, machine, logEnd);
+        Appender appender = new Appender(division, state, follower, local, group, machine);
         appenders.put(RatisNames.server(follower.getId()), appender);
         return appender;
     }

@@ -463,25 +463,12 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         // alone.
         boolean heeded = local.isMember(caller)
                 || (Messenger.kind(request) == Messenger.Kind.STATUS && !local.countsOnlyItself());
+        // An idle replica answers on a disk that cannot be written, but only until the next vote.
+        boolean unfit = Messenger.kind(request) == Messenger.Kind.ROLL_CALL && !hasWorkingDisk();
         Group group = groups.get(Messenger.group(request));
-        if (group == null || !heeded || !takesPart()) {
-            return CompletableFuture.completedFuture(Messenger.REFUSED);
-        }
-        return replyOfASickDisk(group.keeper(), Messenger.kind(request))
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> group.handle(request));
-    }
-
-    /** Empty if the group's own thread is to answer, which a hung disk may hold up. */
-    private Optional<byte[]> replyOfASickDisk(ReplicaKeeper keeper, Messenger.Kind kind) {
-        boolean isRollCall = kind == Messenger.Kind.ROLL_CALL;
-        if (isRollCall && !keeper.gate().hasFence() && (diskFails() || diskHangs())) {
-            // An idle replica could answer, but only until it next needs the disk.
-            return Optional.of(Messenger.REFUSED);
-        }
-        return (isRollCall || kind == Messenger.Kind.STATUS) && diskHangs()
-                ? keeper.statusFromMemory().map(status -> Group.word(kind, status))
-                : Optional.empty();
+        return group != null && heeded && !unfit && takesPart()
+                ? group.handle(request)
+                : CompletableFuture.completedFuture(Messenger.REFUSED);
     }
 
     private boolean takesPart() {

@@ -1,11 +1,9 @@
 package io.tailwatch.consensus.ratis;
 
-import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.disk.RatisNames;
 import io.tailwatch.consensus.disk.ReplicaFolder;
 import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.disk.VoteFile;
-import io.tailwatch.consensus.proof.ReplicaStatus;
 import io.tailwatch.consensus.repair.Moves;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -53,7 +51,6 @@ final class Replica implements Moves.Leader, AutoCloseable {
     private final RaftGroupId groupId;
     private final ReplicaFolder folder;
     private final HostedMachine machine;
-    private final LogEnd logEnd;
     private final PeerRpc rpc;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -83,7 +80,6 @@ final class Replica implements Moves.Leader, AutoCloseable {
         this.machine = machine;
         Snapshot snapshot = machine.snapshot();
         rpc = new PeerRpc(local, group, folder, machine, mayAskForVote);
-        logEnd = rpc.logEnd();
         Parameters parameters = new Parameters();
         parameters.put(PeerRpcType.KEY, rpc, PeerRpc.class);
         server = RaftServer.newBuilder()
@@ -109,7 +105,6 @@ final class Replica implements Moves.Leader, AutoCloseable {
             if (first > snapshot.at().getIndex() + 1) {
                 throw new IOException("the log starts at " + first + ", past the checkpoint at " + snapshot.at());
             }
-            noteLogEnd();
             cacheEvictor = RatisInternals.adoptCacheEvictor(division.getRaftLog());
         } catch (IOException | RuntimeException e) {
             machine.close();
@@ -158,18 +153,9 @@ final class Replica implements Moves.Leader, AutoCloseable {
     }
 
     TermIndex last() {
-        return logEnd.read(log());
-    }
-
-    /** See {@link LogEnd#note}. */
-    void noteLogEnd() {
-        logEnd.note(log());
-    }
-
-    /** It takes no lock that a hung disk may hold, and works on a closed replica too. */
-    ReplicaStatus.Promises promises() {
-        LogPlace last = logEnd.noted();
-        return new ReplicaStatus.Promises(info().getCurrentTerm(), last, voterSets(), votersIndex());
+        TermIndex last = log().getLastEntryTermIndex();
+        TermIndex checkpoint = machine.snapshot().at();
+        return last == null || last.getIndex() < checkpoint.getIndex() ? checkpoint : last;
     }
 
     boolean isReplaying() {

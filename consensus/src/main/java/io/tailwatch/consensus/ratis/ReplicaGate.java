@@ -221,7 +221,6 @@ final class ReplicaGate {
                 replica.machine().fail(thrown);
                 return Messenger.REFUSED;
             }
-            replica.noteLogEnd();
             written.complete(null);
             return new AppendReply(caughtUp(replica) ? replica.info().getLastAppliedIndex() : -1, reply).encode();
         });

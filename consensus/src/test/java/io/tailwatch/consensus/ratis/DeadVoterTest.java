@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.LogPlace;
-import io.tailwatch.consensus.disk.ReplicaFolder;
 import io.tailwatch.consensus.proof.Fence;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
@@ -69,25 +68,17 @@ class DeadVoterTest {
     }
 
     @Test
-    void aVoterThatStartsOnAFailingDiskHoldsUpNoRestartAndIsSeatedWhenItWorksAgain() throws IOException {
+    void aVoterWhoseDiskFailsHoldsUpNoRestartAndIsSeatedWhenItWorksAgain() throws IOException {
         try (var cluster = started(new TestCluster(folder, 3, 1, QUICK))) {
             Path probe = cluster.disk(2).resolve("probe-group-" + SHARD + ".draft");
             Files.createDirectories(probe.resolve("in-the-way"));
-            cluster.stop(2);
-            Path voters = new ReplicaFolder(cluster.disk(2), cluster.config.clusterId(), SHARD)
-                    .vote()
-                    .resolveSibling("raft-meta.conf");
-            Files.delete(voters);
-            Files.createDirectory(voters);
-            cluster.start(2);
-            await("its disk fails", () -> cluster.get(2).diskFails());
+            cluster.get(2).replica(SHARD).machine().fail(new IOException("planted"));
             awaitVoters(cluster, 0, SHARD, 0, 1);
 
             cluster.stop(1);
             cluster.start(1);
             cluster.commit(SHARD, 2, 10);
 
-            Files.delete(voters);
             DurableFiles.deleteTree(probe);
             cluster.awaitWhole(SHARD, 0, 1, 2);
         }
