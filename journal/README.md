@@ -145,6 +145,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [backlog-on-busy-cores](backlog-on-busy-cores.md) | Why is a resumed stream held up after a restart on few cores? | Its worker rested after waiting for a core, and the first collection stops the server. | Partly |
 | [refusing-cheaply](refusing-cheaply.md) | How does a full shard tell riders from a flood? | A Bloom filter that follows the query table | Yes |
 | [what-a-first-load-compiles](what-a-first-load-compiles.md) | Would a wider warm-up of matching spare the first ticks? | Probably little: the search is a tenth of what one server then compiles. | No |
+| [a-heap-full-of-both](a-heap-full-of-both.md) | Does a heap that is full of both queries and positions run out? | Not in runs with small heaps | Yes |
 
 ## Running a cluster
 
@@ -219,11 +220,11 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version undid a later change | In part |
 | [feeds-end-reported-none](bug-feeds-end-reported-none.md) | Ending a feed reported that it had ended no query | Yes |
 | [end-by-id-left-a-delayed-addition](bug-end-by-id-left-a-delayed-addition.md) | `endQuery` returned, and a delayed addition stood for ever | Yes |
-| [fleet-on-one-point-exhausted-the-heap](bug-fleet-on-one-point-exhausted-the-heap.md) | An admitted fleet on one point exhausted the heap | In part |
+| [fleet-on-one-point-exhausted-the-heap](bug-fleet-on-one-point-exhausted-the-heap.md) | An admitted fleet on one point exhausted the heap | Yes |
 | [one-trail-query-staled-the-rest](bug-one-trail-query-staled-the-rest.md) | One trail query made a region's other queries stale | Yes |
-| [resume-in-a-short-stall](bug-resume-in-a-short-stall.md) | A resume gets `incomplete` while both holders of a result stall | No |
-| [empty-list-without-shard-and-region](bug-empty-list-without-shard-and-region.md) | A rider whose shard and region are lost together gets an empty list | No |
-| [flood-with-changing-headers](bug-flood-with-changing-headers.md) | A flood that changes its headers passes the gateway's guard | No |
+| [resume-in-a-short-stall](bug-resume-in-a-short-stall.md) | A resume got `incomplete` while both holders of a result stalled | Yes |
+| [empty-list-without-shard-and-region](bug-empty-list-without-shard-and-region.md) | A rider whose shard and region were lost together got an empty list | Yes |
+| [flood-with-changing-headers](bug-flood-with-changing-headers.md) | A flood that changed its headers passed the gateway's guard | In part |
 | [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock could start a manual-clock cluster in another year | In part |
 | [two-wrong-clocks-closed-future-ticks](bug-two-wrong-clocks-closed-future-ticks.md) | Two wrong clocks of five closed an hour of future ticks | Yes |
 | [unstarted-servers-left-no-twin](bug-unstarted-servers-left-no-twin.md) | With added servers not yet started, one crash made every result incomplete | Yes |
@@ -232,7 +233,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [replacement-left-a-gap](bug-replacement-left-a-gap.md) | A replacement with a later start ended the running query at once | Yes |
 | [shrunken-fleet-was-one-hole](bug-shrunken-fleet-was-one-hole.md) | After the fleet had shrunk, `incident` called a whole ride a hole | Yes |
 | [manual-clock-erased-the-audit-log](bug-manual-clock-erased-the-audit-log.md) | On the manual clock, one wrong clock still erased an audit log | Yes |
-| [lossy-server-keeps-its-work](bug-lossy-server-keeps-its-work.md) | A server that loses many packets keeps its work | No |
+| [lossy-server-keeps-its-work](bug-lossy-server-keeps-its-work.md) | A server that lost many packets kept its work | Yes |
 | [replaced-machine-knocked-out-its-replacement](bug-replaced-machine-knocked-out-its-replacement.md) | A replaced machine that woke kept knocking out its replacement | Yes |
 | [replaced-machine-made-a-second-majority](bug-replaced-machine-made-a-second-majority.md) | A replaced machine that woke gave a cut-off server a second majority | Yes |
 | [retirement-hung-after-a-handover](bug-retirement-hung-after-a-handover.md) | `retire-server` hung in a cluster that had handed over | Yes |
@@ -243,17 +244,17 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [leases-lengthen-outages](bug-leases-lengthen-outages.md) | Leases make two outages dearer | No |
 | [lost-stamp-admitted-any-graph](bug-lost-stamp-admitted-any-graph.md) | A server whose stamp was damaged accepted another graph | Yes |
 | [majority-waits-after-a-power-cut](bug-majority-waits-after-a-power-cut.md) | A healthy majority does not resume after a power cut | No |
-| [renewal-strands-saved-positions](bug-renewal-strands-saved-positions.md) | A new generation leaves the old one's positions out of reach | No |
+| [renewal-strands-saved-positions](bug-renewal-strands-saved-positions.md) | A new generation left the old one's positions out of reach | In part |
 | [renewal-was-put-off](bug-renewal-was-put-off.md) | Long ticks or a changing control leader put off a renewal | Yes |
 | [restarts-deleted-a-kept-replica](bug-restarts-deleted-a-kept-replica.md) | A server that stopped to keep its files deleted one when it was restarted | Yes |
 | [retirement-stranded-an-old-generation](bug-retirement-stranded-an-old-generation.md) | `retire-server` let go of a server that an old generation needed | Yes |
 | [sick-voter-stopped-a-restart](bug-sick-voter-stopped-a-restart.md) | With one full disk of three, a restart of another server stopped the cluster | Yes |
 | [too-few-clocks](bug-too-few-clocks.md) | Too few clocks cannot outvote a wrong one | No |
 | [woken-voter-called-a-view-undone](bug-woken-voter-called-a-view-undone.md) | A voter that woke from a pause could call a valid view undone | Yes |
-| [backlog-held-up-on-a-cold-server](bug-backlog-held-up-on-a-cold-server.md) | A stream's backlog is held up on a server that has just started | In part |
+| [backlog-held-up-on-a-cold-server](bug-backlog-held-up-on-a-cold-server.md) | A stream's backlog was held up on a server that had just started | In part |
 | [pause-then-death-stops-a-majority](bug-pause-then-death-stops-a-majority.md) | A long pause and then a death stop two healthy servers of three | No |
 | [sick-disk-then-death-stops-a-majority](bug-sick-disk-then-death-stops-a-majority.md) | A sick disk and then a death stop two healthy servers of three | No |
-| [zone-lost-during-a-move](bug-zone-lost-during-a-move.md) | A zone that is lost while a replica moves within it takes the shard along | No |
+| [zone-lost-during-a-move](bug-zone-lost-during-a-move.md) | A zone that was lost while a replica moved within it took the shard along | Yes |
 | [secret-sent-to-a-named-address](bug-secret-sent-to-a-named-address.md) | A token with only admin was sent the broadest secret | Yes |
 | [removed-token-stopped-the-standby](bug-removed-token-stopped-the-standby.md) | Removing the token all stopped a standby | Yes |
 | [standby-kept-the-old-authority](bug-standby-kept-the-old-authority.md) | A standby with an https.pem kept the old authority | Yes |
@@ -272,14 +273,14 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [shorter-close-delay-left-a-gap](bug-shorter-close-delay-left-a-gap.md) | A standby with a shorter close delay computed nothing | Yes |
 | [switched-but-about-to-hand-over](bug-switched-but-about-to-hand-over.md) | switch said Switched of a cluster that was about to hand over | Yes |
 | [first-trail-after-a-switch](bug-first-trail-after-a-switch.md) | A first trail query after a switch was incomplete | Yes |
-| [force-loses-what-was-not-copied](bug-force-loses-what-was-not-copied.md) | Force loses what was not copied | No |
-| [successor-lacks-earlier-ticks](bug-successor-lacks-earlier-ticks.md) | A successor can lack the ticks before its first | No |
+| [force-loses-what-was-not-copied](bug-force-loses-what-was-not-copied.md) | Force lost changes of queries, and loses positions, that were not copied | In part |
+| [successor-lacks-earlier-ticks](bug-successor-lacks-earlier-ticks.md) | A successor gave up the tick before its first, and cannot answer for all earlier ones | In part |
 | [standby-miscounted-its-room](bug-standby-miscounted-its-room.md) | A standby stopped copying when queries ran out and others took their room | Yes |
 | [last-queries-left-no-owner](bug-last-queries-left-no-owner.md) | Queries that came just before a switch left no cluster serving | Yes |
-| [force-hid-copied-ticks](bug-force-hid-copied-ticks.md) | After force, nobody could read the copied ticks or the first three own ones | In part |
+| [force-hid-copied-ticks](bug-force-hid-copied-ticks.md) | After force, nobody could read the copied ticks | Yes |
 | [unready-with-open-ticks](bug-unready-with-open-ticks.md) | The old cluster was unready while its last ticks were open | Yes |
 | [export-404-after-a-switch](bug-export-404-after-a-switch.md) | After a switch the Java export said that saved positions were gone | Yes |
-| [slow-server-wins-the-control-group](bug-slow-server-wins-the-control-group.md) | A server that restarts slowly can win the control group, and hold up every stream | No |
+| [slow-server-wins-the-control-group](bug-slow-server-wins-the-control-group.md) | A server that restarted slowly could win the control group | Yes |
 | [excused-silence-held-a-resume](bug-excused-silence-held-a-resume.md) | A server that had asked for a longer silence held up a resume | Yes |
 | [kafka-standbys-close-delay](bug-kafka-standbys-close-delay.md) | The Kafka sink judged positions by the other cluster's close delay | Yes |
 | [kafka-one-wrong-clock](bug-kafka-one-wrong-clock.md) | One server's wrong clock made every Kafka position a dead letter | Yes |
@@ -294,7 +295,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [kafka-new-rides-topic](bug-kafka-new-rides-topic.md) | A rides topic that was made anew lost its starts and ends | Yes |
 | [kafka-other-tick-length](bug-kafka-other-tick-length.md) | The Kafka source was silent after a restore with another tick length | Yes |
 | [kafka-carried-timely-positions](bug-kafka-carried-timely-positions.md) | `carry.late.ms` moved timely positions | Yes |
-| [kafka-false-changes](bug-kafka-false-changes.md) | With `only.changes`, a restart of the Kafka source wrote false changes | In part |
+| [kafka-false-changes](bug-kafka-false-changes.md) | With `only.changes`, a restart of the Kafka source wrote false changes | Yes |
 | [kafka-null-as-default](bug-kafka-null-as-default.md) | The Kafka sinks read a null as its schema's default | Yes |
 | [kafka-iso-times](bug-kafka-iso-times.md) | The Kafka sinks refused common ISO 8601 times | Yes |
 | [kafka-arrears](bug-kafka-arrears.md) | The Kafka sink's arrears gave a wrong outcome, and could stop all shards | Yes |
@@ -303,7 +304,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [kafka-state-topic-cut](bug-kafka-state-topic-cut.md) | After the Kafka state topic lost its end, results had wrong keys | Yes |
 | [kafka-large-numeric-ids](bug-kafka-large-numeric-ids.md) | With the example's Kafka settings, a large numeric id became another | In part |
 | [kafka-carried-is-exact](bug-kafka-carried-is-exact.md) | Results say `exact` of positions that `carry.late.ms` has moved | No |
-| [kafka-merged-ids](bug-kafka-merged-ids.md) | Two devices whose ids have one hash become one vehicle | No |
+| [kafka-merged-ids](bug-kafka-merged-ids.md) | Two devices whose ids have one hash became one vehicle | In part |
 | [archive-stopped-with-its-first-servers](bug-archive-stopped-with-its-first-servers.md) | The archive stopped in silence once its first servers were replaced | Yes |
 | [archive-dropped-the-middle-cluster](bug-archive-dropped-the-middle-cluster.md) | At its second switch, the archive dropped the middle cluster | Yes |
 | [wrong-clock-erased-the-archive](bug-wrong-clock-erased-the-archive.md) | A wrong clock on its machine erased the archive | Yes |
@@ -315,7 +316,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [wrong-clock-erased-the-audit-log](bug-wrong-clock-erased-the-audit-log.md) | One server's wrong clock erased its audit log | Yes |
 | [export-left-no-audit-line](bug-export-left-no-audit-line.md) | An export of every rider could leave no audit line | Yes |
 | [audit-log-ate-the-reserve](bug-audit-log-ate-the-reserve.md) | The audit log used up the disk's reserve | Yes |
-| [reads-without-an-audit-line](bug-reads-without-an-audit-line.md) | A read can lose its audit line, or never get one | No |
+| [reads-without-an-audit-line](bug-reads-without-an-audit-line.md) | A read could lose its audit line, or never get one | In part |
 | [backup-overwrote-the-authority](bug-backup-overwrote-the-authority.md) | `backup` overwrote the file of `--ca` | Yes |
 | [backup-stopped-at-one-refusal](bug-backup-stopped-at-one-refusal.md) | `backup` stopped at one server's refusal | Yes |
 | [commands-took-the-wrong-token](bug-commands-took-the-wrong-token.md) | Without the token `all`, commands took the wrong one | Yes |
@@ -348,7 +349,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [map-kept-old-text](bug-map-kept-old-text.md) | The map kept another rider's id, and misplaced its label | Yes |
 | [refused-token-was-kept](bug-refused-token-was-kept.md) | `useToken` kept a token that had been refused | Yes |
 | [earlier-end-silenced-the-next-ride](bug-earlier-end-silenced-the-next-ride.md) | Ending an earlier ride ended the subscription to the next | Yes |
-| [one-servers-401-failed-the-client](bug-one-servers-401-failed-the-client.md) | One server's old tokens failed the Java client's calls | In part |
+| [one-servers-401-failed-the-client](bug-one-servers-401-failed-the-client.md) | One server's old tokens failed the Java client's calls | Yes |
 | [normal-end-failed-a-subscription](bug-normal-end-failed-a-subscription.md) | With no time for repeats, a query's end failed its subscription | Yes |
 | [empty-tick-was-refused](bug-empty-tick-was-refused.md) | A position with an empty `tick` was refused | Yes |
 | [silence-erased-the-evidence](bug-silence-erased-the-evidence.md) | A rider's long silence erased the evidence | Yes |
@@ -584,14 +585,44 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [resume-waited-for-a-verdict](bug-resume-waited-for-a-verdict.md) | A resume waited for the verdict on a second server | Yes |
 | [leaving-voter-took-itself-for-a-stranger](bug-leaving-voter-took-itself-for-a-stranger.md) | An emptied voter took itself for a stranger | Yes |
 | [upgrade-needed-the-same-public-certificate](bug-upgrade-needed-the-same-public-certificate.md) | A standby followed 0.5.0 only with the very same public certificate | Yes |
-| [refusal-taken-for-silence](bug-refusal-taken-for-silence.md) | A release by force took a standby's refusal for silence | In part |
+| [refusal-taken-for-silence](bug-refusal-taken-for-silence.md) | A release by force took a standby's refusal, or one server's lost route, for silence | Yes |
 | [lost-route-stopped-the-lease](bug-lost-route-stopped-the-lease.md) | One standby server's lost route stopped the owner | Yes |
 | [standby-gave-up-ticks-silently](bug-standby-gave-up-ticks-silently.md) | A standby gave up ticks, and neither status nor force said so | Yes |
-| [lost-route-stops-the-copies](bug-lost-route-stops-the-copies.md) | One server's lost route keeps a standby from being whole | No |
-| [no-way-back-without-tls](bug-no-way-back-without-tls.md) | With tokens and no TLS there is no way back | No |
-| [feeds-end-refused-another-feeds-addition](bug-feeds-end-refused-another-feeds-addition.md) | Ending one feed refuses an addition to another | No |
-| [damaged-replica-keeps-positions](bug-damaged-replica-keeps-positions.md) | A damaged replica's files keep positions for over five minutes | No |
+| [lost-route-stops-the-copies](bug-lost-route-stops-the-copies.md) | One server's lost route kept a standby from being whole | Yes |
+| [no-way-back-without-tls](bug-no-way-back-without-tls.md) | With tokens and no TLS there was no way back | Yes |
+| [feeds-end-refused-another-feeds-addition](bug-feeds-end-refused-another-feeds-addition.md) | Ending one feed refused an addition to another | Yes |
+| [damaged-replica-keeps-positions](bug-damaged-replica-keeps-positions.md) | A closed replica's files keep positions for over five minutes | No |
 | [results-locate-strangers](bug-results-locate-strangers.md) | Scores and a trail's lags say where strangers are | No |
 | [kafka-expired-start-superseded](bug-kafka-expired-start-superseded.md) | An expired start superseded a ride's valid records | Yes |
 | [refused-replacement-took-effect](bug-refused-replacement-took-effect.md) | A refused replacement took effect later | Yes |
-| [archive-away-for-two-switches](bug-archive-away-for-two-switches.md) | An archive that is away for two switches misses ticks | No |
+| [archive-away-for-two-switches](bug-archive-away-for-two-switches.md) | An archive that was away for two switches missed ticks | Yes |
+| [urls-path-was-dropped](bug-urls-path-was-dropped.md) | The path of a server's URL was dropped in silence | Yes |
+| [run-out-query-was-replaced](bug-run-out-query-was-replaced.md) | Replacing a query that had run out gave 200 if the body was its own | Yes |
+| [second-replacement-left-a-gap](bug-second-replacement-left-a-gap.md) | A second replacement within one tick left a ride without results | Yes |
+| [stale-copy-failed-the-next-change](bug-stale-copy-failed-the-next-change.md) | A delayed copy's conflict made the next change fail | Yes |
+| [nginx-full-queue-stopped-browsers](bug-nginx-full-queue-stopped-browsers.md) | A full queue in the manual's nginx stopped a browser's stream for good | Yes |
+| [subscription-flooded-a-proxy](bug-subscription-flooded-a-proxy.md) | A subscription lengthened a proxy's queue while it waited in it | Yes |
+| [new-client-took-one-401-as-final](bug-new-client-took-one-401-as-final.md) | A new client took one server's 401 as final | Yes |
+| [refused-token-failed-other-calls](bug-refused-token-failed-other-calls.md) | A refused `useToken` failed other callers' positions and streams | Yes |
+| [kafka-deleted-state-topic](bug-kafka-deleted-state-topic.md) | A deleted Kafka state topic stopped the whole fleet's positions | Yes |
+| [kafka-deleted-offsets](bug-kafka-deleted-offsets.md) | Deleting a worker's offsets made the Kafka source write every result again | Yes |
+| [stale-start-was-a-whole-count](bug-stale-start-was-a-whole-count.md) | `RideEvidence` gave a partial count as the whole after a stale start | Yes |
+| [replacement-returned-the-next-ride](bug-replacement-returned-the-next-ride.md) | Replacing an ended query returned the id's next ride | Yes |
+| [map-left-its-query](bug-map-left-its-query.md) | After a mistyped token, the map left its query for eight hours | Yes |
+| [audit-files-dated-in-reverse](bug-audit-files-dated-in-reverse.md) | Audit files that were dated late came out in reverse order | Yes |
+| [backup-took-a-replaced-site](bug-backup-took-a-replaced-site.md) | `backup` took the queries of a site that had been replaced | Yes |
+| [replaced-site-withheld-its-queries](bug-replaced-site-withheld-its-queries.md) | A replaced site never gave the archive its last queries | Yes |
+| [archive-silent-beside-a-replaced-site](bug-archive-silent-beside-a-replaced-site.md) | An archive raised no alarm beside a replaced site | Yes |
+| [incident-refused-a-watched-outage](bug-incident-refused-a-watched-outage.md) | `incident` refused an outage that the archive had watched | Yes |
+| [incident-refused-held-ticks](bug-incident-refused-held-ticks.md) | `incident` refused ticks that a successor had held | Yes |
+| [partial-incident-across-force](bug-partial-incident-across-force.md) | `incident --partial` refused a ride across a forced switch | Yes |
+| [minority-confirmed-its-own-time](bug-minority-confirmed-its-own-time.md) | Two wrong clocks of five confirmed each other | Yes |
+| [restart-adopted-a-wrong-time](bug-restart-adopted-a-wrong-time.md) | A server that restarted adopted the time that it had disputed | Yes |
+| [moved-audit-file-swallowed-lines](bug-moved-audit-file-swallowed-lines.md) | An audit file that was moved away swallowed later lines | Yes |
+| [token-for-paths-without-a-line](bug-token-for-paths-without-a-line.md) | A token for paths was given out without an audit line | Yes |
+| [standby-followed-a-second-founding](bug-standby-followed-a-second-founding.md) | A standby dropped its queries when its owner was founded again | Yes |
+| [two-new-authorities](bug-two-new-authorities.md) | Replacing the authority in both clusters stopped the owner | Yes |
+| [off-map-position-at-the-handover](bug-off-map-position-at-the-handover.md) | A position on a removed road, just before a handover, costs two windows | No |
+| [backup-overlooked-a-force](bug-backup-overlooked-a-force.md) | A backup of a forced standby's folders lacked its own changes | Yes |
+| [stream-skipped-to-a-replacement](bug-stream-skipped-to-a-replacement.md) | A stream from before a ride's start skipped to its last replacement | Yes |
+| [replaced-machine-was-forgotten](bug-replaced-machine-was-forgotten.md) | After a rolling restart, a replaced machine that woke made a second majority again | Yes |

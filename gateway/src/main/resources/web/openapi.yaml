@@ -497,10 +497,11 @@ paths:
                 number: {type: integer, format: int64, description: Of the enlistment.}
                 through: {type: [integer, 'null'], format: int64, description: 'The bound, or null to end the enlistment.'}
                 enlists: {type: boolean, description: Begin the enlistment.}
+                copied: {type: integer, format: int64, description: The version through which the standby has every change of a query.}
       responses:
         '200':
-          description: Why this cluster is not bound by that enlistment, if it is not.
-          content: {application/json: {schema: {type: object, properties: {objection: {type: [string, 'null']}}}}}
+          description: Why this cluster is not bound by that enlistment, if it is not, and the version of its newest change of a query.
+          content: {application/json: {schema: {type: object, properties: {objection: {type: [string, 'null']}, last_change: {type: integer, format: int64}}}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
