@@ -222,7 +222,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [end-by-id-left-a-delayed-addition](bug-end-by-id-left-a-delayed-addition.md) | `endQuery` returned, and a delayed addition stood for ever | Yes |
 | [fleet-on-one-point-exhausted-the-heap](bug-fleet-on-one-point-exhausted-the-heap.md) | An admitted fleet on one point exhausted the heap | Yes |
 | [one-trail-query-staled-the-rest](bug-one-trail-query-staled-the-rest.md) | One trail query made a region's other queries stale | Yes |
-| [resume-in-a-short-stall](bug-resume-in-a-short-stall.md) | A resume got `incomplete` while both holders of a result stalled | Yes |
+| [resume-in-a-short-stall](bug-resume-in-a-short-stall.md) | A resume got `incomplete` while both holders of a result stalled | In part |
 | [empty-list-without-shard-and-region](bug-empty-list-without-shard-and-region.md) | A rider whose shard and region were lost together got an empty list | Yes |
 | [flood-with-changing-headers](bug-flood-with-changing-headers.md) | A flood that changed its headers passed the gateway's guard | In part |
 | [manual-clock-first-fix](bug-manual-clock-first-fix.md) | One wrong clock could start a manual-clock cluster in another year | In part |
@@ -233,7 +233,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [replacement-left-a-gap](bug-replacement-left-a-gap.md) | A replacement with a later start ended the running query at once | Yes |
 | [shrunken-fleet-was-one-hole](bug-shrunken-fleet-was-one-hole.md) | After the fleet had shrunk, `incident` called a whole ride a hole | Yes |
 | [manual-clock-erased-the-audit-log](bug-manual-clock-erased-the-audit-log.md) | On the manual clock, one wrong clock still erased an audit log | Yes |
-| [lossy-server-keeps-its-work](bug-lossy-server-keeps-its-work.md) | A server that lost many packets kept its work | Yes |
+| [lossy-server-keeps-its-work](bug-lossy-server-keeps-its-work.md) | A server that lost many packets kept its work | In part |
 | [replaced-machine-knocked-out-its-replacement](bug-replaced-machine-knocked-out-its-replacement.md) | A replaced machine that woke kept knocking out its replacement | Yes |
 | [replaced-machine-made-a-second-majority](bug-replaced-machine-made-a-second-majority.md) | A replaced machine that woke gave a cut-off server a second majority | Yes |
 | [retirement-hung-after-a-handover](bug-retirement-hung-after-a-handover.md) | `retire-server` hung in a cluster that had handed over | Yes |

@@ -1,6 +1,6 @@
 # A server that lost many packets kept its work
 
-Status: fixed.
+Status: fixed in part.
 
 **Found by** fault runs of an earlier release.
 
@@ -15,4 +15,4 @@ With 15% of its packets dropped each way, one of five real servers was named and
 
 **What is left.** A rolling restart or a lost zone can still cost [more than three stale ticks](../docs/performance.md#what-faults-cost). Loss goes unnoticed while servers are saturated, or pause for over 120 ms every ten seconds.
 
-**Tests.** `SickServerTest.aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks` and `noServerIsBlamedWhenAllLosePacketsOrMostKeepStalling`.
+**Tests.** `SickServerTest.aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks` and `noServerIsBlamedWhenAllLosePacketsOrMostKeepStalling`. `alsoIfItKeepsPausingForAMoment` is expected to fail.

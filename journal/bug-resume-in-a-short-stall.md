@@ -16,4 +16,4 @@ Holding the stream open for those 3 s was rejected, since a subscriber could not
 
 **Cost.** When two machines die together without closing their ports, such a subscriber's later ticks come up to 3 s late.
 
-**Tests.** `HealingCutTest.aResumeOutwaitsAShortStallOfBothHolders` and `aTickThatWasSearchedIsPutOffForSomeSecondsOfAStall`.
+**Tests.** `HealingCutTest.aResumeOutwaitsAShortStallOfBothHolders` and `aTickThatWasSearchedIsPutOffForSomeSecondsOfAStall`. `andForALongerOne` is expected to fail: no wait is long enough for every stall, and each holds up the present when the holders are dead.

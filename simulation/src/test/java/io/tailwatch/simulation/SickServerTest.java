@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a slow, stopping or lost server costs the clients of the others, while it lasts and when it returns. */
 class SickServerTest {
@@ -143,12 +144,26 @@ class SickServerTest {
     /** Lost packets stall its connections again and again. */
     @Test
     void aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks() {
+        requireALossyServerToDrain(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-lossy-server-keeps-its-work.md", withExceptions = AssertionError.class)
+    void alsoIfItKeepsPausingForAMoment() {
+        requireALossyServerToDrain(true);
+    }
+
+    private void requireALossyServerToDrain(boolean pauses) {
         assertThat(ticksLost(1, 5, (crew, injector) -> {
                     crew.world.run(12_000);
                     harmed.add(2);
                     for (int stall = 0; stall < 20; stall++) {
                         injector.inject(Fault.ZONE_CUT, crew.cluster.server(2), 900);
-                        crew.world.run(3_300);
+                        crew.world.run(2_300);
+                        if (pauses) {
+                            injector.inject(Fault.PAUSE, crew.cluster.server(2), 160);
+                        }
+                        crew.world.run(1_000);
                     }
                     assertThat(problemsOfAHealthyServer(crew))
                             .filteredOn(line -> line.contains("slower network"))

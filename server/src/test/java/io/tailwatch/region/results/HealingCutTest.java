@@ -1,4 +1,5 @@
 package io.tailwatch.region.results;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -123,6 +124,19 @@ class HealingCutTest {
         TickResults resumed = collect();
         time.advance(Duration.ofMillis(200));
         assertThat(statusOf(resumed)).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-resume-in-a-short-stall.md", withExceptions = AssertionError.class)
+    void andForALongerOne() {
+        stores.get(1).add(new RegionView(TICK, 0, RegionMap.even(2, new int[] {1, 3})), List.of(), true, true);
+        advanceTo(5000);
+        network.stalled.addAll(List.of(3, 4));
+        for (int i = 0; i < 6; i++) {
+            TickResults resumed = collect();
+            time.advance(Duration.ofMillis(740));
+            assertThat(resumed.areFinal(new int[] {0})).isFalse();
+        }
     }
 
     @Test
