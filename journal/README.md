@@ -626,3 +626,4 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [backup-overlooked-a-force](bug-backup-overlooked-a-force.md) | A backup of a forced standby's folders lacked its own changes | Yes |
 | [stream-skipped-to-a-replacement](bug-stream-skipped-to-a-replacement.md) | A stream from before a ride's start skipped to its last replacement | Yes |
 | [replaced-machine-was-forgotten](bug-replaced-machine-was-forgotten.md) | After a rolling restart, a replaced machine that woke made a second majority again | Yes |
+| [leap-accepts-an-early-position](bug-leap-accepts-an-early-position.md) | A server whose clock had just leapt accepted an early position | Yes |

@@ -38,6 +38,11 @@ class SeedsTest {
         assertThat(Simulation.run(Scenario.of(90_209)).broken()).isEmpty();
     }
 
+    @Test
+    void noEarlyPositionIsAcceptedInSeed621476() {
+        assertThat(Simulation.run(Scenario.of(621_476)).broken()).isEmpty();
+    }
+
     /** The other seeds run in between and beside it, so that nothing can be shared or left over unnoticed. */
     @Test
     void aSeedReplaysIdentically() {
