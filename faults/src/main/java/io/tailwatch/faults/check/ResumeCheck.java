@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Promise 3, for the past: a reconnect gets what was computed, and on the wall clock no stream waits for the rest. */
@@ -26,6 +29,12 @@ final class ResumeCheck {
     /** After its deadline, or the opening of its stream, an event has so long. It covers finding one server lost. */
     private static final long PAST_MS = 1000 + Findings.SLACK_MS;
 
+    /** A resume may be put off for so long more, while both holders of a result may have stalled. */
+    private static final long STALL_MS = 3000;
+
+    /** Readiness is asked for, and a subscriber tries again, more often than this. */
+    private static final long POLL_MS = 1000;
+
     /** A change of voters may show this much later. */
     private static final long VOTERS_LAG_MS = 5000;
 
@@ -40,6 +49,22 @@ final class ResumeCheck {
 
     private record Answer(long query, long tick) {}
 
+    private enum Wait {
+        LATE("gave", "events held up"),
+        SILENT("ended without", "streams silenced"),
+        PUT_OFF("still put off", "resumes put off");
+
+        final String verb;
+        final String counted;
+
+        Wait(String verb, String counted) {
+            this.verb = verb;
+            this.counted = counted;
+        }
+    }
+
+    private record Wanted(Event.Topic topic, long tick) {}
+
     private final Evidence evidence;
     private final Findings findings;
     private final Schedule schedule;
@@ -47,6 +72,8 @@ final class ResumeCheck {
     private final List<Absence> fromControl;
     private final List<Absence> ofVoters;
     private final Map<Answer, Long> firstComputedMs = new HashMap<>();
+    private final Map<Long, Long> firstGivenMs = new HashMap<>();
+    private final Map<Integer, NavigableSet<Long>> readyMsByServer = new HashMap<>();
 
     ResumeCheck(Evidence evidence, Findings findings) {
         this.evidence = evidence;
@@ -58,8 +85,14 @@ final class ResumeCheck {
         for (Event.Paused pause : evidence.all(Event.Paused.class)) {
             addAbsence(pause.server(), pause.fromMs(), pause.toMs());
         }
+        evidence.all(Event.Ready.class)
+                .forEach(ready -> readyMsOf(ready.server()).add(ready.atMs()));
         fromControl = absences.stream().map(this::untilReady).toList();
         ofVoters = fromControl.stream().filter(this::mayBeOfAVoter).toList();
+    }
+
+    private NavigableSet<Long> readyMsOf(int server) {
+        return readyMsByServer.computeIfAbsent(server, _ -> new TreeSet<>());
     }
 
     private void addAbsence(int server, long fromMs, long toMs) {
@@ -99,6 +132,7 @@ final class ResumeCheck {
     void run() {
         for (Connection connection : evidence.connections.values()) {
             for (Delivery delivery : connection.deliveries) {
+                firstGivenMs.merge(delivery.id(), delivery.atMs(), Math::min);
                 delivery.event().results().stream()
                         .filter(result -> result.status() != Status.INCOMPLETE)
                         .forEach(result -> firstComputedMs.merge(answer(result), delivery.atMs(), Math::min));
@@ -108,9 +142,23 @@ final class ResumeCheck {
             for (Delivery delivery : connection.deliveries) {
                 checkKept(connection, delivery);
                 if (!schedule.manual()) {
-                    checkPrompt(connection, delivery);
+                    checkPrompt(
+                            connection,
+                            Wait.LATE,
+                            delivery.id(),
+                            connection.head().repliedMs(),
+                            delivery.atMs());
                 }
             }
+        }
+        if (!schedule.manual()) {
+            evidence.connections.values().forEach(this::checkLastSilence);
+            evidence.connections.values().stream()
+                    .filter(connection -> connection.deliveries.isEmpty())
+                    .collect(Collectors.groupingBy(
+                            connection -> new Wanted(connection.opened.topic(), connection.opened.fromTick())))
+                    .values()
+                    .forEach(this::checkPutOff);
         }
     }
 
@@ -155,19 +203,66 @@ final class ResumeCheck {
                 || near.stream().anyMatch(first -> near.stream().anyMatch(first::coincidesWith));
     }
 
-    private void checkPrompt(Connection connection, Delivery delivery) {
-        long dueMs = Math.max(
-                schedule.deadlineMillis(delivery.id()), connection.head().repliedMs());
-        long stalledMs = evidence.stalledMs(dueMs, delivery.atMs());
-        if (delivery.atMs() - stalledMs <= dueMs + PAST_MS) {
+    /** An event that never came was at least as late as its stream's end. Its tick is past once any stream has had it. */
+    private void checkLastSilence(Connection connection) {
+        if (connection.closedMs != Long.MAX_VALUE) {
+            List<Delivery> given = connection.deliveries;
+            long heardMs = given.isEmpty()
+                    ? connection.head().repliedMs()
+                    : given.getLast().atMs();
+            long tick = connection.opened.fromTick() + given.size();
+            long sinceMs = Math.max(heardMs, firstGivenMs.getOrDefault(tick, connection.closedMs));
+            checkPrompt(connection, Wait.SILENT, tick, sinceMs, connection.closedMs);
+        }
+    }
+
+    /** Tries for one event that follow each other are one wait, from the first that a ready server turned away. */
+    private void checkPutOff(List<Connection> tries) {
+        long sinceMs = Long.MAX_VALUE;
+        long triedUntilMs = 0;
+        for (Connection each : tries) {
+            Event.Exchange head = each.head();
+            long endMs = each.closedMs == Long.MAX_VALUE ? head.repliedMs() : each.closedMs;
+            if (head.sentMs() > triedUntilMs + POLL_MS) {
+                sinceMs = Long.MAX_VALUE;
+            }
+            triedUntilMs = Math.max(triedUntilMs, endMs);
+            boolean isRefused = head.status() == 503 && !head.reply().contains("not_owner");
+            if ((head.isOk() || isRefused) && wasReadyAround(head.server(), endMs)) {
+                sinceMs = Math.min(sinceMs, head.repliedMs());
+                long freeFromMs = Math.max(sinceMs, stallOutwaitedMs(endMs));
+                checkPrompt(each, Wait.PUT_OFF, each.opened.fromTick(), freeFromMs, endMs);
+            }
+        }
+    }
+
+    /** One that is not ready may refuse, and {@link RecoveryCheck} limits for how long. */
+    private boolean wasReadyAround(int server, long ms) {
+        NavigableSet<Long> readyMs = readyMsOf(server);
+        return !readyMs.subSet(ms - POLL_MS, ms).isEmpty()
+                && !readyMs.subSet(ms, ms + POLL_MS).isEmpty();
+    }
+
+    private long stallOutwaitedMs(long byMs) {
+        return absences.stream()
+                .filter(second ->
+                        second.fromMs <= byMs && absences.stream().anyMatch(first -> first.coincidesWith(second)))
+                .mapToLong(second -> second.fromMs + STALL_MS)
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    private void checkPrompt(Connection connection, Wait wait, long tick, long sinceMs, long atMs) {
+        long dueMs = Math.max(schedule.deadlineMillis(tick), sinceMs);
+        long stalledMs = evidence.stalledMs(dueMs, atMs);
+        if (atMs - stalledMs <= dueMs + PAST_MS) {
             return;
         }
-        long freeFromMs = Math.max(dueMs, lastWithoutControlMs(connection.head().server(), delivery.atMs()));
-        if (!evidence.setup().faultsKnown() || delivery.atMs() - stalledMs <= freeFromMs + PAST_MS) {
-            findings.count("events held up by a fault of their own server, or of several", 1);
+        long freeFromMs = Math.max(dueMs, lastWithoutControlMs(connection.head().server(), atMs));
+        if (!evidence.setup().faultsKnown() || atMs - stalledMs <= freeFromMs + PAST_MS) {
+            findings.count(wait.counted + " by a fault of their own server, or of several", 1);
         } else {
-            findings.breach(
-                    Rule.HELD_UP, "%s gave tick %d %d ms late", connection, delivery.id(), delivery.atMs() - dueMs);
+            findings.breach(Rule.HELD_UP, "%s %s tick %d %d ms late", connection, wait.verb, tick, atMs - dueMs);
         }
     }
 

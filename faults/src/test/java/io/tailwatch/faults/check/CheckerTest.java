@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants one flaw at a time in a clean history, which goes through its file. The answers are worked out by hand. */
 class CheckerTest {
@@ -312,6 +314,51 @@ class CheckerTest {
         assertThat(broken()).containsExactly(Rule.HELD_UP);
         events.add(new Event.Paused(0, START_MS + 20_000, START_MS + 21_500));
         assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void findsAStreamThatIsSilentUntilItEnds() throws IOException {
+        events.add(new Event.Opened(2, FEED, TICK, false, reply(START_MS + 20_000, 200, "")));
+        events.add(new Event.Closed(2, START_MS + 21_000, true));
+        assertThat(broken()).isEmpty();
+        events.set(events.size() - 1, new Event.Closed(2, START_MS + 22_000, true));
+        assertThat(broken()).containsExactly(Rule.HELD_UP);
+        events.add(
+                events.size() - 1,
+                received(2, START_MS + 20_100, answer(TICK, 2, 3).late()));
+        assertThat(broken()).as("after one event").containsExactly(Rule.HELD_UP);
+        events.add(new Event.Paused(0, START_MS + 20_200, START_MS + 21_500));
+        assertThat(broken()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 503})
+    void findsAResumeThatAReadyServerKeepsPuttingOff(int status) throws IOException {
+        putOff(status, 20_000, 23_000);
+        assertThat(broken()).as("it is not ready").isEmpty();
+        for (long ms = 19_000; ms < 40_000; ms += 500) {
+            events.add(new Event.Ready(0, START_MS + ms));
+        }
+        assertThat(broken()).containsExactly(Rule.HELD_UP);
+        events.add(new Event.Voters(List.of(0, 1, 2), START_MS + 20_000));
+        events.add(new Event.Paused(3, START_MS + 20_000, START_MS + 40_000));
+        assertThat(broken()).as("one holder is left").containsExactly(Rule.HELD_UP);
+        events.add(new Event.Paused(4, START_MS + 20_000, START_MS + 40_000));
+        putOff(status, 30_000, 30_500);
+        assertThat(broken())
+                .as("a short stall of both, and another subscriber's one try")
+                .isEmpty();
+        putOff(status, 23_000, 25_000);
+        assertThat(broken()).as("a long one").containsExactly(Rule.HELD_UP);
+    }
+
+    private void putOff(int status, long fromMs, long toMs) {
+        for (long ms = fromMs; ms < toMs; ms += 500) {
+            events.add(new Event.Opened(ms, FEED, TICK, false, reply(START_MS + ms, status, "")));
+            if (status == 200) {
+                events.add(new Event.Closed(ms, START_MS + ms + 400, true));
+            }
+        }
     }
 
     @Test

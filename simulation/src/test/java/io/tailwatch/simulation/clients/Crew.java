@@ -181,7 +181,8 @@ public final class Crew {
             int status =
                     failure != null ? SimulatedGateway.statusOf(failure) : value instanceof Integer bare ? bare : 200;
             String body = failure != null
-                    ? String.valueOf(Failures.cause(failure).getMessage())
+                    ? Failures.cause(failure).getMessage()
+                            + (SimulatedGateway.isNotOwner(failure) ? " (not_owner)" : "")
                     : value == null ? "" : new String(Json.write(value), StandardCharsets.UTF_8);
             world.after(world.between(0.1, 2), () -> end(status, body));
         }
