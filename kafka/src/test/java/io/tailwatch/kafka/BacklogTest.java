@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BacklogTest {
     private static final TopicPartition PARTITION = StubWorker.partition(0);
@@ -78,6 +79,20 @@ class BacklogTest {
         readAt(60, 0);
         readAt(60, 0);
         assertThat(next).isEqualTo(569_999);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-kafka-slightly-slow-task-goes-to-the-end.md",
+            withExceptions = AssertionError.class)
+    void aTaskThatReadsMostOfEachTickPassesOverNothingOfUse() {
+        for (int second = 1; second < 60; second++) {
+            for (int read = 0; read < 9000; read++) {
+                long oldestOfUse = Math.max(next + 1, 10_000L * (second - 3));
+                readAt(second, 0);
+                assertThat(next).isLessThanOrEqualTo(oldestOfUse);
+            }
+        }
     }
 
     @Test

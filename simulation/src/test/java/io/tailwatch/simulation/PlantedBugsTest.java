@@ -107,13 +107,19 @@ class PlantedBugsTest {
                                 && new String((byte[]) arguments[2], StandardCharsets.UTF_8).contains("Rewind")
                         ? new CompletableFuture<>()
                         : real.get());
-        // Few ordinary seeds have the manual clock and lose both copies of a result.
+        Predicate<Simulation.Outcome> shows = outcome -> outcome.broken().contains(Rule.INCOMPLETE_RESUME)
+                || outcome.broken().contains(Rule.STARVED);
+        // Few ordinary seeds have the manual clock and lose both copies of a result. The first that shows it ends the
+        // search.
+        assertCaught(
+                LongStream.range(0, 10L * SEEDS)
+                        .mapToObj(Scenario::of)
+                        .filter(scenario -> scenario.manual() && scenario.servers() <= 5),
+                bug,
+                shows);
         var losses = new Scenario.RandomFaults(List.of(Fault.BLACKOUT, Fault.CRASH, Fault.POWER_CUT), 6, 10);
         assertCaught(
-                LongStream.range(0, SEEDS).mapToObj(seed -> new Scenario(seed, 5, 2, 3, true, 20, losses)),
-                bug,
-                outcome -> outcome.broken().contains(Rule.INCOMPLETE_RESUME)
-                        || outcome.broken().contains(Rule.STARVED));
+                LongStream.range(0, SEEDS).mapToObj(seed -> new Scenario(seed, 5, 2, 3, true, 20, losses)), bug, shows);
     }
 
     @Test

@@ -149,6 +149,8 @@ public final class TestGateway implements AutoCloseable {
     /** Single quotes in the body stand for double ones. */
     public Reply send(String method, String target, String body, String... headers) {
         return sendAsync(method, target, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8), headers)
+                // The request's own limit ends with the head, so a stream that opens by mistake would hang the test.
+                .orTimeout(120, TimeUnit.SECONDS)
                 .join();
     }
 

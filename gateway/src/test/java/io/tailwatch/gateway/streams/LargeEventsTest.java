@@ -116,6 +116,23 @@ class LargeEventsTest {
         assertThat(batches).hasValueLessThanOrEqualTo(8);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7})
+    void aNewFeedsSmallBacklogIsOneBatchAlsoBesideSingleQueries(int singles) {
+        var gateway = new SteppedGateway(ON_HEAP);
+        gateway.add("a", 10, LongStream.range(0, 50));
+        gateway.begin(50);
+        SteppedGateway.Client feed = gateway.feed("a", START - 49);
+        LongStream.range(0, singles).forEach(id -> gateway.single(id, START - 49));
+        AtomicLong batches = new AtomicLong();
+        gateway.cluster.book.onFeedLookup = batches::incrementAndGet;
+
+        gateway.pass(500);
+
+        assertThat(feed.ticks()).hasSize(50);
+        assertThat(batches).as("one more is for the present").hasValueLessThanOrEqualTo(2);
+    }
+
     /** Simulated time. A batch took about this long on a server that had just started. */
     @Test
     void aColdServerGivesABacklogWithinTheFaultTestsLimit() {

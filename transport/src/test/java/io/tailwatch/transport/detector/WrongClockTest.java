@@ -20,13 +20,15 @@ class WrongClockTest {
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final SteppedDetectors cluster;
+    private final int running;
     private final boolean wallToo;
     private final boolean undecidable;
 
     WrongClockTest(int servers, int down, boolean wallToo) {
         cluster = new SteppedDetectors(servers, servers);
         this.wallToo = wallToo;
-        undecidable = wallToo && servers - down == servers / 2 + 1;
+        running = servers - down;
+        undecidable = wallToo && running == servers / 2 + 1;
         for (int server = servers - down; server < servers; server++) {
             cluster.ended.add(server);
         }
@@ -272,11 +274,11 @@ class WrongClockTest {
     /** A bare majority that disagrees waits until the wrong wall clock is set. */
     private void requireRecovery() {
         if (undecidable) {
-            assertThat(cluster.all.subList(0, 2)).noneMatch(Liveness::hasMajority);
+            assertThat(cluster.all.subList(0, running)).noneMatch(Liveness::hasMajority);
             cluster.wallErrors[1] = 0;
         }
         watch(1_000);
-        assertThat(cluster.all.subList(0, 2))
+        assertThat(cluster.all.subList(0, running))
                 .allMatch(liveness -> liveness.hasMajority() && !liveness.mayBeAhead() && !liveness.mayBeBehind());
     }
 }

@@ -146,6 +146,8 @@ class QueryTokenTest {
         assertThat(grant.isFor(new StandingQuery(query, 40, 50, QueryBook.standInVersion(40))))
                 .isTrue();
         assertThat(grant.isFor(new StandingQuery(query, 40, 50, 9120))).isFalse();
+        assertThat(grant.isFor(new StandingQuery(query, 51, 60, QueryBook.standInVersion(40))))
+                .isFalse();
     }
 
     @Test
@@ -257,6 +259,9 @@ class QueryTokenTest {
         api.get(path + old.issue(issuer, QueryTokens.Grant.of(anotherRide, 1000, null, false)))
                 .assertRefused(404, "has ended");
         assertThat(old.verify(token("")).orElseThrow().grant().isFor(there)).isTrue();
+        assertThat(old.verify(moved).orElseThrow().grant().isFor(anotherRide))
+                .as("an earlier ride's token")
+                .isFalse();
     }
 
     @Test

@@ -151,6 +151,18 @@ class ManualStreamsTest {
     }
 
     @Test
+    void aStreamFromBeforeTheQueriesOfTwoRidersGetsNeither() {
+        close(4);
+        api.send("PUT", "/v1/queries/7", "{'rider':5}");
+        close(8);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6}");
+        close(10);
+
+        api.get("/v1/queries/7/results?from=4").assertRefused(409, "added_version");
+    }
+
+    @Test
     void aCancelledBookingsSubscriberGetsNoOtherRidersResults() {
         close(4);
         api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':9}");

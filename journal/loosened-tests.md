@@ -1,0 +1,54 @@
+# Are the changed tests as strict as before?
+
+A loosened test must be as strict as before, unless it was wrong. Then its replacement must be as strict as a right test can be.
+These are the verdicts of an independent check by a model that wrote none of the product. "Read" marks one that rests on reading alone.
+
+## Changed tests
+
+| Test | Verdict |
+| --- | --- |
+| `WrongClockTest`, `undecidable` | The old form was wrong: two against one of five may be the two wrong clocks. Tightened from two servers to all that run, for refusing and for recovering. |
+| `LargeEventsTest` | Same limits. The trigger is a count of queries, since the code reads no clock there. It fails without that count. |
+| `BestEffortTest` | The old form left no copy of the paths, so nothing could pass it. The new one also checks the status and the recovery. |
+| `LeapingFleetTest` | Same limit, on 16 real threads. The old form multiplied one thread's share, which says nothing of a shared room. |
+| `SickVoterTest` | Only gained cases. |
+| `MovesTest`, `ReplicationTest`, `StandstillTest` | They required a fourth voter during a move, which was the bug. `MovesTest` now also requires a working majority. The last two were read. |
+| `SwitchSeedsTest`, `Forfeit` | Same assertion, with broken streams as the trigger, since a lost route now costs no ticks. `Forfeit` excuses less. |
+| `DeadVoterTest` | Back in its earlier form. |
+| `DiskErrorTest` | The deletion now follows a renewal. A log that merely stays closed has its own test, expected to fail. Read. |
+| `AuditLogTest`, `KeepingEvidenceTest`, `RideEvidenceTest`, `SlowRestartTest` | As strict or stricter. Read. |
+| `HttpClusterTest.withoutTlsOnlyAGivenAddressGetsAToken` | A learned address now gets a pass, and still no token. `TokenPassTest` requires that it opens nothing elsewhere. |
+| The simulation's limit on a repair (c7c39ca2) | 2 s was wrong, and still fails seed 22 of the disk faults. The protocol's own waits add up to 4.2 s, so 4.5 s stays. |
+| Damaged files as a fault (747566ac) | Right. The excuse ends at that limit, which fails the run. |
+| The rewind's 504 (0e539153) | The old form was wrong: it dropped messages and told the checker of no fault. Its one seed happens to pass today. The excuse is that of any 1 s fault, and stays. |
+| `PositionCheck.cannotTell` | It covers only ticks that a successor lacks or cannot compare, and lacking recent ones without a fault fails the run. The rest is [the system's fault](bug-successor-lacks-earlier-ticks.md). Read. |
+| `RecoveryCheck` | Right. It waits only where `RenewalCheck` forbids an exact result, plus ten ticks. A renewal in any but four named faults fails the run. Read. |
+| Time to settle (17f424cd) | Right. Only a process that relapsed gets its 160 s of rest. Read. |
+| `FullRegionTest` (fd775dc8) | Its heap is back at 2,000,000. |
+| `QueryTokenTest` (634ff636) | The old form made a token of an earlier release for the same ride. Added again: an earlier ride's token fits no later ride, with or without a version. |
+| `UnreadRepliesTest` (634ff636) | Same assertions. Its senders must pass the flood guard to reach its subject. Read. |
+| `PlantedBugsTest` (cd1e5c59) | Ordinary seed 121 catches the bug again, so both kinds of seed must. The search may go to seed 2,000, since any change of a protocol reshuffles them. |
+| `HttpClusterTest.nothingGoesOutInPlainHttp…` | The old "other customer" had a certificate for the very host, as a renewal has. The new form adds another host and another issuer. |
+| `PipelineTest`, skipping | It is asserted where the backlog is certain, and passed-over records now need their outcomes. Read. |
+| `ChaseTest`, "saves most of each tick" | Deleted with no successor for that half. [The system fails it](bug-kafka-slightly-slow-task-goes-to-the-end.md). |
+| `RollbackTest`, the missed expiry | Restored. The server must now stop and keep its files, since the rule that let it join could erase a shard. |
+
+## Fixes, switched off
+
+| Fix | Without it |
+| --- | --- |
+| [A fleet on one point](bug-fleet-on-one-point-exhausted-the-heap.md) | All three tests fail. |
+| [A short stall](bug-resume-in-a-short-stall.md) | Both tests fail. No test of streams needed the gateway to end the stream. `StalledResumeTest` now does. |
+| [An empty list](bug-empty-list-without-shard-and-region.md) | Its test fails. |
+| [A lossy server](bug-lossy-server-keeps-its-work.md) | The first test fails. The second guards against false alarms, so it passes. |
+| [A cold server](bug-backlog-held-up-on-a-cold-server.md) | `LargeEventsTest` fails. The tests of the two refusals could only hang, and now time out. Sharing a batch by weight had no test, and now has `aNewFeedsSmallBacklogIsOneBatchAlsoBesideSingleQueries`. |
+| [A skipped query](bug-stream-skipped-to-a-replacement.md) | Its test fails. So does the new one of the refusal, `aStreamFromBeforeTheQueriesOfTwoRidersGetsNeither`. |
+
+## A delay that the checker missed
+
+`HELD_UP` timed only events that came. On real servers, only the 60 s for recovery bounded a stream that was refused or ended with no event. It now has two more cases, with the same 1.25 s and the same excuses:
+
+- A stream stays silent until it ends, though another stream has had its next tick.
+- Ready servers keep refusing or ending the tries for one event. If two servers are away together, the time counts from 3 s after the second went.
+
+A server that is not ready may still refuse until recovery is due, and so may a cluster that does not own the tick. A gateway that was patched to end resumes for 4 s at a time broke the new rule.
