@@ -298,14 +298,15 @@ final class Router implements AutoCloseable {
     /** Gives a reply whatever happens, since its caller waits for one. */
     private Reply attempt(Endpoint endpoint, Call call, AtomicBoolean wanted) {
         Duration timeout = MIN_ATTEMPT_TIMEOUT.plus(options.patience());
+        Turnstile connections = endpoint.connectionsFor(call);
         try {
-            if (!endpoint.connections.enter(timeout)) {
+            if (!connections.enter(timeout)) {
                 return Reply.problem(endpoint.url, ClientException.NO_REPLY, "too many requests waiting", false);
             }
             try {
                 return wanted.get() ? send(endpoint, call, timeout) : Reply.comeAgain(endpoint.url, "not wanted");
             } finally {
-                endpoint.connections.leave();
+                connections.leave();
             }
         } catch (InterruptedException | RuntimeException | Error e) {
             return isClosed()
