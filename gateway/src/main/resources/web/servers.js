@@ -74,6 +74,10 @@ async function sendTo(server, path, options) {
   const response = await fetch(server + path, { cache, ...options, headers });
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
+  // A server's own 404 says what is missing. A proxy's says nothing of the query, and may pass.
+  if (response.status === 404 && /^not.?found/i.test(body.error ?? 'Not Found')) {
+    throw new Refusal(502, 'A proxy answered 404, so it has no route to the servers.');
+  }
   throw new Refusal(response.status, body.error ?? `The server answered ${response.status}.`);
 }
 

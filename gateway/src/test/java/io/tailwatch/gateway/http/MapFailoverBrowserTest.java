@@ -55,6 +55,23 @@ class MapFailoverBrowserTest extends MapInBrowser {
                 () -> !api.cluster.book.ofFeed("map", tick + 9, tick + 9).isEmpty());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"404 page not found", "{\"error\":\"Not Found\"}"})
+    void aProxyThatHasLostItsRouteEndsNoQuery(String body) {
+        watchOnTheWallClock();
+        browser.executeScript("""
+                const [real, body] = [fetch, arguments[0]];
+                window.fetch = async (url, options) => {
+                  if (!url.includes('keepalive_ms')) return real(url, options);
+                  window.streamsAsked = (window.streamsAsked ?? 0) + 1;
+                  return streamsAsked === 1 ? new Response(body, {status: 404}) : real(url, options);
+                }""", body);
+        await("it asks again", () -> Boolean.TRUE.equals(browser.executeScript("return window.streamsAsked > 1")));
+        awaitSubscribed(api);
+        publish(Status.EXACT, 0, 9, FOLLOWER);
+        awaitPaths(3);
+    }
+
     @Test
     void movesToAServerThatWasAddedAfterItLoaded() {
         try (TestGateway first = startPair(null, null)) {
