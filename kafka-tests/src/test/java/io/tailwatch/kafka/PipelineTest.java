@@ -12,18 +12,22 @@ import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.standby.StandbyOf;
 import io.tailwatch.tools.standby.Switching;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import javax.management.ObjectName;
 import org.apache.kafka.common.errors.InterruptException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -235,6 +239,45 @@ final class PipelineTest {
             kafka.deleteTopic("cut");
             second.add(Entry.ofDevice("e"));
             kafka.await("the topic, from a task that had used it", () -> second.write(State.PATIENCE));
+        }
+    }
+
+    private static State stateIn(String topic, Map<String, String> more) throws Exception {
+        Map<String, String> given = new HashMap<>(more);
+        given.put(Settings.SERVERS, client.servers().getFirst().toString());
+        given.put(Settings.BROKERS, kafka.address);
+        given.put(Settings.STATE_TOPIC, topic);
+        State state = new StateTopic(new Settings(Settings.definition(), given));
+        state.add(Entry.ofDevice("first"));
+        kafka.await("the first entry", () -> state.write(State.PATIENCE));
+        return state;
+    }
+
+    @Test
+    void aStateTopicTakesEntriesFromAClockThatIsAhead() throws Exception {
+        stateIn("ahead", Map.of()).close();
+        long ahead = System.currentTimeMillis() + 7_200_000;
+
+        assertThat(kafka.send("ahead", ahead, "key", "").get().timestamp()).isLessThan(ahead);
+    }
+
+    /** A producer that has forgotten its topic blocks in send until some broker has described it again. */
+    @Test
+    void aNameAfterAQuietSpellWaitsForNoDescriptionOfTheTopic() throws Exception {
+        Map<String, String> forgetful = Map.of(
+                Settings.KAFKA + "client.id", "idle",
+                Settings.KAFKA + "metadata.max.idle.ms", "5000",
+                Settings.KAFKA + "metadata.max.age.ms", "200");
+        Callable<Object> waited = () -> ManagementFactory.getPlatformMBeanServer()
+                .getAttribute(
+                        new ObjectName("kafka.producer:type=producer-metrics,client-id=idle"),
+                        "metadata-wait-time-ns-total");
+        try (State state = stateIn("idle", forgetful)) {
+            Object before = waited.call();
+            Thread.sleep(6000);
+            state.add(Entry.ofDevice("second"));
+            kafka.await("the second entry", () -> state.write(State.PATIENCE));
+            assertThat(waited.call()).isEqualTo(before);
         }
     }
 

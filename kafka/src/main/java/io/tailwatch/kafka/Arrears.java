@@ -86,6 +86,8 @@ final class Arrears {
             if (absent > 0) {
                 tally.count("absent", absent);
             }
+            // With auto.offset.reset=latest, a seek to a dropped record lands at the end, past new ones.
+            place.passedOver.add(place.present, offset);
         }
         boolean owed = place.owed.remove(offset);
         owed |= place.blurred.remove(offset, offset + 1) > 0;

@@ -17,11 +17,10 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
     }
 
     /** Whenever it ends. */
-    boolean isServedBy(Query query, String feed) {
+    boolean isServedBy(Query query) {
         return query.rider() == rider
                 && query.k() == k
                 && query.measure() == measure
-                && query.feed().equals(feed)
                 && Set.copyOf(query.exclude()).equals(Set.copyOf(exclude));
     }
 

@@ -27,6 +27,8 @@ final class RideQueries implements AutoCloseable {
         ENDED,
         EXPIRED,
         NO_ROOM,
+        /** A query of another feed has the id. */
+        TAKEN,
         /** The query has been changed meanwhile. */
         OVERTAKEN
     }
@@ -65,7 +67,7 @@ final class RideQueries implements AutoCloseable {
         String path = pathOf(ride) + "?unchanged_since=" + version;
         return threads.submit(() -> {
             try {
-                return ride.mark().ends() ? end(path) : start(ride, restartedMillis, path, time);
+                return ride.mark().ends() ? end(ride, path, time) : start(ride, restartedMillis, path, time);
             } catch (ClientException e) {
                 if (isNoSuchQuery(e)) {
                     return new Answer(ride.mark().ends() ? Kind.ENDED : Kind.OVERTAKEN);
@@ -92,6 +94,15 @@ final class RideQueries implements AutoCloseable {
         return e.status() == 404 && String.valueOf(e.getMessage()).contains("there is no query");
     }
 
+    private Answer end(Ride ride, String path, ClusterTime.Reading time) throws InterruptedException {
+        StandingQuery running = running(ride, time.schedule().tickAt(time.nowMillis()));
+        return running != null && isAnotherFeeds(running) ? new Answer(Kind.TAKEN) : end(path);
+    }
+
+    private boolean isAnotherFeeds(StandingQuery standing) {
+        return !standing.query().feed().equals(feed);
+    }
+
     private Answer end(String path) throws InterruptedException {
         return new Answer(Kind.ENDED, shown(client.request("DELETE", path, null)));
     }
@@ -112,10 +123,13 @@ final class RideQueries implements AutoCloseable {
         if (running == null) {
             return put(path, wanted);
         }
+        if (isAnotherFeeds(running)) {
+            return new Answer(Kind.TAKEN);
+        }
         boolean hasEnded = restartedMillis.isPresent()
                 && running.lastTick() < schedule.tickAt(restartedMillis.getAsLong() + maxMillis);
         boolean prolongs = running.lastTick() < schedule.tickAt(untilMillis - maxMillis / REPEAT_WITHIN_ONE_IN);
-        if (!hasEnded && !prolongs && ride.isServedBy(running.query(), feed)) {
+        if (!hasEnded && !prolongs && ride.isServedBy(running.query())) {
             // It changes nothing, but turns away any earlier change that is still on its way.
             return put(path, running.query());
         }

@@ -247,6 +247,7 @@ final class RidesIntake implements Intake {
                 case ENDED -> tally.count("ended", 1);
                 case EXPIRED -> refuseAsExpired(change.record);
                 case NO_ROOM -> awaitRoom(change);
+                case TAKEN -> tally.refuse(change.record, "invalid", "a query of another feed has its id; rename it");
                 case OVERTAKEN -> due.put(change.id(), change);
             }
         } catch (ExecutionException e) {

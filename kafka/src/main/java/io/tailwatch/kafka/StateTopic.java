@@ -144,6 +144,9 @@ final class StateTopic implements State {
                         .configs(Map.of(
                                 "cleanup.policy",
                                 "compact,delete",
+                                // Brokers refuse a writer's own time if it is over an hour ahead.
+                                "message.timestamp.type",
+                                "LogAppendTime",
                                 "retention.ms",
                                 Long.toString(RETENTION.toMillis())));
                 await(brokers.createTopics(List.of(topic)).all(), untilNanos);
@@ -251,6 +254,8 @@ final class StateTopic implements State {
             config.put("acks", "all");
             config.put("linger.ms", 0);
             config.put("max.block.ms", PATIENCE.toMillis());
+            // Else it forgets the topic in five quiet minutes, and the next send blocks until a broker describes it.
+            config.put("metadata.max.idle.ms", RETENTION.toMillis());
             config.putIfAbsent("batch.size", 1 << 18);
             producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
         }

@@ -95,6 +95,20 @@ class ArrearsTest {
     }
 
     @Test
+    void whatAResetToTheEndPassesOverIsOwed() {
+        readTenAndOwe(2);
+        arrears.steer(SCHEDULE, 1000, 0);
+        next = 12;
+        assertThat(read(1000)).isEqualTo(Kind.NEW);
+        assertThat(arrears.firstOwed(PARTITION)).isEqualTo(10);
+
+        arrears.steer(SCHEDULE, 1000, 0);
+        arrears.steer(SCHEDULE, 2000, 0);
+        assertThat(List.of(read(2000), read(2000))).containsOnly(Kind.PASSED_OVER);
+        assertThat(arrears.firstOwed(PARTITION)).isEqualTo(OffsetSet.NONE);
+    }
+
+    @Test
     void aLeapAddsToWhatIsOwed() {
         readTenAndOwe(2);
         arrears.leapTo(PARTITION, 5000);

@@ -3,7 +3,10 @@ package io.tailwatch.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +93,22 @@ class RidesIntakeTest {
         write(2, "end", now, "");
         worker.drain();
         assertThat(marks).isNotEmpty().isSubsetOf(state.keys);
+    }
+
+    @Test
+    void aRideNeitherReplacesNorEndsAnotherFeedsQuery() throws InterruptedException {
+        var unused = cluster.queries.answer(
+                "PUT", 1, Map.of("unchanged_since", 1L), Json.write(WireQuery.stated(Query.of(1, 77, 3))), now / 1000);
+        StandingQuery other = query(1);
+
+        write(1, "start", now - 1000, "");
+        worker.drain();
+        assertThat(query(1)).isEqualTo(other);
+        assertThat(worker.refusals.values()).containsExactly("invalid");
+
+        write(1, "end", now, "");
+        worker.drain();
+        assertThat(cluster.queries.running()).containsValue(other);
     }
 
     @Test
