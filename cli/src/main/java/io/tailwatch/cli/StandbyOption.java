@@ -5,7 +5,9 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Predecessor;
 import io.tailwatch.tools.standby.StandbyOf;
+import io.tailwatch.transport.tls.CertificateAuthority;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,7 +23,15 @@ final class StandbyOption {
     /** That cluster's folder, if it has keys and tokens to pass on. */
     @Nullable
     ClusterFolder keys() {
-        return path != null && new ClusterFolder(path).usesTls() ? new ClusterFolder(path) : null;
+        if (path == null || !new ClusterFolder(path).usesTls()) {
+            return null;
+        }
+        if (Files.notExists(path.resolve(CertificateAuthority.KEY_FILE))) {
+            throw new BadInputException(path + " has no ca.key, and its servers would refuse a standby that another"
+                    + " authority signs. Put ca.key back. If it is lost, first run certificate new-authority with that"
+                    + " folder, and give its servers the new ca.pem");
+        }
+        return new ClusterFolder(path);
     }
 
     /** The one that either option names. None if the other folder is gone, so that the same command still resumes. */

@@ -270,6 +270,15 @@ class SwitchCommandTest {
     }
 
     @Test
+    void aStandbyNeedsItsOwnersAuthority() throws IOException {
+        Run.succeeding(folder, init("old", "--window 4"));
+        Files.delete(folder.resolve("old/ca.key"));
+
+        assertRefused(init("new", "--standby-of @/old"), "has no ca.key");
+        assertThat(folder.resolve("new")).doesNotExist();
+    }
+
+    @Test
     void whatCannotBeFollowedIsRefused() {
         Run.succeeding(folder, init("wall", "--window 4"));
         Run.succeeding(folder, init("manual", "--clock manual"));

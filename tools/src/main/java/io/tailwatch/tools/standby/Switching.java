@@ -56,7 +56,14 @@ public final class Switching {
 
     /** Returns once the standby may be forced. */
     public Switch.Report allowForce(boolean dropOffMap) throws IOException, InterruptedException {
-        return reach(Stage.ENLISTED, new Switch.Order(cluster, false, true, true, false, dropOffMap));
+        try {
+            return reach(Stage.ENLISTED, new Switch.Order(cluster, false, true, true, false, dropOffMap));
+        } catch (IOException | ClientException e) {
+            // It is not withdrawn here, which would also undo an earlier order just when force is needed.
+            notes.accept("Warning: the order may have taken effect, or may yet, and the owner then stops without this"
+                    + " standby. Repeat it, or withdraw it with switch --release and the standby's folder.");
+            throw e;
+        }
     }
 
     /** Returns once the owner no longer depends on its standby. */
