@@ -183,6 +183,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [simulation](simulation.md) | How are rare races found? | A whole cluster runs in one thread from one seed | Yes |
 | [fault-testing](fault-testing.md) | How are the promises checked on real processes? | Record what clients see, and check it afterwards | Yes |
 | [promises-and-the-brief](promises-and-the-brief.md) | Where does the manual promise less than the brief, or disagree with itself? | Each of 38 places is fixed, corrected, or shown to be a limit | Yes |
+| [loosened-tests](loosened-tests.md) | Is each changed test as strict as before? | Yes, or it was wrong, but for one that the system fails | Yes |
 | [promise-check-3](promise-check-3.md) | Does 0.3.0 keep its promises under sick disks, wrong clocks and lost zones? | Nothing was lost or wrong. One hung disk cost eight ticks. | A record |
 | [simulator](simulator.md) | How are 2M vehicles driven on one core? | Along six forests of shortest paths | Yes |
 | [hard-traffic](hard-traffic.md) | Did the benchmark flatter the product? | Yes: a fixed order, small ids and no flicker | Yes |
@@ -627,3 +628,12 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [stream-skipped-to-a-replacement](bug-stream-skipped-to-a-replacement.md) | A stream from before a ride's start skipped to its last replacement | Yes |
 | [replaced-machine-was-forgotten](bug-replaced-machine-was-forgotten.md) | After a rolling restart, a replaced machine that woke made a second majority again | Yes |
 | [leap-accepts-an-early-position](bug-leap-accepts-an-early-position.md) | A server whose clock had just leapt accepted an early position | Yes |
+| [kafka-slightly-slow-task-goes-to-the-end](bug-kafka-slightly-slow-task-goes-to-the-end.md) | A Kafka task that is a little too slow passes over whole ticks | No |
+| [held-changes-made-positions-late](bug-held-changes-made-positions-late.md) | Slow changes of queries made the Java client's positions late | Yes |
+| [map-took-a-proxys-404-for-the-end](bug-map-took-a-proxys-404-for-the-end.md) | The map took a proxy's 404 for the end of its query | Yes |
+| [kafka-ride-took-another-feeds-query](bug-kafka-ride-took-another-feeds-query.md) | A Kafka ride replaced or ended another feed's query | Yes |
+| [kafka-reset-skipped-new-records](bug-kafka-reset-skipped-new-records.md) | With `auto.offset.reset=latest`, the Kafka sink could skip records uncounted | Yes |
+| [kafka-state-refused-a-clock-ahead](bug-kafka-state-refused-a-clock-ahead.md) | The Kafka state topic refused a worker whose clock was ahead | Yes |
+| [kafka-send-waited-for-metadata](bug-kafka-send-waited-for-metadata.md) | While the state topic's brokers were away, one new device stopped the whole fleet's positions | Yes |
+| [standby-from-another-authority](bug-standby-from-another-authority.md) | `init --standby-of` made a standby that its owner would refuse | Yes |
+| [failed-allow-force-hid-its-outcome](bug-failed-allow-force-hid-its-outcome.md) | A failed `switch --allow-force` did not say that it may still take effect | Yes |
