@@ -1,13 +1,13 @@
-# After a quiet spell, a new device made the positions sink wait for a broker
+# While the state topic's brokers were away, one new device stopped the whole fleet's positions
 
-Status: fixed. Found by an independent check by a model that wrote none of the product, in reading the code.
+Status: fixed. Found by an independent check by a model that wrote none of the product.
 
-**How it showed.** With a real broker, the task's thread waited in `send` for the state topic's description. A hung broker would make that 2 s at each attempt, which was not run.
+**How it showed.** The state topic's broker was killed, and one new device reported. From 4 s later no tick had any of the 2,000 known devices' positions.
 
-**Cause.** Kafka's producer forgets a topic that it has not written to for five minutes.
+**Cause.** Kafka's producer blocks in `send` while it has no description of the topic, which it forgets when it loses all brokers, and after five quiet minutes. That took 2 s of the task's thread at each poll. So did looking for a topic that the task had never reached.
 
-**Fix.** It remembers the topic for seven days, and names are written daily.
+**Fix.** `send` blocks for 5 ms at most, and an entry that it does not take stays queued. The topic is always made on another thread. The producer remembers it for seven days. That alone was the first fix, and does nothing for a lost broker.
 
-**Cost.** None. A task's first write still waits for the brokers, as does one after the producer has lost them all or filled its 32 MB.
+**Cost.** Not measured. A task's first reading of the names still waits, once.
 
-**Test.** `PipelineTest.aNameAfterAQuietSpellWaitsForNoDescriptionOfTheTopic`
+**Test.** `StateOutageTest`, `StateTopicTest.aTaskWithOtherWorkDoesNotWaitForATopicThatItHasNeverReached` and `PipelineTest.aNameAfterAQuietSpellWaitsForNoDescriptionOfTheTopic`

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -47,8 +48,8 @@ final class StateTopic implements State {
     private final Deque<Sent> sent = new ArrayDeque<>();
     private final LastWrite lastWrite;
     private boolean exists;
-    private @Nullable Admin admin;
-    private @Nullable Thread remaker;
+    private long unsentSinceNanos;
+    private @Nullable Future<?> creation;
     private @Nullable KafkaProducer<byte[], byte[]> producer;
     private @Nullable KafkaConsumer<byte[], byte[]> consumer;
     private @Nullable KafkaConsumer<byte[], byte[]> checker;
@@ -66,10 +67,11 @@ final class StateTopic implements State {
         boolean run(long untilNanos) throws ExecutionException, InterruptedException, TimeoutException;
     }
 
-    private boolean attempt(Step step) throws InterruptedException {
+    /** @param patience for the topic to be there */
+    private boolean attempt(Duration patience, Step step) throws InterruptedException {
         long untilNanos = System.nanoTime() + PATIENCE.toNanos();
         try {
-            createIfAbsent(untilNanos);
+            awaitTopic(patience);
             return step.run(untilNanos);
         } catch (TimeoutException e) {
             outage.note("the brokers have not answered");
@@ -83,27 +85,29 @@ final class StateTopic implements State {
             outage.note(cause.toString());
             Thread.sleep(PAUSE.toMillis());
         }
-        if (exists && (remaker == null || !remaker.isAlive())) {
-            remaker = new Thread(this::remakeIfDeleted, "tailwatch-state");
-            remaker.setDaemon(true);
-            remaker.start();
+        if (exists && (creation == null || creation.isDone())) {
+            // It may have been deleted. If this fails too, the task's next failure tries again.
+            creation = createAfter(PATIENCE);
         }
         return false;
     }
 
     /** Beside the task, whose other work must not wait for a silent broker. */
-    private void remakeIfDeleted() {
-        try {
-            Thread.sleep(PATIENCE.toMillis());
-            Admin own = Admin.create(settings.kafka());
+    private Future<?> createAfter(Duration pause) {
+        FutureTask<Boolean> job = new FutureTask<>(() -> {
+            Thread.sleep(pause.toMillis());
+            Admin brokers = Admin.create(settings.kafka());
             try {
-                createIfAbsent(own, System.nanoTime() + 5 * PATIENCE.toNanos());
+                createIfAbsent(brokers, System.nanoTime() + 5 * PATIENCE.toNanos());
+                return true;
             } finally {
-                own.close(Duration.ZERO);
+                brokers.close(Duration.ZERO);
             }
-        } catch (ExecutionException | InterruptedException | TimeoutException | KafkaException e) {
-            // The task says why it waits, and its next failure tries again.
-        }
+        });
+        Thread thread = new Thread(job, "tailwatch-state");
+        thread.setDaemon(true);
+        thread.start();
+        return job;
     }
 
     /** A broker's name may go with the broker. Kafka's clients then give up for good, with a type that older ones lack. */
@@ -119,17 +123,23 @@ final class StateTopic implements State {
         return answer.get(Math.max(0, untilNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
     }
 
-    private void createIfAbsent(long untilNanos) throws ExecutionException, InterruptedException, TimeoutException {
+    private void awaitTopic(Duration patience) throws ExecutionException, InterruptedException, TimeoutException {
         if (exists) {
             return;
         }
-        if (admin == null) {
-            admin = Admin.create(settings.kafka());
+        if (creation == null) {
+            creation = createAfter(Duration.ZERO);
         }
-        createIfAbsent(admin, untilNanos);
-        exists = true;
-        admin.close(Duration.ZERO);
-        admin = null;
+        try {
+            creation.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+            exists = true;
+        } catch (ExecutionException e) {
+            creation = null;
+            if (e.getCause() instanceof TimeoutException silence) {
+                throw silence;
+            }
+            throw e.getCause() instanceof ExecutionException refusal ? refusal : e;
+        }
     }
 
     private void createIfAbsent(Admin brokers, long untilNanos)
@@ -160,21 +170,30 @@ final class StateTopic implements State {
 
     @Override
     public void add(Entry entry) {
+        if (unsent.isEmpty()) {
+            unsentSinceNanos = System.nanoTime();
+        }
         unsent.add(entry);
     }
 
     @Override
     public boolean write(Duration patience) throws InterruptedException {
-        return (unsent.isEmpty() && sent.isEmpty()) || attempt(untilNanos -> write(untilNanos, patience));
+        return (unsent.isEmpty() && sent.isEmpty()) || attempt(patience, untilNanos -> write(untilNanos, patience));
     }
 
     private boolean write(long untilNanos, Duration patience)
             throws ExecutionException, InterruptedException, TimeoutException {
         KafkaProducer<byte[], byte[]> open = producer();
+        long takenByNanos = System.nanoTime() + patience.toNanos();
         while (!unsent.isEmpty() && System.nanoTime() - untilNanos < 0) {
             byte[] key = Json.write(unsent.element());
             Future<RecordMetadata> answer = open.send(new ProducerRecord<>(partition.topic(), 0, key, new byte[0]));
-            sent.add(new Sent(unsent.remove(), answer, System.nanoTime()));
+            if (isTaken(answer)) {
+                unsentSinceNanos = System.nanoTime();
+                sent.add(new Sent(unsent.remove(), answer, unsentSinceNanos));
+            } else if (System.nanoTime() - takenByNanos >= 0) {
+                break;
+            }
         }
         long answeredByNanos = Math.min(untilNanos, System.nanoTime() + patience.toNanos());
         try {
@@ -192,7 +211,22 @@ final class StateTopic implements State {
             }
             throw e;
         }
+        if (!unsent.isEmpty() && System.nanoTime() - unsentSinceNanos >= PATIENCE.toNanos()) {
+            throw new TimeoutException();
+        }
         return unsent.isEmpty();
+    }
+
+    /** The producer takes no record while it has no description of the topic, or no room. */
+    private static boolean isTaken(Future<RecordMetadata> answer) throws InterruptedException {
+        try {
+            if (answer.isDone()) {
+                answer.get();
+            }
+            return true;
+        } catch (ExecutionException e) {
+            return !(e.getCause() instanceof org.apache.kafka.common.errors.TimeoutException);
+        }
     }
 
     @Override
@@ -207,7 +241,7 @@ final class StateTopic implements State {
 
     @Override
     public void readOn(Consumer<Entry> reader) throws InterruptedException {
-        attempt(untilNanos -> {
+        attempt(Duration.ZERO, untilNanos -> {
             consumer().poll(Duration.ZERO).forEach(record -> reader.accept(read(record)));
             return true;
         });
@@ -215,7 +249,7 @@ final class StateTopic implements State {
 
     @Override
     public boolean catchUp(Consumer<Entry> reader) throws InterruptedException {
-        return attempt(untilNanos -> {
+        return attempt(PATIENCE, untilNanos -> {
             KafkaConsumer<byte[], byte[]> open = consumer();
             long end = Objects.requireNonNull(
                     open.endOffsets(List.of(partition), PATIENCE).get(partition));
@@ -253,8 +287,8 @@ final class StateTopic implements State {
             Map<String, Object> config = settings.kafka();
             config.put("acks", "all");
             config.put("linger.ms", 0);
-            config.put("max.block.ms", PATIENCE.toMillis());
-            // Else it forgets the topic in five quiet minutes, and the next send blocks until a broker describes it.
+            config.put("max.block.ms", A_MOMENT.toMillis());
+            // Else it forgets the topic in five quiet minutes, and the next entry waits until a broker describes it.
             config.put("metadata.max.idle.ms", RETENTION.toMillis());
             config.putIfAbsent("batch.size", 1 << 18);
             producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
@@ -291,11 +325,8 @@ final class StateTopic implements State {
     @Override
     @SuppressWarnings("deprecation") // Workers before Kafka 4.1 have no other way to close a consumer at once.
     public void close() {
-        if (remaker != null) {
-            remaker.interrupt();
-        }
-        if (admin != null) {
-            admin.close(Duration.ZERO);
+        if (creation != null) {
+            creation.cancel(true);
         }
         if (producer != null) {
             producer.close(Duration.ZERO);
@@ -307,7 +338,7 @@ final class StateTopic implements State {
             checker.close(Duration.ZERO);
         }
         checker = null;
-        admin = null;
+        creation = null;
         producer = null;
         consumer = null;
     }
