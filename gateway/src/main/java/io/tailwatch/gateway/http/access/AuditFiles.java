@@ -48,7 +48,7 @@ final class AuditFiles {
     private static final String UNCONFIRMED = "@";
 
     /** No handle is kept, since the operator may move the file away. */
-    private static final class OpenFile {
+    private final class OpenFile {
         final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
         Path path;
 
@@ -65,7 +65,10 @@ final class AuditFiles {
 
         void flush() throws IOException {
             if (unwritten.size() > 0) {
-                path = Files.exists(path) ? path : successor;
+                if (!Files.exists(path)) {
+                    DurableFiles.createFolder(folder);
+                    path = successor;
+                }
                 write();
             }
         }

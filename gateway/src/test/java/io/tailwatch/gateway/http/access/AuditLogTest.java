@@ -432,6 +432,16 @@ class AuditLogTest {
     }
 
     @Test
+    void linesGoToANewFolderOnceTheirsIsMovedAway(@TempDir Path elsewhere) throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            assertThat(api.get("/v1/queries").json().has("queries")).isTrue();
+            Files.move(api.parts.auditFolder(), elsewhere.resolve("audit"));
+            assertThat(api.get("/v1/queries").json().has("queries")).isTrue();
+            assertThat(lines(api.parts.auditFolder())).hasSize(1);
+        }
+    }
+
+    @Test
     void linesGoToANewFileOnceTheirsIsMovedAway() throws IOException {
         try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
             assertThat(api.get("/v1/queries").json().has("queries")).isTrue();
