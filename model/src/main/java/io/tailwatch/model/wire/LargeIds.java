@@ -11,6 +11,9 @@ public final class LargeIds {
     private static final long MOST_EXACT = 1L << 53;
     private static final MathContext DIGITS_OF_A_DOUBLE = new MathContext(17);
 
+    /** The time to read a decimal grows with the square of its length. */
+    private static final int MAX_CHARS = 100;
+
     private LargeIds() {}
 
     public static boolean needsText(long id) {
@@ -31,6 +34,9 @@ public final class LargeIds {
 
     /** Whether the number is this id, or what a program that holds numbers as doubles writes for it. */
     public static boolean standsFor(String number, long id) {
+        if (number.length() > MAX_CHARS) {
+            return false;
+        }
         try {
             BigDecimal given = new BigDecimal(number);
             BigDecimal rounded = new BigDecimal((double) id);

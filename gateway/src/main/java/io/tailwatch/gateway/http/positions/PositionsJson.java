@@ -1,17 +1,17 @@
 package io.tailwatch.gateway.http.positions;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.ObjectReader;
 import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Ticks;
-import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.PositionFields;
@@ -50,8 +50,14 @@ final class PositionsJson {
     private static final int MOST_EXPECTED = 32;
     private static final int MOST_TIMES_A_POSITION = 8;
 
-    /** Python writes NaN for a missing number, most often in a field that is ignored. */
-    private static final ObjectReader READER = Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            // Python writes NaN for a missing number, most often in a field that is ignored.
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            // Each field refuses a long number by itself. The parser would refuse the whole batch.
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNumberLength(StreamReadConstraints.DEFAULT_MAX_STRING_LEN)
+                    .build())
+            .build();
 
     private final JsonParser in;
     private final RoadGraph graph;
@@ -88,7 +94,7 @@ final class PositionsJson {
     /** Only a body with coordinates waits for the snapper. The tick is told as soon as it has been read. */
     static CompletableFuture<CheckedPositions> read(
             Body json, RoadGraph graph, Schedule schedule, CompletableFuture<Snapper> snapper, LongConsumer onTick) {
-        try (JsonParser in = READER.createParser(json)) {
+        try (JsonParser in = FACTORY.createParser(json)) {
             var body = new PositionsJson(in, graph, schedule);
             PositionBatch batch = body.envelope(onTick);
             long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());

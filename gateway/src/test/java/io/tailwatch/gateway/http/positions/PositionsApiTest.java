@@ -160,6 +160,24 @@ class PositionsApiTest {
     }
 
     @Test
+    void aVeryLongNumberHarmsNoOtherPosition() {
+        for (String number : List.of("9".repeat(1200), "9".repeat(1200) + ".5", "9".repeat(1_000_000))) {
+            String positions = """
+                    {'vehicle':#,'edge':17,'offset_m':1}, {'vehicle':5,'edge':17,'offset_m':#},
+                    {'vehicle':5,'lat':#,'lon':0}, {'vehicle':#,'vehicle_text':'5','edge':17,'offset_m':1},
+                    {'vehicle':5,'edge':17,'offset_m':1,'tick':#}, {'vehicle':5,'edge':#,'offset_m':1,'time':#},
+                    {'vehicle':'5.ZEROS','vehicle_text':'5','edge':17,'offset_m':1},
+                    {'vehicle':6,'edge':17,'offset_m':1,'odometer':#}""".replace("#", number).replace("ZEROS", "0".repeat(1200));
+
+            JsonNode reply = post("{'tick':1,'positions':[" + positions + "," + GOOD + "]}")
+                    .json();
+
+            assertThat(reply.path("accepted").asInt()).isEqualTo(2);
+            assertThat(reply.findValuesAsText("reason")).hasSize(7).containsOnly("invalid");
+        }
+    }
+
+    @Test
     void aBadPositionHarmsNoOther() {
         Map<String, String> details = new LinkedHashMap<>();
         details.put("{'vehicle':5,'edge':4,'offset_m':1}", "unknown edge 4");
