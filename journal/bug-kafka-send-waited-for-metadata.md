@@ -3,6 +3,7 @@
 Status: fixed. Found by an independent check by a model that wrote none of the product.
 
 **How it showed.** The state topic's broker was killed, and one new device reported. From 4 s later no tick had any of the 2,000 known devices' positions.
+Likewise, one ride that was ended over HTTP made the source write the others' results late.
 
 **Cause.** Kafka's producer blocks in `send` while it has no description of the topic, which it forgets when it loses all brokers, and after five quiet minutes. That took 2 s of the task's thread at each poll. So did looking for a topic that the task had never reached.
 

@@ -254,6 +254,22 @@ final class PipelineTest {
     }
 
     @Test
+    void aStateTopicThatIsMadeAgainIsReadFromItsStartEvenIfItIsLonger() throws Exception {
+        List<Entry> read = new ArrayList<>();
+        try (State reader = stateIn("remade", Map.of())) {
+            reader.add(Entry.ofDevice("old"));
+            kafka.await("the old topic", () -> reader.write(State.PATIENCE) && reader.catchUp(read::add));
+            kafka.deleteTopic("remade");
+            List<Entry> later = Stream.of("a", "b", "c").map(Entry::ofDevice).toList();
+            try (State writer = stateIn("remade", Map.of())) {
+                later.forEach(writer::add);
+                kafka.await("the new topic", () -> writer.write(State.PATIENCE) && reader.catchUp(read::add));
+            }
+            assertThat(read).containsAll(later);
+        }
+    }
+
+    @Test
     void aStateTopicTakesEntriesFromAClockThatIsAhead() throws Exception {
         stateIn("ahead", Map.of()).close();
         long ahead = System.currentTimeMillis() + 7_200_000;

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -50,6 +51,8 @@ final class StateTopic implements State {
     private boolean exists;
     private long unsentSinceNanos;
     private @Nullable Future<?> creation;
+    private @Nullable Uuid topicId;
+    private @Nullable Admin admin;
     private @Nullable KafkaProducer<byte[], byte[]> producer;
     private @Nullable KafkaConsumer<byte[], byte[]> consumer;
     private @Nullable KafkaConsumer<byte[], byte[]> checker;
@@ -253,8 +256,8 @@ final class StateTopic implements State {
             KafkaConsumer<byte[], byte[]> open = consumer();
             long end = Objects.requireNonNull(
                     open.endOffsets(List.of(partition), PATIENCE).get(partition));
-            if (open.position(partition, PATIENCE) > end) {
-                // The topic was cut short or made anew.
+            boolean isCutShort = open.position(partition, PATIENCE) > end;
+            if (isMadeAnew(untilNanos) || isCutShort) {
                 open.seekToBeginning(List.of(partition));
             }
             while (open.position(partition, PATIENCE) < end) {
@@ -266,6 +269,17 @@ final class StateTopic implements State {
             }
             return true;
         });
+    }
+
+    /** True once for each new topic of this name, which may be longer than the old one already. */
+    private boolean isMadeAnew(long untilNanos) throws ExecutionException, InterruptedException, TimeoutException {
+        if (admin == null) {
+            admin = Admin.create(settings.kafka());
+        }
+        var described = await(admin.describeTopics(List.of(partition.topic())).allTopicNames(), untilNanos);
+        Uuid earlier = topicId;
+        topicId = Objects.requireNonNull(described.get(partition.topic())).topicId();
+        return earlier != null && !earlier.equals(topicId);
     }
 
     private Entry read(ConsumerRecord<byte[], byte[]> record) {
@@ -328,6 +342,9 @@ final class StateTopic implements State {
         if (creation != null) {
             creation.cancel(true);
         }
+        if (admin != null) {
+            admin.close(Duration.ZERO);
+        }
         if (producer != null) {
             producer.close(Duration.ZERO);
         }
@@ -338,6 +355,7 @@ final class StateTopic implements State {
             checker.close(Duration.ZERO);
         }
         checker = null;
+        admin = null;
         creation = null;
         producer = null;
         consumer = null;
