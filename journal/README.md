@@ -637,3 +637,6 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [kafka-send-waited-for-metadata](bug-kafka-send-waited-for-metadata.md) | While the state topic's brokers were away, one new device stopped the whole fleet's positions | Yes |
 | [standby-from-another-authority](bug-standby-from-another-authority.md) | `init --standby-of` made a standby that its owner would refuse | Yes |
 | [failed-allow-force-hid-its-outcome](bug-failed-allow-force-hid-its-outcome.md) | A failed `switch --allow-force` did not say that it may still take effect | Yes |
+| [long-number-spoiled-its-batch](bug-long-number-spoiled-its-batch.md) | A number of over 1,000 digits spoiled its whole batch | Yes |
+| [moved-audit-folder-lost-lines](bug-moved-audit-folder-lost-lines.md) | Moving the audit folder lost each token's next lines | Yes |
+| [kafka-remade-state-topic-hid-names](bug-kafka-remade-state-topic-hid-names.md) | After the state topic was made again, results named devices by numbers | Yes |
