@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Single attempts at a named server, with the cluster's CA and the caller's token. */
 final class Http implements AutoCloseable {
@@ -30,6 +31,9 @@ final class Http implements AutoCloseable {
     /** Far beyond the silence at which a subscription turns to another server. */
     private final Duration readTimeout;
 
+    private @Nullable HttpClient forPositions;
+    private boolean closed;
+
     Http(ClientOptions options) {
         readTimeout = Duration.ofSeconds(30).plus(options.patience().multipliedBy(4));
         client = newClient(options);
@@ -37,9 +41,23 @@ final class Http implements AutoCloseable {
         streamSockets = client.sslContext().getSocketFactory();
     }
 
+    private static HttpClient.Builder builder() {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+    }
+
+    /** In one pool, a burst of changes would take the open connections, and positions would wait among its handshakes. */
+    private synchronized HttpClient clientFor(Call call) {
+        if (closed || !call.savesPositions()) {
+            return client;
+        }
+        if (forPositions == null) {
+            forPositions = builder().sslContext(client.sslContext()).build();
+        }
+        return forPositions;
+    }
+
     static HttpClient newClient(ClientOptions options) {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
+        HttpClient.Builder builder = builder();
         Path caCert = options.caCert();
         if (caCert != null) {
             builder.sslContext(TrustFile.context(caCert));
@@ -74,7 +92,7 @@ final class Http implements AutoCloseable {
             return Reply.unusable(server, "the request cannot be sent: " + e.getMessage());
         }
         try {
-            HttpResponse<byte[]> response = client.send(request, head -> bodyOf(head, time));
+            HttpResponse<byte[]> response = clientFor(call).send(request, head -> bodyOf(head, time));
             String notOwner =
                     response.headers().firstValue(ApiNames.NOT_OWNER_HEADER).orElse("");
             return Reply.of(server, response.statusCode(), response.body(), notOwner)
@@ -131,7 +149,11 @@ final class Http implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         NewerJava.shutDown(client);
+        if (forPositions != null) {
+            NewerJava.shutDown(forPositions);
+        }
     }
 }
