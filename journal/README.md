@@ -616,7 +616,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [archive-silent-beside-a-replaced-site](bug-archive-silent-beside-a-replaced-site.md) | An archive raised no alarm beside a replaced site | Yes |
 | [incident-refused-a-watched-outage](bug-incident-refused-a-watched-outage.md) | `incident` refused an outage that the archive had watched | Yes |
 | [incident-refused-held-ticks](bug-incident-refused-held-ticks.md) | `incident` refused ticks that a successor had held | Yes |
-| [partial-incident-across-force](bug-partial-incident-across-force.md) | `incident --partial` refused a ride across a forced switch | Yes |
+| [partial-incident-across-force](bug-partial-incident-across-force.md) | `incident --partial` refuses a ride across a forced switch | No |
 | [minority-confirmed-its-own-time](bug-minority-confirmed-its-own-time.md) | Two wrong clocks of five confirmed each other | Yes |
 | [restart-adopted-a-wrong-time](bug-restart-adopted-a-wrong-time.md) | A server that restarted adopted the time that it had disputed | Yes |
 | [moved-audit-file-swallowed-lines](bug-moved-audit-file-swallowed-lines.md) | An audit file that was moved away swallowed later lines | Yes |
@@ -627,7 +627,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [backup-overlooked-a-force](bug-backup-overlooked-a-force.md) | A backup of a forced standby's folders lacked its own changes | Yes |
 | [stream-skipped-to-a-replacement](bug-stream-skipped-to-a-replacement.md) | A stream from before a ride's start skipped to its last replacement | Yes |
 | [replaced-machine-was-forgotten](bug-replaced-machine-was-forgotten.md) | After a rolling restart, a replaced machine that woke made a second majority again | Yes |
-| [leap-accepts-an-early-position](bug-leap-accepts-an-early-position.md) | A server whose clock had just leapt accepted an early position | Yes |
+| [leap-accepts-an-early-position](bug-leap-accepts-an-early-position.md) | A server whose clock has just leapt accepts an early position | No |
 | [kafka-slightly-slow-task-goes-to-the-end](bug-kafka-slightly-slow-task-goes-to-the-end.md) | A Kafka task that is a little too slow passes over whole ticks | No |
 | [held-changes-made-positions-late](bug-held-changes-made-positions-late.md) | Slow changes of queries made the Java client's positions late | Yes |
 | [map-took-a-proxys-404-for-the-end](bug-map-took-a-proxys-404-for-the-end.md) | The map took a proxy's 404 for the end of its query | Yes |
@@ -640,3 +640,5 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [long-number-spoiled-its-batch](bug-long-number-spoiled-its-batch.md) | A number of over 1,000 digits spoiled its whole batch | Yes |
 | [moved-audit-folder-lost-lines](bug-moved-audit-folder-lost-lines.md) | Moving the audit folder lost each token's next lines | Yes |
 | [kafka-remade-state-topic-hid-names](bug-kafka-remade-state-topic-hid-names.md) | After the state topic was made again, results named devices by numbers | Yes |
+| [kafka-refused-start-cancels-an-end](bug-kafka-refused-start-cancels-an-end.md) | A refused Kafka start cancels another feed's end | No |
+| [refused-change-sends-positions-to-a-standby](bug-refused-change-sends-positions-to-a-standby.md) | A refused change sends the Java client's positions to a hung standby | No |

@@ -1,6 +1,6 @@
 # A server whose clock had just leapt accepted an early position
 
-Status: fixed.
+Status: open.
 
 **Found by** the simulation, in one of 2,000 new seeds (621476). It was not shown on real processes.
 
@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** A leap of under a second counts in the time until it is corrected, and the time is marked as doubtful. `Forwarder` looked at that mark only for a position that had seemed early before.
 
-**Fix.** While the time may be ahead, a position that would be early without that second waits for the round trip that ends the doubt.
+**A fix that was undone.** While the time might be ahead, a position that would be early without that second waited for the doubt to end. The seed passed. But a server that is cut off is in the same doubt, and failed such positions with `TimeInDoubtException`, where `ShardedLogTest` requires an outcome.
 
-**Cost.** That round trip, for such positions only.
+**Left to try.** Wait only while the server has its majority, and answer `unavailable` otherwise.
 
-**Test.** `SeedsTest.noEarlyPositionIsAcceptedInSeed621476`.
+**Test.** `SeedsTest.noEarlyPositionIsAcceptedInSeed621476`, expected to fail.

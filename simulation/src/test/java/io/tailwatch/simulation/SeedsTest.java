@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dseeds=7,100-199} on all cores. {@code -Dtrace} prints all that happens. */
 class SeedsTest {
@@ -39,6 +40,7 @@ class SeedsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-leap-accepts-an-early-position.md", withExceptions = AssertionError.class)
     void noEarlyPositionIsAcceptedInSeed621476() {
         assertThat(Simulation.run(Scenario.of(621_476)).broken()).isEmpty();
     }

@@ -54,7 +54,7 @@ public final class Forwarder {
 
     /** From any thread. */
     public CompletableFuture<Outcomes> save(long sender, Save save) {
-        if (parts.clock().mayBeEarly(save.tick())) {
+        if (parts.clock().isEarly(save.tick())) {
             return refuseAsEarly(sender, save, parts.liveness().checkTime());
         }
         if (!parts.liveness().hasMajority()) {

@@ -2,8 +2,6 @@ package io.tailwatch.log.lease;
 
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.Liveness;
-import io.tailwatch.transport.detector.DetectorTimes;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -163,15 +161,5 @@ public final class TickClock {
 
     public boolean isEarly(long tick) {
         return !manual() && tick > schedule.tickAt(liveness.nowMillis()) + Schedule.MAX_TICKS_AHEAD;
-    }
-
-    /** Also if only a leap of this server's clock may hide that. The time leaves out any leap of over a lease. */
-    public boolean mayBeEarly(long tick) {
-        long earliestMillis =
-                liveness.nowMillis() - Duration.ofNanos(DetectorTimes.LEASE).toMillis();
-        return isEarly(tick)
-                || (!manual()
-                        && tick > schedule.tickAt(earliestMillis) + Schedule.MAX_TICKS_AHEAD
-                        && liveness.mayBeAhead());
     }
 }

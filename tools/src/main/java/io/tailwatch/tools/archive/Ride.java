@@ -98,12 +98,8 @@ record Ride(Query query, List<Leg> legs) {
                 Math.max(asked.first(), life.firstTick()),
                 Math.min(asked.last(), Math.max(life.lastTick(), seen.span().last())));
         List<Leg> legs = legs(archive, serving, ticks, life.query().measure(), allowsGaps);
-        List<Run> unseen = TickRanges.of(ticks.first(), ticks.last())
-                .without(
-                        allowsGaps
-                                ? TickRanges.of(seen.span().first(), seen.span().last())
-                                : seen)
-                .runs();
+        List<Run> unseen =
+                TickRanges.of(ticks.first(), ticks.last()).without(seen).runs();
         if (!unseen.isEmpty()) {
             throw new BadInputException(
                     "the archive does not show that query %d stood in %s. It may have ended, and the archive missed when"
