@@ -8,4 +8,4 @@ Status: open. Found by an independent check by a model that wrote none of the pr
 
 **To try.** Let a mark name its feed, and let such a start wait for the end.
 
-**Test.** None yet.
+**Test.** `RidesIntakeTest.aStartThatWasRefusedForThatSupersedesNothing` shows the cause with one sink, and is expected to fail.

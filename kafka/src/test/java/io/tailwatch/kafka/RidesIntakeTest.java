@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class RidesIntakeTest {
@@ -109,6 +110,20 @@ class RidesIntakeTest {
         write(1, "end", now, "");
         worker.drain();
         assertThat(cluster.queries.running()).containsValue(other);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-refused-start-cancels-an-end.md", withExceptions = AssertionError.class)
+    void aStartThatWasRefusedForThatSupersedesNothing() throws InterruptedException {
+        var unused = cluster.queries.answer(
+                "PUT", 1, Map.of("unchanged_since", 1L), Json.write(WireQuery.stated(Query.of(1, 77, 3))), now / 1000);
+        write(1, "start", now, ",'time':" + now);
+        worker.drain();
+
+        write(1, "end", now, ",'time':" + (now - 1000));
+        worker.drain();
+
+        assertThat(worker.refusals.values()).as("the end is tried too").containsExactly("invalid", "invalid");
     }
 
     @Test
