@@ -206,7 +206,7 @@ final class SimulatedGroup {
                 replica.caughtUp(),
                 consensus.running(server).leads(number),
                 false,
-                replica.isReplaying() || replica.defers(),
+                ReplicaStatus.Delay.of(replica.defers(), replica.isReplaying()),
                 log.restartsThrough(replica.held)));
     }
 

@@ -17,7 +17,7 @@ final class Newcomer {
         if (!own.fenced()
                 && all.stream()
                         .anyMatch(other -> other.caughtUp()
-                                && !other.slow()
+                                && other.delay() == ReplicaStatus.Delay.NONE
                                 && other.last().compareTo(own.last()) >= 0)) {
             defersUntil = now + DEFERS_MILLIS;
         }

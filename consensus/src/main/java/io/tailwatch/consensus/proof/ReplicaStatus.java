@@ -11,7 +11,7 @@ import java.util.List;
  * @param caughtUp its log has reached its fence, and so holds all that it has acknowledged
  * @param settledLeader it leads the group, and its voters are committed
  * @param missesLeader it has no leader that it means to keep, and could vote for another now
- * @param slow it would be long in beginning to lead: it has just started, or has many committed entries yet to apply
+ * @param delay why it would be long in beginning to lead
  */
 public record ReplicaStatus(
         Doubt doubt,
@@ -24,10 +24,22 @@ public record ReplicaStatus(
         boolean caughtUp,
         boolean settledLeader,
         boolean missesLeader,
-        boolean slow,
+        Delay delay,
         List<UnprovenRestart> restarts) {
+    /** From the shortest to the longest. */
+    public enum Delay {
+        NONE,
+        JUST_STARTED,
+        /** It has many committed entries yet to apply. */
+        REPLAYING;
+
+        public static Delay of(boolean justStarted, boolean replaying) {
+            return replaying ? REPLAYING : justStarted ? JUST_STARTED : NONE;
+        }
+    }
+
     public static final ReplicaStatus ABSENT =
-            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, false, false, false, List.of());
+            new ReplicaStatus(Doubt.LOST, 0, 0, 0, List.of(), 0, false, false, false, false, Delay.NONE, List.of());
 
     List<Integer> voters() {
         return voterSets.stream().flatMap(List::stream).distinct().sorted().toList();

@@ -68,7 +68,7 @@ final class Succession {
                 .filter(voter -> statusOf(voter, statuses).last().equals(longest))
                 .min(Comparator.<Integer, Boolean>comparing(
                                 voter -> Drain.of(local.liveness(), voter).givesUp(Drain.Work.LEADS))
-                        .thenComparing(voter -> statusOf(voter, statuses).slow()));
+                        .thenComparing(voter -> statusOf(voter, statuses).delay()));
         if (chosen.equals(Optional.of(local.self()))
                 && replica.voters().contains(local.self())
                 && keeper.gate().mayStand(replica)) {

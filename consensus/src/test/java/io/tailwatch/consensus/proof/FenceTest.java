@@ -36,8 +36,8 @@ class FenceTest {
     void aRestartedVoterOfTwoWhosePartnerHasNoFilesHearsEveryServerFirst() {
         List<List<Integer>> pair = List.of(List.of(0, 1));
         ReplicaStatus restarted = status(Doubt.NONE, 20, pair);
-        ReplicaStatus working =
-                new ReplicaStatus(Doubt.NONE, 3, 3, 20, pair, 0, true, true, false, false, false, List.of());
+        ReplicaStatus working = new ReplicaStatus(
+                Doubt.NONE, 3, 3, 20, pair, 0, true, true, false, false, ReplicaStatus.Delay.NONE, List.of());
         ReplicaStatus none = ReplicaStatus.ABSENT;
         Fence fence = new Fence(3, restarted.last());
 
@@ -57,8 +57,8 @@ class FenceTest {
     void twoVotersOfThreeHearEveryServerFirstIfOneOfThemHasRestarted() {
         List<List<Integer>> three = List.of(List.of(0, 1, 2));
         ReplicaStatus restarted = status(Doubt.NONE, 20, three);
-        ReplicaStatus working =
-                new ReplicaStatus(Doubt.NONE, 3, 3, 20, three, 0, true, true, false, false, false, List.of());
+        ReplicaStatus working = new ReplicaStatus(
+                Doubt.NONE, 3, 3, 20, three, 0, true, true, false, false, ReplicaStatus.Delay.NONE, List.of());
         ReplicaStatus none = ReplicaStatus.ABSENT;
 
         for (ReplicaStatus second : List.of(restarted, working)) {
@@ -103,6 +103,7 @@ class FenceTest {
     }
 
     private static ReplicaStatus status(Doubt doubt, long lastIndex, List<List<Integer>> voterSets) {
-        return new ReplicaStatus(doubt, 3, 3, lastIndex, voterSets, 0, false, false, false, false, false, List.of());
+        return new ReplicaStatus(
+                doubt, 3, 3, lastIndex, voterSets, 0, false, false, false, false, ReplicaStatus.Delay.NONE, List.of());
     }
 }

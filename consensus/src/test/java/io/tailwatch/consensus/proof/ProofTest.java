@@ -138,9 +138,10 @@ class ProofTest {
     @Test
     void aReplicaThatIsNoVoterLeavesTheLeapToTheVoters() {
         List<List<Integer>> two = List.of(List.of(1, 2));
-        var stopped =
-                new ReplicaStatus(Doubt.NONE, TERM, TERM, 20, two, 15, false, false, false, false, false, List.of());
-        var resumed = new ReplicaStatus(Doubt.NONE, 9, TERM, 20, two, 15, true, true, false, false, false, List.of());
+        var stopped = new ReplicaStatus(
+                Doubt.NONE, TERM, TERM, 20, two, 15, false, false, false, false, ReplicaStatus.Delay.NONE, List.of());
+        var resumed = new ReplicaStatus(
+                Doubt.NONE, 9, TERM, 20, two, 15, true, true, false, false, ReplicaStatus.Delay.NONE, List.of());
         ReplicaStatus none = ReplicaStatus.ABSENT;
 
         assertThat(proof.weigh(restarted, WIDE, Map.of(1, stopped, 2, stopped, 3, none, 4, none), 0))
@@ -170,7 +171,18 @@ class ProofTest {
             var own = new Proof(
                     self, 1, liveness, new LeaderDirectory(CONFIG, liveness), placement, Duration.ofSeconds(1), 0);
             var word = new ReplicaStatus(
-                    Doubt.NONE, TERM, TERM, 9, List.of(voters), 5, true, true, false, true, false, List.of());
+                    Doubt.NONE,
+                    TERM,
+                    TERM,
+                    9,
+                    List.of(voters),
+                    5,
+                    true,
+                    true,
+                    false,
+                    true,
+                    ReplicaStatus.Delay.NONE,
+                    List.of());
             assertThat(own.tend(empty, false, 1_500)).isEmpty();
             Proof.Survey first = own.tend(empty, false, 2_000).orElseThrow();
             assertThat(first.servers()).containsExactlyInAnyOrderElementsOf(placement.of(1));
@@ -252,19 +264,52 @@ class ProofTest {
 
     private static ReplicaStatus status(long lastIndex, boolean fenced) {
         return new ReplicaStatus(
-                Doubt.NONE, TERM, TERM, lastIndex, List.of(VOTERS), 5, fenced, fenced, false, false, false, List.of());
+                Doubt.NONE,
+                TERM,
+                TERM,
+                lastIndex,
+                List.of(VOTERS),
+                5,
+                fenced,
+                fenced,
+                false,
+                false,
+                ReplicaStatus.Delay.NONE,
+                List.of());
     }
 
     private static ReplicaStatus leaderOfOthers(long votersIndex) {
         List<List<Integer>> others = List.of(List.of(1, 2, 3));
         return new ReplicaStatus(
-                Doubt.NONE, TERM, TERM, 60, others, votersIndex, true, true, true, false, false, List.of());
+                Doubt.NONE,
+                TERM,
+                TERM,
+                60,
+                others,
+                votersIndex,
+                true,
+                true,
+                true,
+                false,
+                ReplicaStatus.Delay.NONE,
+                List.of());
     }
 
     private static ReplicaStatus resumedAt(long index) {
         long leapt = UnprovenRestart.leap(TERM, 1_000);
         List<UnprovenRestart> restarts = List.of(new UnprovenRestart(leapt, index));
         return new ReplicaStatus(
-                Doubt.NONE, leapt, leapt, 60, List.of(VOTERS), 5, true, true, false, false, false, restarts);
+                Doubt.NONE,
+                leapt,
+                leapt,
+                60,
+                List.of(VOTERS),
+                5,
+                true,
+                true,
+                false,
+                false,
+                ReplicaStatus.Delay.NONE,
+                restarts);
     }
 }

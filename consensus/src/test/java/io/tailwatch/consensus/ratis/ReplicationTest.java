@@ -36,6 +36,8 @@ import org.apache.ratis.protocol.exceptions.NotLeaderException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationTest {
     @TempDir
@@ -358,14 +360,17 @@ class ReplicationTest {
         }
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     @Execution(CONCURRENT)
-    void aReplicaThatIsStillApplyingLeavesTheLeadToOneThatIsNot() {
+    void aReplicaThatIsStillApplyingLeavesTheLeadToOneThatIsNot(boolean hasJustStarted) {
         var released = new CompletableFuture<Void>();
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
+            // Only Ratis's timer begins with those, and on a busy machine it may elect either heir.
+            cluster.refuse((_, request) -> isPreVote(request));
             int leader = cluster.leader(SHARD);
             List<Integer> heirs = Placement.of(1, List.of(0, 1, 2), List.of(), Zones.NONE).get(SHARD).stream()
                     .filter(server -> server != leader)
@@ -373,12 +378,14 @@ class ReplicationTest {
             cluster.tally(heirs.getFirst(), SHARD).stallUntil(released);
             try {
                 cluster.commit(SHARD, 100, 8);
+                if (hasJustStarted) {
+                    cluster.stop(heirs.getLast());
+                    cluster.start(heirs.getLast());
+                }
                 cluster.awaitWhole(SHARD, heirs.getLast());
                 await(
                         "its backlog",
                         () -> cluster.get(heirs.getFirst()).replica(SHARD).isReplaying());
-                // Only Ratis's timer begins with those, and on a busy machine it may elect either.
-                cluster.lose((_, request) -> isPreVote(request));
                 cluster.stop(leader);
 
                 assertThat(cluster.leader(SHARD)).isEqualTo(heirs.getLast());

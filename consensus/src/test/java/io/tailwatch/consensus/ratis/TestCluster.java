@@ -72,6 +72,7 @@ final class TestCluster implements AutoCloseable {
     private volatile Set<Integer> deaf = Set.of();
     private volatile Map<Integer, CompletableFuture<Void>> delayed = Map.of();
     private volatile BiPredicate<Integer, byte[]> lost = (_, _) -> false;
+    private volatile BiPredicate<Integer, byte[]> refused = (_, _) -> false;
 
     TestCluster(Path folder, int servers, int shards, Tuning tuning) {
         this(folder, servers, shards, tuning, Schedule.WALL);
@@ -318,6 +319,11 @@ final class TestCluster implements AutoCloseable {
         lost = toServerAndRequest;
     }
 
+    /** Fails them at once. A candidate whose requests are lost stays one, and this lets it follow again. */
+    void refuse(BiPredicate<Integer, byte[]> toServerAndRequest) {
+        refused = toServerAndRequest;
+    }
+
     /** The server's requests set out only then. */
     void delayUntil(int server, CompletableFuture<Void> released) {
         delayed = Map.of(server, released);
@@ -408,6 +414,9 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<byte[]> call(int server, Topic topic, byte[] request, Duration timeout) {
+            if (refused.test(server, request)) {
+                return CompletableFuture.completedFuture(Messenger.REFUSED);
+            }
             return muted.contains(server)
                             || muted.contains(self())
                             || deaf.contains(self())
