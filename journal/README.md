@@ -642,3 +642,4 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [kafka-remade-state-topic-hid-names](bug-kafka-remade-state-topic-hid-names.md) | After the state topic was made again, results named devices by numbers | Yes |
 | [kafka-refused-start-cancels-an-end](bug-kafka-refused-start-cancels-an-end.md) | A refused Kafka start cancels another feed's end | No |
 | [refused-change-sends-positions-to-a-standby](bug-refused-change-sends-positions-to-a-standby.md) | A refused change sends the Java client's positions to a hung standby | No |
+| [replaying-replica-tied-with-a-newcomer](bug-replaying-replica-tied-with-a-newcomer.md) | A replica that was replaying could be elected before one that had only just started | Yes |

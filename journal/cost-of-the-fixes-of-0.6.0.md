@@ -14,3 +14,16 @@
 
 Every run saved all positions, was on time in every measured tick, and had 16 samples equal to the oracle. The worst run's matching is 6% dearer, and all its CPU 3%.
 Lookups rose by about 4%, so the likely cause is the [bound on a batch's sleepers](bug-fleet-on-one-point-exhausted-the-heap.md). That was not tested alone.
+
+## Through a killed server
+
+9273aba3 and the later 42c54ade ran in turn in the same way, with the whole everyday city: `benchmarks/scorecard crash --samples 16`.
+
+| | 9273aba3 | 42c54ade |
+| --- | --- | --- |
+| Exact and on time, % | 99.90, 99.90, 99.71 | 99.91, 99.79, 99.89 |
+| Matching CPU, ms a tick | 2,935, 3,349, 2,951 | 2,933, 2,844, 2,859 |
+| All CPU, ms a tick | 5,823, 6,532, 5,692 | 5,771, 5,650, 5,780 |
+| Positions refused in the crash's tick, % | 0, 0, 0.2 | 0.2, 0, 2.1 |
+
+Every run had 16 samples equal to the oracle. The 2.1% was not traced.
