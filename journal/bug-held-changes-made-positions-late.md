@@ -6,8 +6,8 @@ Status: fixed. Found by an independent check by a model that wrote none of the p
 
 **Cause.** The servers held each change for 2.5 s. Changes and positions shared a server's connections, of which there are 213 with three servers and 16 with forty.
 
-**Fix.** Positions have their own limit and their own pool of connections. With only the limit, a run on the real system still lost one tick, presumably among the handshakes of a burst of repeats. With the pool too, it lost none. The test covers only the limit.
+**Fix.** Positions have their own limit and their own pool of connections. With only the limit, a run on the real system still lost one tick, presumably among the handshakes of a burst of repeats. With the pool too, it lost none.
 
 **Cost.** In a stall a client can hold twice as many connections: 1,280 with 3 to 80 servers. A sender has a second `HttpClient`, with its threads. Speed was not measured.
 
-**Test.** `NeverHangsTest.changesThatAServerHoldsLeaveConnectionsForPositions`
+**Test.** `PositionsApartTest.changesThatAServerHoldsLeaveConnectionsForPositions` and `aChangeTakesNoConnectionThatPositionsHaveOpened`

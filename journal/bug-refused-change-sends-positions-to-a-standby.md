@@ -1,11 +1,23 @@
-# A refused change sends the Java client's positions to a hung standby
+# A refused change sent the Java client's positions to a hung standby
 
-Status: open. Found by an independent check by a model that wrote none of the product.
+Status: fixed. Found by an independent check by a model that wrote none of the product.
 
-**How it shows.** An owner and its enlisted standby have one server each, and the standby hangs. A client that also changes queries had all positions of up to 6 ticks in 20 `late`.
+**How it showed.** An owner and its enlisted standby had one server each, and the standby hung. A client that also changed queries had all positions of up to 6 ticks in 20 `late`.
 
-**Cause,** by reading. The owner's refusal of a change makes the client suspect it for positions too. [Separate connections](bug-held-changes-made-positions-late.md) did not cover that.
+**Cause.** The owner's refusal of a change made the client suspect it for positions too. With every server suspect, positions went to each in turn.
+Held changes also lengthened the silence after which positions leave a server. [Separate connections](bug-held-changes-made-positions-late.md) covered neither.
 
-**To try.** Keep suspicion and reply times apart for positions.
+**Fix.** Positions have a `Router` of their own, which shares only the token and the trust in certificates. That replaces the second limit, the second pool and the second guess at a cluster's ticks.
 
-**Test.** None yet.
+On real processes, with the standby paused for 20 ticks, in one run each:
+
+| A change every | Late ticks before | After |
+| --- | ---: | ---: |
+| 3 s | 5 | 0 |
+| 1 s | 3 | 0 |
+| 10 ms | not run | 0 |
+| never | 0 | not run |
+
+**Cost.** Positions no longer learn from a stream or a change that a server is silent, so the first to go there waits for the client's patience, 200 ms. Every client has a second `HttpClient`, and a suspect server may be probed twice as often.
+
+**Test.** `PositionsApartTest.theyStayWithAServerThatRefusesOnlyChanges`

@@ -33,7 +33,7 @@ record Call(String method, String path, String contentType, byte[] body, long ti
         return "/v1/feeds/" + URLEncoder.encode(feed, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
-    boolean savesPositions() {
+    private boolean savesPositions() {
         return tick != OwnedTicks.PRESENT;
     }
 

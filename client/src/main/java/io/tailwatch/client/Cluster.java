@@ -5,17 +5,9 @@ final class Cluster {
     /** Empty if it is not known. */
     final String id;
 
-    /** For positions. A successor takes queries, and streams the past, while the last ticks are still saved elsewhere. */
-    final OwnedTicks saved = new OwnedTicks();
-
-    /** For streams and queries. */
-    final OwnedTicks served = new OwnedTicks();
+    final OwnedTicks ticks = new OwnedTicks();
 
     Cluster(String id) {
         this.id = id;
-    }
-
-    OwnedTicks ticks(boolean ofPositions) {
-        return ofPositions ? saved : served;
     }
 }

@@ -20,6 +20,7 @@ final class Endpoint {
     private static final int LEAST_OPENING = 4;
 
     final URI url;
+    final Turnstile connections;
     final Turnstile openings;
     volatile boolean untrusted;
     /** Whether a connection to it has ever failed. */
@@ -32,8 +33,6 @@ final class Endpoint {
     /** Whether it has been asked for a sign of life since it last answered. */
     final AtomicBoolean beingAsked = new AtomicBoolean();
 
-    private final Turnstile forPositions;
-    private final Turnstile forOtherCalls;
     private final LongSupplier nanos;
     private volatile long answeredNanos;
     private volatile boolean suspect;
@@ -41,19 +40,13 @@ final class Endpoint {
     Endpoint(URI url, int servers, LongSupplier nanos) {
         this.nanos = nanos;
         answeredNanos = nanos.getAsLong();
-        forPositions = new Turnstile(mostInFlight(servers));
-        forOtherCalls = new Turnstile(mostInFlight(servers));
+        connections = new Turnstile(mostInFlight(servers));
         openings = new Turnstile(Math.max(MAX_OPENING_TO_ALL / servers, LEAST_OPENING));
         this.url = url;
     }
 
     static int mostInFlight(int servers) {
         return Math.max(LEAST_IN_FLIGHT, Math.min(MAX_IN_FLIGHT_TO_ALL / servers, MAX_IN_FLIGHT));
-    }
-
-    /** Positions have their own, since a server may hold changes of queries for longer than a tick stays open. */
-    Turnstile connectionsFor(Call call) {
-        return call.savesPositions() ? forPositions : forOtherCalls;
     }
 
     void answered() {

@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLSocketFactory;
-import org.jspecify.annotations.Nullable;
 
 /** Single attempts at a named server, with the cluster's CA and the caller's token. */
 final class Http implements AutoCloseable {
@@ -31,29 +30,27 @@ final class Http implements AutoCloseable {
     /** Far beyond the silence at which a subscription turns to another server. */
     private final Duration readTimeout;
 
-    private @Nullable HttpClient forPositions;
-    private boolean closed;
-
     Http(ClientOptions options) {
-        readTimeout = Duration.ofSeconds(30).plus(options.patience().multipliedBy(4));
-        client = newClient(options);
-        credential = new AtomicReference<>(new Credential(options.token()));
+        this(
+                newClient(options),
+                new AtomicReference<>(new Credential(options.token())),
+                Duration.ofSeconds(30).plus(options.patience().multipliedBy(4)));
+    }
+
+    private Http(HttpClient client, AtomicReference<Credential> credential, Duration readTimeout) {
+        this.client = client;
+        this.credential = credential;
+        this.readTimeout = readTimeout;
         streamSockets = client.sslContext().getSocketFactory();
+    }
+
+    /** A change of either's token is one of both. */
+    Http withOwnConnections() {
+        return new Http(builder().sslContext(client.sslContext()).build(), credential, readTimeout);
     }
 
     private static HttpClient.Builder builder() {
         return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
-    }
-
-    /** In one pool, a burst of changes would take the open connections, and positions would wait among its handshakes. */
-    private synchronized HttpClient clientFor(Call call) {
-        if (closed || !call.savesPositions()) {
-            return client;
-        }
-        if (forPositions == null) {
-            forPositions = builder().sslContext(client.sslContext()).build();
-        }
-        return forPositions;
     }
 
     static HttpClient newClient(ClientOptions options) {
@@ -92,7 +89,7 @@ final class Http implements AutoCloseable {
             return Reply.unusable(server, "the request cannot be sent: " + e.getMessage());
         }
         try {
-            HttpResponse<byte[]> response = clientFor(call).send(request, head -> bodyOf(head, time));
+            HttpResponse<byte[]> response = client.send(request, head -> bodyOf(head, time));
             String notOwner =
                     response.headers().firstValue(ApiNames.NOT_OWNER_HEADER).orElse("");
             return Reply.of(server, response.statusCode(), response.body(), notOwner)
@@ -149,11 +146,7 @@ final class Http implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
-        closed = true;
+    public void close() {
         NewerJava.shutDown(client);
-        if (forPositions != null) {
-            NewerJava.shutDown(forPositions);
-        }
     }
 }

@@ -53,8 +53,8 @@ final class Router implements AutoCloseable {
     private final AtomicLong usualReplyNanos = new AtomicLong();
     private final ExecutorService threads = NewerJava.requestThreads();
     private final LongSupplier nanos;
+    private final AtomicBoolean hasTrustedOne;
     private volatile long lastReplyNanos;
-    private volatile boolean hasTrustedOne;
 
     Router(ClientOptions options) {
         this(options, System::nanoTime);
@@ -62,13 +62,23 @@ final class Router implements AutoCloseable {
 
     /** @param nanos the time by which it judges servers' silence */
     Router(ClientOptions options, LongSupplier nanos) {
+        this(options, nanos, new Http(options), new AtomicBoolean());
+    }
+
+    private Router(ClientOptions options, LongSupplier nanos, Http http, AtomicBoolean hasTrustedOne) {
         this.nanos = nanos;
         lastReplyNanos = nanos.getAsLong();
         this.options = options;
-        http = new Http(options);
+        this.http = http;
+        this.hasTrustedOne = hasTrustedOne;
         endpoints = options.servers().stream()
                 .map(url -> new Endpoint(url, options.servers().size(), nanos))
                 .toList();
+    }
+
+    /** One with the same credentials, but its own connections and its own judgement of the servers. */
+    Router separate() {
+        return new Router(options, nanos, http.withOwnConnections(), hasTrustedOne);
     }
 
     /** A blocking job that stops when the client is closed. */
@@ -102,14 +112,13 @@ final class Router implements AutoCloseable {
         return new ClientException(ClientException.NO_REPLY, CLOSED);
     }
 
-    /** The next server in turn that may stream the tick, and is neither suspect nor among these. */
+    /** The next server in turn that may own the tick, and is neither suspect nor among these. */
     Optional<Endpoint> healthy(long tick, Collection<Endpoint> except) {
-        return healthy(tick, false, except, turn.getAndIncrement());
+        return healthy(tick, except, turn.getAndIncrement());
     }
 
-    private Optional<Endpoint> healthy(long tick, boolean saves, Collection<Endpoint> except, int number) {
-        return pick(
-                number, one -> !one.isSuspect() && one.cluster.ticks(saves).mayInclude(tick) && !except.contains(one));
+    private Optional<Endpoint> healthy(long tick, Collection<Endpoint> except, int number) {
+        return pick(number, one -> !one.isSuspect() && one.cluster.ticks.mayInclude(tick) && !except.contains(one));
     }
 
     private Optional<Endpoint> pick(int number, Predicate<Endpoint> test) {
@@ -117,17 +126,17 @@ final class Router implements AutoCloseable {
         return choices.isEmpty() ? Optional.empty() : Optional.of(choices.get(Math.floorMod(number, choices.size())));
     }
 
-    /** A healthy server that may stream the tick if there is one, otherwise any. */
+    /** A healthy server that may own the tick if there is one, otherwise any. */
     Endpoint best(long tick) {
-        return best(tick, false, turn.getAndIncrement());
+        return best(tick, turn.getAndIncrement());
     }
 
     Endpoint best() {
         return best(OwnedTicks.PRESENT);
     }
 
-    private Endpoint best(long tick, boolean saves, int number) {
-        return healthy(tick, saves, List.of(), number)
+    private Endpoint best(long tick, int number) {
+        return healthy(tick, List.of(), number)
                 .or(() -> pick(number, any -> true))
                 .orElseThrow();
     }
@@ -140,17 +149,13 @@ final class Router implements AutoCloseable {
         return pick(number, other.and(one -> !one.cluster.id.isEmpty())).or(() -> pick(number, other));
     }
 
-    /** Takes in the reply to a request for a stream from that tick. */
+    /** Takes in the reply to a request about that tick. */
     void learnOfOwner(Endpoint endpoint, long tick, Reply reply) {
-        learnOfOwner(endpoint, tick, false, reply);
-    }
-
-    private void learnOfOwner(Endpoint endpoint, long tick, boolean saves, Reply reply) {
         if (reply.isOfNoOwner()) {
             endpoint.cluster = clusters.computeIfAbsent(reply.notOwner(), Cluster::new);
-            endpoint.cluster.ticks(saves).refused(tick);
-        } else if (reply.isSuccess() && !endpoint.cluster.ticks(saves).mayInclude(tick)) {
-            endpoint.cluster.ticks(saves).took(tick);
+            endpoint.cluster.ticks.refused(tick);
+        } else if (reply.isSuccess() && !endpoint.cluster.ticks.mayInclude(tick)) {
+            endpoint.cluster.ticks.took(tick);
         }
     }
 
@@ -160,7 +165,7 @@ final class Router implements AutoCloseable {
      */
     private Endpoint bestForRequest(Call call) {
         int run = Math.min(endpoints.size() / SERVERS_FOR_EACH_IN_A_RUN, Endpoint.mostInFlight(endpoints.size()) / 2);
-        return best(call.tick(), call.savesPositions(), requests.getAndIncrement() / Math.max(1, run));
+        return best(call.tick(), requests.getAndIncrement() / Math.max(1, run));
     }
 
     /** A certificate that is not trusted is one server's fault, unless no other's is trusted or still may be. */
@@ -172,14 +177,14 @@ final class Router implements AutoCloseable {
         if (!reply.isUntrusted()) {
             if (reply.isSuccess()) {
                 endpoint.untrusted = false;
-                hasTrustedOne = true;
+                hasTrustedOne.set(true);
             } else if (reply.status() == ClientException.NO_REPLY && !reply.hidesOutcome()) {
                 endpoint.wasUnreachable = true;
             }
             return sent.refusals.judge(endpoint, reply, endpoints);
         }
         endpoint.untrusted = true;
-        return endpoints.stream().anyMatch(other -> !other.untrusted && (hasTrustedOne || !other.wasUnreachable))
+        return endpoints.stream().anyMatch(other -> !other.untrusted && (hasTrustedOne.get() || !other.wasUnreachable))
                 ? reply.blamingServer()
                 : reply;
     }
@@ -286,9 +291,7 @@ final class Router implements AutoCloseable {
                     return Reply.problem(latest.url, ClientException.NO_REPLY, "it did not answer in time", true);
                 }
                 judgeSilence(latest, triedNanos);
-                next = latest.isSuspect()
-                        ? healthy(call.tick(), call.savesPositions(), tried, turn.getAndIncrement())
-                        : Optional.empty();
+                next = latest.isSuspect() ? healthy(call.tick(), tried, turn.getAndIncrement()) : Optional.empty();
             }
         } finally {
             wanted.set(false);
@@ -298,7 +301,7 @@ final class Router implements AutoCloseable {
     /** Gives a reply whatever happens, since its caller waits for one. */
     private Reply attempt(Endpoint endpoint, Call call, AtomicBoolean wanted) {
         Duration timeout = MIN_ATTEMPT_TIMEOUT.plus(options.patience());
-        Turnstile connections = endpoint.connectionsFor(call);
+        Turnstile connections = endpoint.connections;
         try {
             if (!connections.enter(timeout)) {
                 return Reply.problem(endpoint.url, ClientException.NO_REPLY, "too many requests waiting", false);
@@ -319,7 +322,7 @@ final class Router implements AutoCloseable {
         long sentNanos = nanos.getAsLong();
         Reply reply = judgeTrust(endpoint, http.send(endpoint.url, call, timeout));
         if (reply.isOfNoOwner() || call.needsTheOwner()) {
-            learnOfOwner(endpoint, call.tick(), call.savesPositions(), reply);
+            learnOfOwner(endpoint, call.tick(), reply);
         }
         if (reply.blamesServer()) {
             suspect(endpoint);

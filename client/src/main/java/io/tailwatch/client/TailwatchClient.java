@@ -31,13 +31,18 @@ public final class TailwatchClient implements AutoCloseable {
             Pattern.compile("/v1/(queries(/[0-9]+)?|feeds/[^/]+/queries)(\\?.*)?");
 
     private final Router router;
+
+    /** A server may hold or refuse changes and streams while it saves well, and a tick does not wait. */
+    private final Router positionsRouter;
+
     private final Outbox outbox;
     private final Queries queries;
     private final Subscriptions subscriptions;
 
     public TailwatchClient(ClientOptions options) {
         router = new Router(options);
-        outbox = new Outbox(router);
+        positionsRouter = router.separate();
+        outbox = new Outbox(positionsRouter);
         queries = new Queries(router);
         subscriptions = new Subscriptions(router);
     }
@@ -250,6 +255,7 @@ public final class TailwatchClient implements AutoCloseable {
     @Override
     public void close() {
         subscriptions.close();
+        positionsRouter.close();
         router.close();
     }
 }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,36 +36,6 @@ class NeverHangsTest {
             client.useToken("two\r\n");
             assertThatThrownBy(() -> client.useToken("th\nree")).isInstanceOf(BadInputException.class);
             assertThat(client.status().asText()).isEqualTo("Bearer two");
-        }
-    }
-
-    /** The server is listed many times, since an address has the fewest connections in a large cluster. */
-    @Test
-    void changesThatAServerHoldsLeaveConnectionsForPositions() throws Exception {
-        int servers = 40;
-        CountDownLatch held = new CountDownLatch(servers * Endpoint.mostInFlight(servers));
-        try (FakeServer server = new FakeServer((number, exchange) -> {
-                    if (exchange.getRequestMethod().equals("DELETE")) {
-                        held.countDown();
-                        Thread.sleep(Long.MAX_VALUE);
-                    }
-                    reply(exchange, 200, "{}");
-                });
-                Router router = new Router(options(server)
-                        .withServers(Collections.nCopies(
-                                servers, options(server).servers().get(0)))
-                        .withPatience(Duration.ofHours(1)))) {
-            for (long left = held.getCount(); left > 0; left--) {
-                router.start(() -> router.ask(Call.of("DELETE", Call.queryPath(1)), new Backoff(Duration.ofHours(1))));
-                while (held.getCount() == left) {
-                    Thread.sleep(1);
-                }
-            }
-
-            Call positions = new Call("POST", "/v1/positions", Call.JSON, new byte[0], 1);
-            assertThat(router.ask(positions, new Backoff(Duration.ofSeconds(20)))
-                            .status())
-                    .isEqualTo(200);
         }
     }
 
