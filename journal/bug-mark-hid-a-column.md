@@ -7,6 +7,7 @@ Found by an independent check by a model that wrote none of the product. With `b
 **Cause.** The mark was dropped only at the file's start.
 
 **Fix.** A column's name loses whatever is invisible around it, and the quotes that such a character kept from being read.
+It also loses what R and other encodings make of a mark, such as `ï..` or `?`, unless another column has the plain name.
 
 **Cost.** None.
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class CsvTable implements AutoCloseable {
     /** What no editor shows, a byte-order mark that was saved again as Latin-1, and quotes that those kept from being read. */
     private static final Pattern AROUND_A_NAME =
             Pattern.compile("^[\\p{Z}\\p{C}\"#]*+(ï»¿[\"#]*+)?|(?<![\\p{Z}\\p{C}\"])[\\p{Z}\\p{C}\"]++$");
+
+    /** What R, and encodings other than Latin-1, make of a byte-order mark. */
+    private static final Pattern MANGLED_MARK = Pattern.compile("^([ï\uFFFD]\\.\\.|x\\.u\\.feff\\.|ôªø|[?\uFFFD]+)");
 
     private final Path file;
     private final char separator;
@@ -81,11 +85,23 @@ public final class CsvTable implements AutoCloseable {
             close();
             throw e;
         }
-        names = Objects.requireNonNull(row).getFields().stream()
+        List<String> written = Objects.requireNonNull(row).getFields().stream()
                 .map(name -> AROUND_A_NAME.matcher(name).replaceAll("").toLowerCase(Locale.ROOT))
                 .toList();
+        names = withoutMangledMarks(written);
         headerLine = line;
         marks = Stream.generate(Marks::new).limit(names.size()).toList();
+    }
+
+    /** A script may have copied such a column to its right name, and then that one counts. */
+    private static List<String> withoutMangledMarks(List<String> written) {
+        Set<String> taken = Set.copyOf(written);
+        return written.stream()
+                .map(name -> {
+                    String plain = MANGLED_MARK.matcher(name).replaceFirst("");
+                    return taken.contains(plain) ? name : plain;
+                })
+                .toList();
     }
 
     /** A line for Excel, such as {@code sep=;}. The header shows the separator too. */

@@ -2,6 +2,7 @@ package io.tailwatch.roads.osm;
 
 import io.tailwatch.roads.OneWay;
 import io.tailwatch.roads.RoadGraph;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,12 +78,15 @@ final class CarRoads {
     private static final Set<String> OBSTACLES = Set.of(
             "block",
             "bus_trap",
+            "cable_barrier",
+            "city_wall",
             "cycle_barrier",
             "debris",
             "ditch",
             "fence",
             "full-height_turnstile",
             "guard_rail",
+            "handrail",
             "hedge",
             "horse_stile",
             "jersey_barrier",
@@ -93,19 +97,26 @@ final class CarRoads {
             "retaining_wall",
             "stile",
             "sump_buster",
+            "tank_trap",
             "turnstile",
-            "wall");
+            "tyres",
+            "wall",
+            "wicket_gate");
 
     private CarRoads() {}
 
+    /** Several barriers on one node may stand side by side, as a stile does beside a gate. */
     static boolean stopsCars(Map<String, String> nodeTags) {
-        String barrier = nodeTags.get("barrier");
-        if (barrier == null) {
-            return false;
-        }
+        String barriers = nodeTags.get("barrier");
+        return barriers != null && words(barriers, false).allMatch(barrier -> stopsCars(barrier, nodeTags));
+    }
+
+    private static boolean stopsCars(String barrier, Map<String, String> nodeTags) {
         if (OBSTACLES.contains(barrier) || "fixed".equals(nodeTags.get("bollard"))) {
             // A tag for all public service vehicles is meant for buses, which pass a trap that no taxi does.
-            return !isOpen(nodeTags, MOTOR_KEYS, false) && !isOpen(nodeTags, List.of("taxi"), false);
+            Map<String, String> forCars = new HashMap<>(nodeTags);
+            forCars.values().removeIf("psv"::equals);
+            return !isOpen(forCars, MOTOR_KEYS, false) && !isOpen(forCars, List.of("taxi"), false);
         }
         if (isOpenToSomeCars(nodeTags)) {
             return false;

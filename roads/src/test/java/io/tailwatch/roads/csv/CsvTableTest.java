@@ -41,6 +41,12 @@ class CsvTableTest {
                 "sep=;\n\uFEFF\"id\";\"lat\";\"length_m\"\n1;48,5;12,3\n2;-3;7",
                 "\uFEFF\uFEFFid, \"lat\",length_m\u00A0\u200B\n1,48.5,12.3\n2,-3,7",
                 "ï»¿id,lat,length_m\n1,48.5,12.3\n2,-3,7",
+                "ï..id,lat,length_m\n1,48.5,12.3\n2,-3,7",
+                "X.U.FEFF.id,lat,length_m\n1,48.5,12.3\n2,-3,7",
+                "?id,lat,length_m\n1,48.5,12.3\n2,-3,7",
+                "\uFFFDid,lat,length_m\n1,48.5,12.3\n2,-3,7",
+                "Ôªøid,lat,length_m\n1,48.5,12.3\n2,-3,7",
+                "ï..id,lat,length_m,id\n8,48.5,12.3,1\n9,-3,7,2",
                 "sep=|\nid|lat|length_m\n1|48.5|12.3\n2|-3|7",
                 "sep=\t\t\t\nid\tlat\tlength_m\n1\t48.5\t12.3\n2\t-3\t7",
                 "id\tlat\tlength_m\r1\t48.5\t12.3\r2\t-3\t7\r"
