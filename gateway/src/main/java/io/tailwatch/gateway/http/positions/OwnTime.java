@@ -164,6 +164,11 @@ record OwnTime(Form form, double value) {
                 : null;
     }
 
+    /** Whether the two lie too far apart to be in one tick, if one clock gave both. */
+    boolean isOverATickBefore(OwnTime other, Schedule schedule) {
+        return other.value - value >= (double) schedule.tickMillis() / 1000 + 2 * SLACK_SECONDS;
+    }
+
     /** For a whole batch's time, which may be when it was sent: it is wrong only if no batch of the tick is sent so early. */
     boolean isTooEarlyFor(long tick, Schedule schedule) {
         double earliest =
@@ -196,6 +201,10 @@ record OwnTime(Form form, double value) {
             }
         }
         return false;
+    }
+
+    static boolean isDate(long tick, Schedule schedule) {
+        return isDate((double) tick * (double) schedule.tickMillis() / 1000);
     }
 
     private static boolean isDate(double seconds) {

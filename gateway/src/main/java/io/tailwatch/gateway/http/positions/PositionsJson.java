@@ -19,6 +19,8 @@ import io.tailwatch.roads.PositionFields.Field;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -162,7 +164,35 @@ final class PositionsJson {
             }
         }
         PositionBatch read = positions.build();
+        if (OwnTime.isDate(tick, schedule)) {
+            refuseOldLocalTimes(read.vehicles());
+        }
         return new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm());
+    }
+
+    /** Of a tracker's buffered fixes, the one that is an hour old fits the tick in another zone. But a vehicle is in only one. */
+    private void refuseOldLocalTimes(long[] vehicles) {
+        List<StatedTime> fitting = ownTimes.stream()
+                .filter(own -> own.time().form() == OwnTime.Form.DATE_WITHOUT_ZONE && !faults.containsKey(own.index()))
+                .toList();
+        Long2ObjectMap<StatedTime> latestByVehicle = new Long2ObjectOpenHashMap<>(fitting.size());
+        for (StatedTime own : fitting) {
+            latestByVehicle.merge(vehicles[own.index()], own, (one, other) -> isOutdatedBy(one, other) ? other : one);
+        }
+        for (StatedTime own : fitting) {
+            if (isOutdatedBy(own, latestByVehicle.get(vehicles[own.index()]))) {
+                faults.put(
+                        own.index(),
+                        "its own " + own.meaning().name()
+                                + " is before that of its vehicle's current fix; send it with its own tick");
+            }
+        }
+    }
+
+    /** Fields of different names may be in different zones. */
+    private boolean isOutdatedBy(StatedTime one, StatedTime other) {
+        return one.meaning().name().equals(other.meaning().name())
+                && one.time().isOverATickBefore(other.time(), schedule);
     }
 
     private void list() throws IOException {

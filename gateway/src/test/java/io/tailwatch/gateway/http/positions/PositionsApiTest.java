@@ -519,8 +519,30 @@ class PositionsApiTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"07:00:00, 08:00:00, 0", "13:30:00, 13:00:01, 1", "09:00:00, 08:59:59, -1"})
+    void ofAVehiclesFixesThatFitTheTickInDifferentZonesOnlyTheLatestIsCurrent(String first, String second, int old) {
+        try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
+            String fix = "{'vehicle':%d,'edge':17,'offset_m':0,'time':'2027-01-15T%s'}";
+            String fixes = String.join(
+                    ",",
+                    fix.formatted(5, first),
+                    fix.formatted(5, second),
+                    fix.formatted(6, "03:00:00"),
+                    fix.formatted(6, "20:11:00"));
+            String reply = manual.send("POST", "/v1/positions", "{'tick':1800000000,'positions':[" + fixes + "]}")
+                    .body();
+
+            assertThat(reply)
+                    .contains(
+                            old < 0
+                                    ? "\"accepted\":3"
+                                    : "\"accepted\":2,\"rejected\":[{\"index\":" + old + ",\"reason\":\"invalid");
+        }
+    }
+
     @Test
-    @ExpectedToFail("It reads the same as a current fix from a zone that is an hour behind")
+    @ExpectedToFail(value = "journal/bug-old-fix-saved-as-current.md", withExceptions = AssertionError.class)
     void aFixWithoutAZoneThatIsJustAnHourOldIsRefused() {
         aPositionsOwnTimeMustBeInItsTickUnderAnyName(1_800_000_000, "'time':'2027-01-15T07:00:00'", true);
     }
