@@ -14,4 +14,7 @@ At first that debt also refused what was merely under way. An independent check 
 
 **What is left.** A flood that uses each set of headers twice, as by repeating after a 429, gets its second batches read. So does one of batches under 1 KiB. Before the body is read, those look just like honest senders that repeat, or like phones. A token for each source keeps it from the others.
 
+**Tried: charging the shared debt until a sender has saved something.** The flood that uses each set of headers twice was then refused. But so was an honest new sender's repeat, and a sender that is not read can never save.
+That would lose a new fleet's positions for as long as the flood lasts, so it was not kept.
+
 **Tests.** `FloodsTest.aSenderThatChangesItsHeadersIsStillOneSender` and `aFloodThatChangesItsHeadersIsRefusedAndCostsANewSenderOneRepeat`. `aFloodThatUsesEachSetOfHeadersTwiceIsRefusedToo` is expected to fail.

@@ -111,7 +111,7 @@ final class Routes {
         api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
         api.get("/v1/positions", "from", "until", "partial")
                 .handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
-        api.get("/v1/log").handler(access.withServerPassOr(Right.EXPORT, json(audit.of(_ -> log.describe()))));
+        api.get("/v1/log").handler(access.withServerPassOr(Right.EXPORT, json(audit.of(log::describe))));
         api.get("/v1/log/shards/:shard", "from", "until", "partial")
                 .handler(access.withServerPassOr(Right.EXPORT, audit.ofStream(log::stream)));
         api.post("/v1/queries", ChangeOrder.parameters())

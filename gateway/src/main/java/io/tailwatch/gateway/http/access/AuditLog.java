@@ -28,11 +28,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Records who changed or read what through this gateway. A slow or full disk stops listings and reads of paths. Other requests go on without a line. */
+/** Records who changed or read what through this gateway. A slow or full disk stops listings and reads of paths. Other requests go on, and their lines wait. */
 public final class AuditLog {
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     private static final int FORMAT = 1;
     private static final String CONCERNS = "audit";
+    private static final String IS_POLL = "audit-poll";
     private static final Duration FLUSH = Duration.ofSeconds(1);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
@@ -85,6 +86,8 @@ public final class AuditLog {
     private final Series done;
     private final Series byPhones;
     private final Series refused;
+    private final Series polls;
+    private final HeldLines held = new HeldLines();
     private final AuditRoom room;
     private final Loop loop;
     private final Counter lost;
@@ -101,6 +104,7 @@ public final class AuditLog {
         done = new Series(new AuditFiles(parts.auditFolder(), ".jsonl", 32 << 20, room::isAmple));
         byPhones = new Series(new AuditFiles(parts.auditFolder(), ".phones.jsonl", 4 << 20));
         refused = new Series(new AuditFiles(parts.auditFolder(), ".refused.jsonl", 1 << 20));
+        polls = new Series(new AuditFiles(parts.auditFolder(), ".polls.jsonl", 1 << 20));
         lost = Counter.builder("tailwatch.audit.failures")
                 .description("Times that the audit log could not be written, each of which may have lost lines")
                 .register(parts.registry());
@@ -113,6 +117,11 @@ public final class AuditLog {
     /** Names the riders that a request is about, for its line. */
     public static void concerns(RoutingContext request, List<Query> queries) {
         request.put(CONCERNS, queries);
+    }
+
+    /** For a request that reads no rider, and comes often enough to fill its token's room. */
+    public static void markAsPoll(RoutingContext request) {
+        request.put(IS_POLL, true);
     }
 
     /** Records the outcome, even if the client has left by then. */
@@ -157,7 +166,7 @@ public final class AuditLog {
                         done,
                         writer,
                         line,
-                        () -> written.complete(attempt(done, appending(writer, line))
+                        () -> written.complete(attempt(done, appending(writer, Json.write(line)))
                                 && attempt(done, (files, _) -> files.flush(writer))))) {
             written.complete(false);
         }
@@ -194,9 +203,17 @@ public final class AuditLog {
     void note(RoutingContext request, @Nullable Integer status) {
         boolean didNothing = status != null && status >= 400 && status != 500 && status != 504;
         Line line = lineOf(request, status, didNothing ? List.of() : request.get(CONCERNS, List.of()));
-        Series series = didNothing ? refused : line.tokenForQuery() == null ? done : byPhones;
+        Series ofSuccess = request.get(IS_POLL, false) ? polls : line.tokenForQuery() == null ? done : byPhones;
+        Series series = didNothing ? refused : ofSuccess;
         String writer = writerOf(line);
-        var _ = enqueue(series, writer, line, () -> attempt(series, appending(writer, line)));
+        var _ = enqueue(series, writer, line, () -> writeOrHold(series, writer, line));
+    }
+
+    private void writeOrHold(Series series, String writer, Line line) {
+        byte[] bytes = Json.write(line);
+        if (!attempt(series, appending(writer, bytes)) && series.equals(done)) {
+            held.add(writer, bytes);
+        }
     }
 
     /** Honest senders have conflicts too, so a token's make one line a second. */
@@ -207,9 +224,10 @@ public final class AuditLog {
 
     private void flush(Step step) {
         room.forget();
+        held.offerTo((writer, line) -> failureOf(done, appending(writer, line)) == null);
         for (String writer : List.copyOf(conflictsByWriter.keySet())) {
             Line line = Objects.requireNonNull(conflictsByWriter.remove(writer));
-            attempt(done, appending(writer, line));
+            writeOrHold(done, writer, line);
         }
         onAll(step);
     }
@@ -268,9 +286,8 @@ public final class AuditLog {
         void run(AuditFiles files, Instant now) throws IOException;
     }
 
-    private Step appending(String writer, Line line) {
+    private Step appending(String writer, byte[] bytes) {
         return (files, now) -> {
-            byte[] bytes = Json.write(line);
             room.take(bytes.length + 1);
             files.append(writer, now, bytes);
         };
@@ -285,26 +302,33 @@ public final class AuditLog {
     }
 
     private void onAll(Step step) {
-        List.of(done, byPhones, refused).forEach(series -> attempt(series, step));
+        List.of(done, byPhones, refused, polls).forEach(series -> attempt(series, step));
     }
 
     private boolean attempt(Series series, Step step) {
-        try {
-            boolean wasConfirmed = isTimeConfirmed();
-            Instant now = now();
-            series.files().trustTime(wasConfirmed && isTimeConfirmed());
-            step.run(series.files(), now);
-            return true;
-        } catch (IOException e) {
+        IOException failure = failureOf(series, step);
+        if (failure != null) {
             lost.increment();
             if (!failing) {
                 LOG.warn(
                         "Cannot write the audit log in {}: {}. Further failures are only counted.",
                         parts.auditFolder(),
-                        e.toString());
+                        failure.toString());
             }
             failing = true;
-            return false;
+        }
+        return failure == null;
+    }
+
+    private @Nullable IOException failureOf(Series series, Step step) {
+        try {
+            boolean wasConfirmed = isTimeConfirmed();
+            Instant now = now();
+            series.files().trustTime(wasConfirmed && isTimeConfirmed());
+            step.run(series.files(), now);
+            return null;
+        } catch (IOException e) {
+            return e;
         }
     }
 }

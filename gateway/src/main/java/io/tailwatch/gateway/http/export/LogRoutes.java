@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.export;
 
+import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
@@ -38,7 +39,8 @@ public final class LogRoutes {
                 .toList();
     }
 
-    public CompletableFuture<?> describe() {
+    public CompletableFuture<?> describe(RoutingContext request) {
+        AuditLog.markAsPoll(request);
         Tenure tenure = knownTenure();
         ClusterConfig config = parts.config();
         Schedule schedule = config.schedule();

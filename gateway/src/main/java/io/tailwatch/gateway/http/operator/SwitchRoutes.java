@@ -1,6 +1,7 @@
 package io.tailwatch.gateway.http.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
@@ -61,6 +62,9 @@ public final class SwitchRoutes {
         return bodies.read(request, MAX_BYTES, (json, _) -> {
             Refusal.requireMajority(parts.liveness());
             JsonNode body = QueryJson.tree(json);
+            if (body.hasNonNull("through") && !flag(body, "enlists")) {
+                AuditLog.markAsPoll(request);
+            }
             return parts.admin()
                     .accept(new Switch.Grant(
                             id(body, "cluster"),

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -234,6 +235,64 @@ class AuditLogTest {
                                     .counter()
                                     .count()
                             == 1);
+        }
+    }
+
+    @Test
+    void aLineThatFoundNoRoomIsWrittenOnceThereIsSome() throws IOException {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            Files.createFile(api.parts.auditFolder());
+            api.get("/v1/queries/history");
+            TestGateway.await(
+                    "it has failed",
+                    () -> api.parts
+                                    .registry()
+                                    .get("tailwatch.audit.failures")
+                                    .counter()
+                                    .count()
+                            > 0);
+
+            Files.delete(api.parts.auditFolder());
+
+            TestGateway.await(
+                    "it is written",
+                    () -> lines(api.parts.auditFolder()).toString().contains("/v1/queries/history"));
+        }
+    }
+
+    @Test
+    void eachTokenHasLimitedRoomForSuchLinesAndEachIsWrittenOnce() {
+        HeldLines held = new HeldLines();
+        for (String writer : List.of("flood", "flood", "flood", "desk")) {
+            held.add(writer, new byte[HeldLines.MOST_BYTES / 2]);
+        }
+        List<String> written = new ArrayList<>();
+
+        held.offerTo((writer, _) -> writer.equals("desk") && written.add(writer));
+        held.offerTo((writer, _) -> written.add(writer));
+        held.add("flood", new byte[HeldLines.MOST_BYTES]);
+        held.offerTo((writer, _) -> written.add(writer));
+
+        assertThat(written).containsExactly("desk", "flood", "flood", "flood");
+    }
+
+    @Test
+    void aStandbysPollsTakeNoRoomFromItsReadsAndOrders() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.get("/v1/log");
+            for (String terms : List.of("'through':9,'enlists':true", "'through':10", "'through':null")) {
+                api.send(
+                        "POST",
+                        "/v1/log/lease",
+                        "{'cluster':'a','standby':'b','urls':['http://b:1'],'number':1," + terms + "}");
+            }
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == 4);
+
+            assertThat(api.parts.auditFolder().toFile().listFiles())
+                    .extracting(file -> file.getName().replaceFirst(".*Z", "") + " "
+                            + Files.readAllLines(file.toPath()).size())
+                    .containsExactlyInAnyOrder(".jsonl 2", ".polls.jsonl 2");
         }
     }
 
