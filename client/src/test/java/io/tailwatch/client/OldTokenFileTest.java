@@ -113,6 +113,20 @@ class OldTokenFileTest {
     }
 
     @Test
+    void aSenderThatTriesEachBatchOnceLearnsOfAWrongTokenToo() throws IOException {
+        try (FakeServer other = refusing();
+                TailwatchClient client =
+                        new TailwatchClient(options(behind, other).withGiveUpAfter(Duration.ZERO))) {
+            PositionBatch batch = new PositionBatch(1, new long[1], new int[1], new int[1]);
+            assertThatThrownBy(() ->
+                            FakeCluster.await(() -> client.send(batch).join().outcome(0) == Outcome.ACCEPTED))
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            ClientException.class, e -> assertThat(e.status()).isEqualTo(401));
+        }
+    }
+
+    @Test
     void aNewClientWaitsForTheServersThatItFindsSlow() {
         URI url = URI.create("http://server.invalid");
         List<Endpoint> both = List.of(new Endpoint(url, 2, () -> 0), new Endpoint(url, 2, () -> 0));
