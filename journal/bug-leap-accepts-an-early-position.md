@@ -1,6 +1,6 @@
 # A server whose clock had just leapt accepted an early position
 
-Status: open.
+Status: fixed.
 
 **Found by** the simulation, in one of 2,000 new seeds (621476). It was not shown on real processes.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **A fix that was undone.** While the time might be ahead, a position that would be early without that second waited for the doubt to end. The seed passed. But a server that is cut off is in the same doubt, and failed such positions with `TimeInDoubtException`, where `ShardedLogTest` requires an outcome.
 
-**Left to try.** Wait only while the server has its majority, and answer `unavailable` otherwise.
+**Fix.** Such a position waits only while the server has its majority, and is `unavailable` once it has none.
 
-**Test.** `SeedsTest.noEarlyPositionIsAcceptedInSeed621476`, expected to fail.
+**Cost.** After a leap, or 250 ms without a heartbeat, positions that are two ticks ahead wait for a round trip and up to 10 ms more. With ticks of under half a second, so can the current tick's.
+
+**Tests.** `SeedsTest.noEarlyPositionIsAcceptedInSeed621476` and `EarlyPositionsTest.aClockThatHasJustLeaptByUnderASecondMakesNoEarlyPositionTimely`.

@@ -60,6 +60,9 @@ public final class Forwarder {
         if (!parts.liveness().hasMajority()) {
             return CompletableFuture.completedFuture(Outcomes.NOT_PROPOSED);
         }
+        if (parts.clock().mayBeEarly(save.tick())) {
+            return afterPoll().thenCompose(_ -> save(sender, save));
+        }
         long now = parts.liveness().nowMillis();
         // A copy is a whole shard's tick, and its close waits for it.
         long sendBy = sender == PositionLog.COPIER || lull.letsThrough(save.count(), now)
@@ -88,9 +91,13 @@ public final class Forwarder {
         if (!parts.liveness().hasMajority()) {
             return CompletableFuture.failedFuture(new PositionLog.TimeInDoubtException());
         }
-        var later = new CompletableFuture<Save>();
-        parts.loop().after(Rounds.POLL, () -> later.complete(save));
-        return later.thenCompose(held -> refuseAsEarly(sender, held, timeIsRight));
+        return afterPoll().thenCompose(_ -> refuseAsEarly(sender, save, timeIsRight));
+    }
+
+    private CompletableFuture<Void> afterPoll() {
+        var later = new CompletableFuture<Void>();
+        parts.loop().after(Rounds.POLL, () -> later.complete(null));
+        return later;
     }
 
     /** Requests that leave together. */

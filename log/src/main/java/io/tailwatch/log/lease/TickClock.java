@@ -2,6 +2,7 @@ package io.tailwatch.log.lease;
 
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.Liveness;
+import io.tailwatch.transport.detector.DetectorTimes;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -160,6 +161,16 @@ public final class TickClock {
     }
 
     public boolean isEarly(long tick) {
-        return !manual() && tick > schedule.tickAt(liveness.nowMillis()) + Schedule.MAX_TICKS_AHEAD;
+        return isEarlyAt(tick, liveness.nowMillis());
+    }
+
+    private boolean isEarlyAt(long tick, long millis) {
+        return !manual() && tick > schedule.tickAt(millis) + Schedule.MAX_TICKS_AHEAD;
+    }
+
+    /** Whether only a leap of this server's clock may make the tick seem timely. The time follows no leap of a lease or more. */
+    public boolean mayBeEarly(long tick) {
+        return isEarlyAt(tick, liveness.nowMillis() - DetectorTimes.LEASE / DetectorTimes.MILLI)
+                && liveness.mayBeAhead();
     }
 }

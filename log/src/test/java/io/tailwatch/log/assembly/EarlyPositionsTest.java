@@ -22,6 +22,21 @@ class EarlyPositionsTest {
     }
 
     @Test
+    void aClockThatHasJustLeaptByUnderASecondMakesNoEarlyPositionTimely() {
+        SimulatedLog.Server gateway = cluster.servers.get(2);
+        cluster.advance(200);
+        long tick = cluster.tick();
+        gateway.clockError = 959;
+        gateway.clockHasLeapt = true;
+        var early = gateway.log.save(tick + 3, new long[] {1}, new long[1]);
+        var timely = gateway.log.save(tick + 2, new long[] {1}, new long[1]);
+        cluster.advance(50);
+        gateway.clockError = 0;
+        assertThat(Town.outcomes(cluster.await(early))).containsExactly(Outcome.EARLY);
+        assertThat(Town.outcomes(cluster.await(timely))).containsExactly(Outcome.ACCEPTED);
+    }
+
+    @Test
     void aClockThatLeapsDuringTheCheckMakesNoEarlyPositionTimely() {
         SimulatedLog.Server gateway = cluster.servers.get(2);
         var outcomes = gateway.log.save(cluster.tick() + 4, new long[] {1}, new long[1]);
