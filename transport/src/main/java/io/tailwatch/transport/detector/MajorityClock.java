@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,9 +83,12 @@ final class MajorityClock {
     }
 
     private static Span medianOf(List<Span> clocks) {
-        long[] lows = clocks.stream().mapToLong(Span::low).sorted().toArray();
-        long[] highs = clocks.stream().mapToLong(Span::high).sorted().toArray();
-        return new Span(lows[(lows.length - 1) / 2], highs[highs.length / 2]);
+        return new Span(
+                sorted(clocks, Span::low)[(clocks.size() - 1) / 2], sorted(clocks, Span::high)[clocks.size() / 2]);
+    }
+
+    private static long[] sorted(List<Span> clocks, ToLongFunction<Span> bound) {
+        return clocks.stream().mapToLong(bound).sorted().toArray();
     }
 
     /**
@@ -113,7 +117,17 @@ final class MajorityClock {
 
     /** Whether the wall clocks alone show the time. */
     static boolean areDecisive(List<Span> clocks) {
-        return medianOf(clocks).isWithin(DISPUTED_NANOS);
+        return medianOf(clocks).isWithin(DISPUTED_NANOS) || areTwoRightHalves(clocks);
+    }
+
+    /** Of four clocks, or any higher even number, both middle ones lie among the right ones, and a time may be at either. */
+    private static boolean areTwoRightHalves(List<Span> clocks) {
+        if (clocks.size() < 4 || clocks.size() % 2 == 1) {
+            return false;
+        }
+        int upper = clocks.size() / 2;
+        long provenGap = sorted(clocks, Span::low)[upper] - sorted(clocks, Span::high)[upper - 1];
+        return provenGap <= TOLERANCE_NANOS && medianOf(clocks).isWithin(provenGap + DetectorTimes.CLOCK_SLIP);
     }
 
     /** After each {@link #update}, with the same clocks. */
