@@ -300,9 +300,17 @@ final class SimulatedGroup {
             return false;
         }
         replicate(reign.uncommitted.size(), 1);
+        return stepDownFor(server);
+    }
+
+    /** The votes are cast after the leader's last commits, which may not have reached the successor. */
+    private boolean stepDownFor(int successor) {
         reign.stepDown();
-        elect(server);
-        return true;
+        boolean wins = canWin(successor);
+        if (wins) {
+            elect(successor);
+        }
+        return wins;
     }
 
     void replicateSoon(Reign proposer) {
@@ -358,8 +366,7 @@ final class SimulatedGroup {
         if (!drain.cause().isSickness() && slownessMillis(reign.server.id()) == 0) {
             replicate(reign.uncommitted.size(), 1);
         }
-        reign.stepDown();
-        elect(successor.get());
+        stepDownFor(successor.get());
         return true;
     }
 

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dseeds=7,100-199} on all cores. {@code -Dtrace} prints all that happens. */
 class SeedsTest {
@@ -40,9 +39,18 @@ class SeedsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-leap-accepts-an-early-position.md", withExceptions = AssertionError.class)
     void noEarlyPositionIsAcceptedInSeed621476() {
         assertThat(Simulation.run(Scenario.of(621_476)).broken()).isEmpty();
+    }
+
+    @Test
+    void aSuccessorThatIsCutOffFromItsLeaderIsNotElectedInSeed741335() {
+        assertThat(Simulation.run(Scenario.of(741_335)).broken()).isEmpty();
+    }
+
+    @Test
+    void aStreamOfAServerThatRetiredWithoutPowerEndsInSeed741536() {
+        assertThat(Simulation.run(Scenario.of(741_536)).broken()).isEmpty();
     }
 
     /** The other seeds run in between and beside it, so that nothing can be shared or left over unnoticed. */

@@ -280,6 +280,9 @@ public final class Injector {
             if (cluster.ids().contains(server.host.id)) {
                 server.start();
                 witness.look();
+            } else {
+                // It has retired meanwhile, so its machine returns only to break the old connections.
+                server.host.powered = true;
             }
         }));
     }
