@@ -13,6 +13,6 @@ Shorter searches are never broken off, since starting again would cost more than
 
 Searches of the forest [followed later](bug-fleet-on-one-point-exhausted-the-heap.md).
 
-**Cost.** A trail query whose cold search takes longer than a tick is now always `incomplete`.
+**Cost.** A trail query whose cold search takes longer than a tick is now [always `incomplete`](bug-long-search-never-finishes.md).
 
 **Test.** `TrailSearchTest.aLongSearchStopsWhenToldAndTheNextIsExact`.

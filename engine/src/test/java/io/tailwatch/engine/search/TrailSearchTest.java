@@ -20,10 +20,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The trail search equals one that prunes nothing, however it is driven. Vehicles copy the riders' trails, so scores tie often. */
 class TrailSearchTest {
@@ -75,27 +77,69 @@ class TrailSearchTest {
         assertThat(listed).isPositive();
     }
 
-    @Test
-    void aLongSearchStopsWhenToldAndTheNextIsExact() {
-        SplittableRandom random = new SplittableRandom(1);
-        RoadGraph graph = CityGenerator.generate(100, 1);
-        int window = 20;
-        TwoRegions regions = new TwoRegions(RoadIndexes.build(graph), window, Predictor.FARTHEST_DM, Long.MAX_VALUE);
-        for (long tick = 0; tick < window; tick++) {
-            PositionBatch.Builder leaping = new PositionBatch.Builder(tick);
+    /** No outline rules out any of its paths, so a search reads every window. */
+    private static final class LeapingFleet {
+        static final int WINDOW = 20;
+
+        final SplittableRandom random = new SplittableRandom(1);
+        final RoadGraph graph = CityGenerator.generate(100, 1);
+        final TwoRegions regions =
+                new TwoRegions(RoadIndexes.build(graph), WINDOW, Predictor.FARTHEST_DM, Long.MAX_VALUE);
+        final long[] trail;
+        long tick;
+
+        LeapingFleet() {
+            while (tick < WINDOW) {
+                advance();
+            }
+            trail = IntStream.range(0, 2 * WINDOW)
+                    .mapToLong(_ -> anyPoint(graph, random))
+                    .toArray();
+        }
+
+        void advance() {
+            PositionBatch.Builder leaping = new PositionBatch.Builder(tick++);
             for (int vehicle = 0; vehicle < 5000; vehicle++) {
                 leaping.add(vehicle, graph.edgeId(random.nextInt(graph.edgeCount())), 0);
             }
             regions.advance(leaping.build(), _ -> false);
         }
-        long[] trail = IntStream.range(0, 2 * window)
-                .mapToLong(_ -> anyPoint(graph, random))
-                .toArray();
-        Watch stopped = regions.engine(0).watchTrail(10, new long[] {0});
+
+        void advanceWithRider() {
+            advance();
+            System.arraycopy(trail, 1, trail, 0, trail.length - 1);
+        }
+
+        Watch watch() {
+            return regions.engine(0).watchTrail(10, new long[] {0});
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-long-search-never-finishes.md", withExceptions = AssertionError.class)
+    void aSearchThatNeedsTheTimeOfTwoTicksFinishesWithinTen() {
+        LeapingFleet fleet = new LeapingFleet();
+        AtomicInteger batches = new AtomicInteger();
+        fleet.watch().searchUnless(() -> batches.incrementAndGet() < 0, fleet.trail.clone(), Watch.NO_LIMIT);
+        Watch watch = fleet.watch();
+        Matches found = null;
+        for (int tick = 0; tick < 10 && found == null; tick++) {
+            fleet.advanceWithRider();
+            AtomicInteger left = new AtomicInteger(batches.get() / 2);
+            found = watch.searchUnless(() -> left.decrementAndGet() < 0, fleet.trail.clone(), Watch.NO_LIMIT);
+        }
+        assertThat(found).isNotNull();
+    }
+
+    @Test
+    void aLongSearchStopsWhenToldAndTheNextIsExact() {
+        LeapingFleet fleet = new LeapingFleet();
+        long[] trail = fleet.trail;
+        Watch stopped = fleet.watch();
 
         assertThat(stopped.searchUnless(() -> true, trail, Watch.NO_LIMIT)).isNull();
         assertThat(stopped.extraNanos()).isPositive();
-        Matches whole = regions.engine(0).watchTrail(10, new long[] {0}).search(trail, Watch.NO_LIMIT);
+        Matches whole = fleet.watch().search(trail, Watch.NO_LIMIT);
         assertThat(whole.size()).isPositive();
         assertThat(stopped.searchUnless(() -> false, trail, Watch.NO_LIMIT))
                 .usingRecursiveComparison()
