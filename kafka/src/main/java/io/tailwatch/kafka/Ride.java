@@ -60,7 +60,8 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
                     record.originalKafkaPartition(),
                     record.originalKafkaOffset(),
                     record.timestamp(),
-                    null);
+                    null,
+                    RideMark.Sink.of(settings));
             if (ends) {
                 return new Ride(mark, 0, 0, Measure.SAME_TICK, List.of());
             }

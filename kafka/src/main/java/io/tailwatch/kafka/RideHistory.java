@@ -14,13 +14,21 @@ import java.util.stream.Stream;
  */
 final class RideHistory {
     private final Map<Long, List<RideMark>> byQuery = new HashMap<>();
+    private final RideMark.Sink sink;
+
+    RideHistory(RideMark.Sink sink) {
+        this.sink = sink;
+    }
 
     /** Takes in a mark that was stored. */
     void note(RideMark mark) {
         List<RideMark> marks = byQuery.computeIfAbsent(Ids.of(mark.id()), id -> new ArrayList<>(2));
         RideMark ranked = mark.rank() == null ? rank(mark) : mark;
-        marks.removeIf(other -> other.isOfTheSameRecordAs(ranked) && other.rankMillis() <= ranked.rankMillis());
-        if (marks.stream().noneMatch(ranked::isOfTheSameRecordAs)) {
+        // Two feeds' sinks may read one topic.
+        Predicate<RideMark> isCopy =
+                other -> other.isOfTheSameRecordAs(ranked) && sink.heeds(other) == sink.heeds(ranked);
+        marks.removeIf(other -> isCopy.test(other) && other.rankMillis() <= ranked.rankMillis());
+        if (marks.stream().noneMatch(isCopy)) {
             marks.add(ranked);
         }
     }
@@ -79,15 +87,16 @@ final class RideHistory {
 
     private List<RideMark> marksOf(String ride) {
         return byQuery.getOrDefault(Ids.of(ride), List.of()).stream()
-                .filter(mark -> mark.id().equals(ride))
+                .filter(mark -> mark.id().equals(ride) && sink.heeds(mark))
                 .toList();
     }
 
-    /** Whether its query's id is another ride's. */
+    /** Whether its query's id is another ride's, in any feed. */
     boolean excludes(String ride) {
+        List<RideMark> marks = byQuery.get(Ids.of(ride));
         return Ids.isHashed(ride)
-                && byQuery.containsKey(Ids.of(ride))
-                && marksOf(ride).isEmpty();
+                && marks != null
+                && marks.stream().map(RideMark::id).noneMatch(ride::equals);
     }
 
     boolean isLatest(RideMark mark) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param stated whether the time is from the record's value, and not Kafka's timestamp
  * @param timestamp Kafka's. 0.5.0 stored none.
  * @param rank its time, or a little more to keep the order of {@link RideHistory}. Null until it is ranked, and from 0.5.0.
+ * @param sink the one that read the record. 0.5.0 stored none.
  */
 record RideMark(
         String id,
@@ -20,7 +21,19 @@ record RideMark(
         int partition,
         long offset,
         @Nullable Long timestamp,
-        @Nullable Long rank) {
+        @Nullable Long rank,
+        @Nullable Sink sink) {
+    record Sink(String connector, String feed) {
+        static Sink of(Settings settings) {
+            return new Sink(settings.connector(), settings.getString(Settings.FEED));
+        }
+
+        /** Another feed's record changes no query of this one. A sink keeps its past if it gets another name or feed. */
+        boolean heeds(RideMark mark) {
+            return mark.sink == null || mark.sink.feed.equals(feed) || mark.sink.connector.equals(connector);
+        }
+    }
+
     /** A total order, in which an end wins a tie. */
     static final Comparator<RideMark> ORDER = Comparator.comparingLong(RideMark::rankMillis)
             .thenComparing(RideMark::ends)
@@ -38,7 +51,7 @@ record RideMark(
     }
 
     RideMark ranked(long rankMillis) {
-        return new RideMark(id, ends, millis, stated, topic, partition, offset, timestamp, rankMillis);
+        return new RideMark(id, ends, millis, stated, topic, partition, offset, timestamp, rankMillis, sink);
     }
 
     boolean sharesPartitionWith(RideMark other) {

@@ -2,7 +2,6 @@ package io.tailwatch.kafka;
 
 import io.tailwatch.client.ClientException;
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.model.Schedule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -36,13 +36,21 @@ final class RidesIntake implements Intake {
     /** With more other records that have no outcome, the task reads no further. */
     private static final int MOST_OPEN = 2000;
 
+    /** A start waits this long for another feed's query to end, since that feed's sink may be a little behind. */
+    private static final Duration PATIENCE_FOR_ID = Duration.ofSeconds(10);
+
+    /** They are all tried again at once, which must not stop the reading. */
+    private static final int MOST_AWAITING_ID = MOST_OPEN / 2;
+
+    private static final Duration PAUSE_FOR_ID = Duration.ofMillis(250);
     private static final Duration BUSY_PERIOD = Duration.ofMillis(5);
     private static final Duration IDLE_PERIOD = Duration.ofMillis(100);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
     private static final Duration PAUSE_WITHOUT_ROOM = Duration.ofMillis(500);
     private static final Duration PRUNE_PERIOD = Duration.ofHours(1);
 
-    private record Change(Ride ride, SinkRecord record) {
+    /** @param takenMillis when another feed's query was first found under its id */
+    private record Change(Ride ride, SinkRecord record, OptionalLong takenMillis) {
         String id() {
             return ride.mark().id();
         }
@@ -57,7 +65,7 @@ final class RidesIntake implements Intake {
     private final RideQueries queries;
     private final ClusterTime clusterTime;
     private final Holders devices = new Holders();
-    private final RideHistory history = new RideHistory();
+    private final RideHistory history;
     private final Outage outage = new Outage("Tailwatch to change rides");
     private final Outage lackOfRoom = new Outage("room for more queries");
     private final List<SinkRecord> unranked = new ArrayList<>();
@@ -65,20 +73,23 @@ final class RidesIntake implements Intake {
     /** Their marks are on the way to the state topic. */
     private final List<Change> unstored = new ArrayList<>();
 
-    // By ride, which is in at most one of the three.
+    // By ride, which is in at most one of the four.
     private final Map<String, Change> due = new LinkedHashMap<>();
     private final Map<String, Change> withoutRoom = new LinkedHashMap<>();
+    private final Map<String, Change> awaitingId = new LinkedHashMap<>();
     private final Map<String, Attempt> underWay = new LinkedHashMap<>();
 
     private @Nullable Future<Long> version;
     private long nextRoundNanos = System.nanoTime();
     private long roomLikelyNanos = System.nanoTime();
+    private long idsTriedNanos = System.nanoTime();
     private long prunedAtMillis;
     private boolean entriesStored = true;
     private boolean broken;
 
     RidesIntake(Settings settings, SinkTaskContext context, State state) {
         this.state = state;
+        history = new RideHistory(RideMark.Sink.of(settings));
         reader = new Ride.Reader(settings, devices);
         tally = new Tally(settings, context.errantRecordReporter());
         flow = new Flow(context);
@@ -94,7 +105,7 @@ final class RidesIntake implements Intake {
         ClusterTime.Reading time = clusterTime.latest();
         // The cluster that comes back from an outage may have been restored with other ticks.
         if (time != null && time.isFresh()) {
-            hearAnswers(time.schedule());
+            hearAnswers(time);
             if (state.hasLostEntries()) {
                 history.marks().forEach(mark -> state.add(Entry.of(mark)));
                 entriesStored = false;
@@ -114,6 +125,11 @@ final class RidesIntake implements Intake {
 
     private void goOnWithRound(ClusterTime.Reading time) throws InterruptedException {
         if (version == null) {
+            if (System.nanoTime() - idsTriedNanos >= PAUSE_FOR_ID.toNanos()) {
+                due.putAll(awaitingId);
+                awaitingId.clear();
+                idsTriedNanos = System.nanoTime();
+            }
             boolean hasWork = !unranked.isEmpty() || !due.isEmpty() || mayHaveRoom();
             if (hasWork && System.nanoTime() - nextRoundNanos >= 0) {
                 version = queries.version();
@@ -188,7 +204,7 @@ final class RidesIntake implements Intake {
             RideMark mark = history.rank(ride.mark());
             history.note(mark);
             state.add(Entry.of(mark));
-            unstored.add(new Change(ride, record));
+            unstored.add(new Change(ride, record, OptionalLong.empty()));
         } catch (BadInputException e) {
             tally.refuse(record, "invalid", String.valueOf(e.getMessage()));
         }
@@ -203,7 +219,10 @@ final class RidesIntake implements Intake {
         if (overtaken != null) {
             overtaken.answer.cancel(true);
         }
-        if (due.put(change.id(), change) != null || withoutRoom.remove(change.id()) != null || overtaken != null) {
+        if (due.put(change.id(), change) != null
+                || withoutRoom.remove(change.id()) != null
+                || awaitingId.remove(change.id()) != null
+                || overtaken != null) {
             tally.count("superseded", 1);
         }
     }
@@ -224,22 +243,22 @@ final class RidesIntake implements Intake {
         due.clear();
     }
 
-    private void hearAnswers(Schedule schedule) throws InterruptedException {
+    private void hearAnswers(ClusterTime.Reading time) throws InterruptedException {
         for (Iterator<Attempt> all = underWay.values().iterator(); all.hasNext(); ) {
             Attempt attempt = all.next();
             if (attempt.answer.isDone()) {
                 all.remove();
-                hear(attempt, schedule);
+                hear(attempt, time);
             }
         }
     }
 
-    private void hear(Attempt attempt, Schedule schedule) throws InterruptedException {
+    private void hear(Attempt attempt, ClusterTime.Reading time) throws InterruptedException {
         Change change = attempt.change;
         try {
             RideQueries.Answer answer = attempt.answer.get();
             if (answer.query() != null) {
-                state.add(Entry.of(Entry.Span.of(answer.query(), schedule)));
+                state.add(Entry.of(Entry.Span.of(answer.query(), time.schedule())));
                 entriesStored = false;
             }
             switch (answer.kind()) {
@@ -247,7 +266,7 @@ final class RidesIntake implements Intake {
                 case ENDED -> tally.count("ended", 1);
                 case EXPIRED -> refuseAsExpired(change.record);
                 case NO_ROOM -> awaitRoom(change);
-                case TAKEN -> tally.refuse(change.record, "invalid", "a query of another feed has its id; rename it");
+                case TAKEN -> awaitId(change, time.nowMillis());
                 case OVERTAKEN -> due.put(change.id(), change);
             }
         } catch (ExecutionException e) {
@@ -263,6 +282,17 @@ final class RidesIntake implements Intake {
 
     private void refuseAsExpired(SinkRecord record) {
         tally.refuse(record, "expired", "it started over " + RidesSink.MAX_HOURS + " ago");
+    }
+
+    private void awaitId(Change change, long nowMillis) {
+        long since = change.takenMillis.orElse(nowMillis);
+        if (change.ride.mark().ends()
+                || nowMillis - since >= PATIENCE_FOR_ID.toMillis()
+                || awaitingId.size() >= MOST_AWAITING_ID) {
+            tally.refuse(change.record, "invalid", "a query of another feed has its id; rename it");
+        } else {
+            awaitingId.put(change.id(), new Change(change.ride, change.record, OptionalLong.of(since)));
+        }
     }
 
     private void awaitRoom(Change change) {
@@ -299,7 +329,7 @@ final class RidesIntake implements Intake {
     }
 
     private Stream<Collection<Change>> waiting() {
-        return Stream.of(unstored, due.values(), withoutRoom.values());
+        return Stream.of(unstored, due.values(), withoutRoom.values(), awaitingId.values());
     }
 
     @Override

@@ -8,16 +8,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RideHistoryTest {
+    private static final RideMark.Sink SINK = new RideMark.Sink("rides", "kafka");
+
     private static RideMark timed(boolean ends, long millis, long offset) {
-        return new RideMark("r", ends, millis, true, "t", 0, offset, 1000 + offset, null);
+        return new RideMark("r", ends, millis, true, "t", 0, offset, 1000 + offset, null, SINK);
     }
 
     private static RideMark untimed(boolean ends, long timestamp, long offset) {
-        return new RideMark("r", ends, timestamp, false, "t", 0, offset, timestamp, null);
+        return new RideMark("r", ends, timestamp, false, "t", 0, offset, timestamp, null, SINK);
     }
 
     private static RideMark latestOf(RideMark... delivered) {
-        RideHistory history = new RideHistory();
+        RideHistory history = new RideHistory(SINK);
         Stream.of(delivered).forEach(mark -> history.note(history.rank(mark)));
         List<RideMark> latest =
                 Stream.of(delivered).distinct().filter(history::isLatest).toList();
@@ -56,8 +58,8 @@ class RideHistoryTest {
     @Test
     void aBatchOfWhichAnEarlierReleaseMarkedOnlyTheLastEndsAlikeWhenItComesAgain() {
         for (boolean ends : new boolean[] {false, true}) {
-            RideHistory history = new RideHistory();
-            history.note(new RideMark("r", ends, 1000, true, "t", 0, 1, null, null));
+            RideHistory history = new RideHistory(SINK);
+            history.note(new RideMark("r", ends, 1000, true, "t", 0, 1, null, null, null));
             history.note(history.rank(untimed(!ends, 1001, 0)));
             RideMark last = timed(ends, 1000, 1);
             history.note(history.rank(last));
@@ -67,8 +69,8 @@ class RideHistoryTest {
 
     @Test
     void acrossTopicsAnEndFollowsAStartOfTheSameTime() {
-        RideMark start = new RideMark("r", false, 10, false, "starts", 0, 9, 10L, null);
-        RideMark end = new RideMark("r", true, 10, false, "ends", 0, 1, 10L, null);
+        RideMark start = new RideMark("r", false, 10, false, "starts", 0, 9, 10L, null, SINK);
+        RideMark end = new RideMark("r", true, 10, false, "ends", 0, 1, 10L, null, SINK);
         assertThat(List.of(latestOf(start, end), latestOf(end, start))).containsOnly(end);
     }
 
@@ -104,7 +106,7 @@ class RideHistoryTest {
         for (int code = 0; code < kinds * kinds * kinds; code++) {
             List<RideMark> records =
                     List.of(kind(code % kinds, 0), kind(code / kinds % kinds, 1), kind(code / kinds / kinds, 2));
-            RideHistory first = new RideHistory();
+            RideHistory first = new RideHistory(SINK);
             List<RideMark> stored = new ArrayList<>();
             for (RideMark record : records) {
                 stored.add(first.rank(record));
@@ -115,7 +117,7 @@ class RideHistoryTest {
             assertThat(records)
                     .noneMatch(other -> latest.stated() && other.stated() && other.millis() > latest.millis());
             for (String order : List.of("012", "021", "102", "120", "201", "210")) {
-                RideHistory again = new RideHistory();
+                RideHistory again = new RideHistory(SINK);
                 order.chars().forEach(digit -> again.note(stored.get(digit - '0')));
                 order.chars().forEach(digit -> {
                     again.note(again.rank(records.get(digit - '0')));
@@ -129,6 +131,7 @@ class RideHistoryTest {
 
     private static RideMark kind(int code, long offset) {
         long millis = 10L + code / 8;
-        return new RideMark("r", (code & 1) > 0, millis, (code & 2) > 0, "t", (code & 4) / 4, offset, millis, null);
+        return new RideMark(
+                "r", (code & 1) > 0, millis, (code & 2) > 0, "t", (code & 4) / 4, offset, millis, null, SINK);
     }
 }

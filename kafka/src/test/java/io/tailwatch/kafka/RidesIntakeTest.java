@@ -16,8 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class RidesIntakeTest {
@@ -112,18 +112,63 @@ class RidesIntakeTest {
         assertThat(cluster.queries.running()).containsValue(other);
     }
 
+    private StubWorker sink(String connector, String feed) {
+        Settings own = cluster.settings(RidesSink.definition(), Map.of("name", connector, Settings.FEED, feed));
+        return new StubWorker(2, context -> new RidesIntake(own, context, state.open()));
+    }
+
+    /** However long a thread stands still, a start is then still within its patience. */
+    private void stopTheClock() {
+        cluster.clock = () -> now;
+    }
+
     @Test
-    @ExpectedToFail(value = "journal/bug-kafka-refused-start-cancels-an-end.md", withExceptions = AssertionError.class)
-    void aStartThatWasRefusedForThatSupersedesNothing() throws InterruptedException {
-        var unused = cluster.queries.answer(
-                "PUT", 1, Map.of("unchanged_since", 1L), Json.write(WireQuery.stated(Query.of(1, 77, 3))), now / 1000);
-        write(1, "start", now, ",'time':" + now);
+    void anotherFeedsRefusedStartSupersedesNoEnd() throws InterruptedException {
+        write(1, "start", now - 5000, "");
         worker.drain();
+        try (StubWorker other = sink("other", "other")) {
+            other.write(1, now, "start", "{'ride':1,'event':'start','rider':6}");
+            other.drain();
+            assertThat(other.refusals.values()).containsExactly("invalid");
+        }
 
-        write(1, "end", now, ",'time':" + (now - 1000));
+        write(1, "end", now - 2, "");
         worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+    }
 
-        assertThat(worker.refusals.values()).as("the end is tried too").containsExactly("invalid", "invalid");
+    @ParameterizedTest
+    @ValueSource(ints = {-2, 0, 2})
+    void aStartWaitsForTheEndInAnotherFeed(int endsLaterMillis) throws InterruptedException {
+        stopTheClock();
+        write(1, "start", now - 5000, "");
+        worker.drain();
+        try (StubWorker other = sink("other", "other")) {
+            int looks = cluster.queries.looks();
+            other.write(1, now, "start", "{'ride':1,'event':'start','rider':6}");
+            other.runUntil(() -> cluster.queries.looks() >= looks + 2 || other.hasCommittedAll());
+            assertThat(other.committed(1)).isZero();
+
+            write(1, "end", now + endsLaterMillis, "");
+            worker.drain();
+            other.drain();
+            assertThat(other.refusals).isEmpty();
+        }
+        assertThat(query(1).query().feed()).isEqualTo("other");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"renamed,first", "rides,renamed"})
+    void aSinkWithANewNameOrFeedRevivesNoRide(String connector, String feed) throws InterruptedException {
+        try (StubWorker before = sink("rides", "first")) {
+            before.write(0, now, "end", "{'ride':1,'event':'end','time':%d}".formatted(now));
+            before.drain();
+        }
+        try (StubWorker after = sink(connector, feed)) {
+            after.write(1, now, "start", "{'ride':1,'event':'start','rider':6,'time':%d}".formatted(now - 5000));
+            after.drain();
+        }
+        assertThat(cluster.queries.running()).isEmpty();
     }
 
     @Test

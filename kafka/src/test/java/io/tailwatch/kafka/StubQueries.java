@@ -17,6 +17,7 @@ final class StubQueries {
     private long version = 1;
     private int room = Integer.MAX_VALUE;
     private int ends;
+    private int looks;
 
     synchronized void setRoom(int queries) {
         room = queries;
@@ -30,6 +31,10 @@ final class StubQueries {
         return ends;
     }
 
+    synchronized int looks() {
+        return looks;
+    }
+
     synchronized Reply version() {
         return new Reply(200, Map.of("version", version));
     }
@@ -39,6 +44,7 @@ final class StubQueries {
         Reply shown =
                 before == null ? refusal(404, "there is no query " + id) : new Reply(200, WireQuery.shown(before));
         if (method.equals("GET")) {
+            looks++;
             return shown;
         }
         if (changedAt.getOrDefault(id, 0L) > parameters.getOrDefault("unchanged_since", -1L)) {
