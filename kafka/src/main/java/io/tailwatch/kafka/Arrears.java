@@ -144,12 +144,14 @@ final class Arrears {
      * Begins or ends a trip, if it is time.
      *
      * @param held the records that are set aside or wait to be dead letters. While they are many, more would only be let go again.
+     * @param hasSpareTime whether the task keeps up with the present
      */
-    void steer(Schedule schedule, long nowMillis, int held) {
+    void steer(Schedule schedule, long nowMillis, int held, boolean hasSpareTime) {
         blurIfLarge();
         long closed = schedule.lastClosedAt(nowMillis);
         // A trip that has had no record may never get one, so it holds up no other.
-        boolean begins = held <= MOST_HELD_TO_BEGIN
+        boolean begins = hasSpareTime
+                && held <= MOST_HELD_TO_BEGIN
                 && nowMillis - schedule.closeMillis(closed) <= BEGINS_WITHIN_TICKS * schedule.tickMillis()
                 && (tripBeganMillis == Long.MAX_VALUE
                         || places.values().stream().noneMatch(place -> place.onTrip));

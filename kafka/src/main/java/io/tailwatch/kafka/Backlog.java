@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,8 @@ final class Backlog {
     private final Ends ends;
     private final Arrears arrears;
     private final Map<TopicPartition, Long> chasedSinceNanos = new HashMap<>();
+    private final Map<TopicPartition, Long> landedAt = new HashMap<>();
+    private @Nullable Long strainedUntilNanos;
 
     Backlog(Ends ends, Arrears arrears) {
         this.ends = ends;
@@ -46,8 +49,13 @@ final class Backlog {
         if (ticks > 0) {
             chasedSinceNanos.put(partition, nanos);
         }
+        if (ticks <= LONGEST_CHASE_TICKS) {
+            strainedUntilNanos = nanos + LONGEST_CHASE_TICKS * tick.toNanos();
+        }
         // Each leap is to the tick that closes next, so a slow task would be late for every tick.
-        boolean tooSlow = ticks > 0 && ticks <= LONGEST_CHASE_TICKS;
+        // One that reads more than it passes over still saves a part of each, and would lose whole ticks at the end.
+        long read = from - landedAt.getOrDefault(partition, from);
+        boolean tooSlow = ticks > 0 && ticks <= LONGEST_CHASE_TICKS && to - from > read;
         if (tooSlow) {
             to = Math.max(to, ends.latest(partition));
         }
@@ -57,6 +65,12 @@ final class Backlog {
                 to - 1,
                 partition,
                 tooSlow ? "as this task is too slow to catch up" : "as they were written before any open tick");
+        landedAt.put(partition, to);
         arrears.leapTo(partition, to);
+    }
+
+    /** False while the task keeps falling behind. Each old record that it read would then make a new one late. */
+    boolean leavesSpareTime(long nanos) {
+        return strainedUntilNanos == null || nanos - strainedUntilNanos >= 0;
     }
 }

@@ -94,7 +94,8 @@ final class PositionsIntake implements Intake {
             arrears.steer(
                     schedule,
                     reading.nowMillis(),
-                    shipments.behindCount() + naming.heldCount() + tally.unreportedCount());
+                    shipments.behindCount() + naming.heldCount() + tally.unreportedCount(),
+                    backlog.leavesSpareTime(nanos));
         }
         flow.callAgainWithin(LINGER.dividedBy(2), reading != null && !shipments.isFull() && !naming.isFull());
         broken = false;

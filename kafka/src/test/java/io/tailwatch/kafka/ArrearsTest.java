@@ -64,7 +64,7 @@ class ArrearsTest {
                 }
             }
             assertThat(arrears.firstOwed(PARTITION)).isEqualTo(owed.isEmpty() ? OffsetSet.NONE : owed.first());
-            arrears.steer(SCHEDULE, millis, millis < 15_000 ? Shipments.MOST_SET_ASIDE : 0);
+            arrears.steer(SCHEDULE, millis, millis < 15_000 ? Shipments.MOST_SET_ASIDE : 0, true);
         }
         assertThat(paid).isGreaterThan(10_000);
         assertThat(owed).isEmpty();
@@ -74,12 +74,12 @@ class ArrearsTest {
     @Test
     void aTripNeedsRoomAndWaitsForItsFirstRecord() {
         readTenAndOwe(2, 5);
-        arrears.steer(SCHEDULE, 1000, Shipments.MOST_SET_ASIDE);
+        arrears.steer(SCHEDULE, 1000, Shipments.MOST_SET_ASIDE, true);
         assertThat(next).isEqualTo(10);
-        arrears.steer(SCHEDULE, 2000, 0);
-        arrears.steer(SCHEDULE, 2500, 0);
+        arrears.steer(SCHEDULE, 2000, 0, true);
+        arrears.steer(SCHEDULE, 2500, 0, true);
         assertThat(read(2500)).isEqualTo(Kind.OWED);
-        arrears.steer(SCHEDULE, 2500, Shipments.MOST_SET_ASIDE);
+        arrears.steer(SCHEDULE, 2500, Shipments.MOST_SET_ASIDE, true);
         assertThat(List.of(read(2500), read(2500))).containsExactly(Kind.SEEN, Kind.NEW);
         assertThat(arrears.firstOwed(PARTITION)).isEqualTo(5);
     }
@@ -87,7 +87,7 @@ class ArrearsTest {
     @Test
     void aRecordThatKafkaHasDroppedIsCountedAndHoldsNothingBack() {
         readTenAndOwe(2, 3, 5);
-        arrears.steer(SCHEDULE, 1000, 0);
+        arrears.steer(SCHEDULE, 1000, 0, true);
         next = 5;
         assertThat(read(1000)).isEqualTo(Kind.OWED);
         assertThat(tally.of("skipped")).isEqualTo(2);
@@ -97,13 +97,13 @@ class ArrearsTest {
     @Test
     void whatAResetToTheEndPassesOverIsOwed() {
         readTenAndOwe(2);
-        arrears.steer(SCHEDULE, 1000, 0);
+        arrears.steer(SCHEDULE, 1000, 0, true);
         next = 12;
         assertThat(read(1000)).isEqualTo(Kind.NEW);
         assertThat(arrears.firstOwed(PARTITION)).isEqualTo(10);
 
-        arrears.steer(SCHEDULE, 1000, 0);
-        arrears.steer(SCHEDULE, 2000, 0);
+        arrears.steer(SCHEDULE, 1000, 0, true);
+        arrears.steer(SCHEDULE, 2000, 0, true);
         assertThat(List.of(read(2000), read(2000))).containsOnly(Kind.PASSED_OVER);
         assertThat(arrears.firstOwed(PARTITION)).isEqualTo(OffsetSet.NONE);
     }
@@ -112,9 +112,9 @@ class ArrearsTest {
     void aLeapAddsToWhatIsOwed() {
         readTenAndOwe(2);
         arrears.leapTo(PARTITION, 5000);
-        arrears.steer(SCHEDULE, 1000, 0);
+        arrears.steer(SCHEDULE, 1000, 0, true);
         assertThat(read(1000)).isEqualTo(Kind.OWED);
-        arrears.steer(SCHEDULE, 1300, 0);
+        arrears.steer(SCHEDULE, 1300, 0, true);
         assertThat(List.of(read(1300), read(1300))).containsExactly(Kind.PASSED_OVER, Kind.NEW);
         assertThat(next).isEqualTo(5001);
         assertThat(arrears.firstOwed(PARTITION)).isEqualTo(10);
@@ -138,7 +138,7 @@ class ArrearsTest {
         for (long offset = 0; offset < next; offset += 5000) {
             arrears.owe(at(offset));
         }
-        arrears.steer(SCHEDULE, 1000, 0);
+        arrears.steer(SCHEDULE, 1000, 0, true);
         assertThat(arrears.bytes()).isLessThan(16 << 20);
         for (long offset = 0; offset <= 200_000_000; offset += 5000) {
             assertThat(arrears.firstOwed(PARTITION)).isLessThanOrEqualTo(offset);

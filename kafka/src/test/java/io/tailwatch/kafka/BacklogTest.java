@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BacklogTest {
     private static final TopicPartition PARTITION = StubWorker.partition(0);
@@ -82,9 +81,6 @@ class BacklogTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bug-kafka-slightly-slow-task-goes-to-the-end.md",
-            withExceptions = AssertionError.class)
     void aTaskThatReadsMostOfEachTickPassesOverNothingOfUse() {
         for (int second = 1; second < 60; second++) {
             for (int read = 0; read < 9000; read++) {
@@ -96,13 +92,32 @@ class BacklogTest {
     }
 
     @Test
+    void aTaskThatKeepsFallingBehindGoesBackOnlyOnceItKeepsUp() {
+        pause(0, 10);
+        readAt(10, 0);
+        readAt(11, 0);
+        readAt(11, 0);
+        long present = next;
+        steerAt(12);
+        assertThat(next).isEqualTo(present);
+
+        steerAt(16);
+        assertThat(next).isEqualTo(arrears.firstOwed(PARTITION));
+    }
+
+    private void steerAt(int second) {
+        arrears.steer(
+                new Schedule(false, 1000, 0), 1000L * second, 0, backlog.leavesSpareTime(second * TICK.toNanos()));
+    }
+
+    @Test
     void eachRecordThatWasPassedOverIsReadOnceLater() {
         pause(0, 4);
         readAt(4, 0);
         int paid = 0;
         while (arrears.firstOwed(PARTITION) != OffsetSet.NONE) {
             paid += readAt(4, 0) == Kind.PASSED_OVER ? 1 : 0;
-            arrears.steer(new Schedule(false, 1000, 0), 4000, 0);
+            steerAt(4);
         }
         assertThat(paid).isEqualTo(9999);
     }
