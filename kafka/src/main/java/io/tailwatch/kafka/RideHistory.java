@@ -5,12 +5,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /**
- * Gives each record of a ride its rank, once. That is its time, raised just above the records that it is known to follow:
- * by their stated times if both have one, and else by their order in a partition. Not thread-safe.
+ * Gives each record of a ride its rank, once. That is its time, moved to just above the records that it is known to follow, or below
+ * those that it precedes: by their stated times if both have one, and else by the order in which they were written. Not thread-safe.
  */
 final class RideHistory {
     private final Map<Long, List<RideMark>> byQuery = new HashMap<>();
@@ -46,19 +48,17 @@ final class RideHistory {
                     marks.stream().anyMatch(old -> old.isOfTheSameRecordAs(mark) && old.timestamp() == null);
             return wasLastOfItsBatch ? aboveItsBatch(repeated.getAsLong(), mark, marks) : repeated.getAsLong();
         }
-        if (marks.stream()
-                .anyMatch(other -> other.stated()
-                        && (other.millis() > mark.millis() || (other.millis() == mark.millis() && other.ends())))) {
-            return mark.millis();
+        if (marks.stream().anyMatch(other -> other.statesALaterTimeThan(mark))) {
+            return belowLater(mark, marks);
         }
-        return above(mark.millis(), marks, other -> other.stated() || wasWrittenAfter(mark, other));
+        return above(belowLater(mark, marks), marks, other -> other.stated() || mark.wasWrittenAfter(other));
     }
 
     private static long rankOfUnstated(RideMark mark, List<RideMark> marks) {
         OptionalLong redelivered = highest(marks, mark::isOfTheSameRecordAs);
         return redelivered.isPresent()
                 ? aboveItsBatch(redelivered.getAsLong(), mark, marks)
-                : above(mark.millis(), marks, other -> wasWrittenAfter(mark, other));
+                : above(belowLater(mark, marks), marks, mark::wasWrittenAfter);
     }
 
     /** 0.5.0 marked only a batch's last record, so those before it are first ranked when they are delivered again. */
@@ -71,10 +71,14 @@ final class RideHistory {
                         && !(mark.stated() && other.stated()));
     }
 
-    /** An unknown record with a lower offset, but a later timestamp, is from a topic that was cut short or made anew. */
-    private static boolean wasWrittenAfter(RideMark mark, RideMark other) {
-        return mark.sharesPartitionWith(other)
-                && (mark.offset() > other.offset() || mark.writtenMillis() > other.writtenMillis());
+    /** Partitions are read in any order, so a later record may have its rank already. */
+    private static long belowLater(RideMark mark, List<RideMark> marks) {
+        return marks.stream()
+                .filter(other -> (mark.stated() && other.stated())
+                        ? other.statesALaterTimeThan(mark)
+                        : (!mark.sharesPartitionWith(other) && other.wasWrittenAfter(mark)))
+                .mapToLong(other -> other.rankMillis() - 1)
+                .reduce(mark.millis(), Math::min);
     }
 
     private static long above(long least, List<RideMark> marks, Predicate<RideMark> earlier) {
@@ -99,8 +103,16 @@ final class RideHistory {
                 && marks.stream().map(RideMark::id).noneMatch(ride::equals);
     }
 
+    /** Records that state one time share a rank. Offsets then decide within a partition, and timestamps among them. */
     boolean isLatest(RideMark mark) {
-        return marksOf(mark.id()).stream().max(RideMark.ORDER).orElse(mark).isOfTheSameRecordAs(mark);
+        Map<TopicPartition, RideMark> latest = new HashMap<>();
+        marksOf(mark.id())
+                .forEach(one -> latest.merge(
+                        new TopicPartition(one.topic(), one.partition()), one, BinaryOperator.maxBy(RideMark.ORDER)));
+        return latest.values().stream()
+                .max(RideMark.ORDER_OF_PARTITIONS)
+                .orElse(mark)
+                .isOfTheSameRecordAs(mark);
     }
 
     /** If the id has had an end, the time of the first start since. A query that is older is an earlier ride's. */

@@ -34,13 +34,19 @@ record RideMark(
         }
     }
 
-    /** A total order, in which an end wins a tie. */
-    static final Comparator<RideMark> ORDER = Comparator.comparingLong(RideMark::rankMillis)
-            .thenComparing(RideMark::ends)
-            .thenComparing(RideMark::topic)
+    /** An end wins a tie. */
+    private static final Comparator<RideMark> BY_RANK =
+            Comparator.comparingLong(RideMark::rankMillis).thenComparing(RideMark::ends);
+
+    /** A total order. */
+    static final Comparator<RideMark> ORDER = BY_RANK.thenComparing(RideMark::topic)
             .thenComparingInt(RideMark::partition)
             .thenComparingLong(RideMark::offset)
             .thenComparingLong(RideMark::millis);
+
+    /** The same for marks of different partitions, whose offsets say nothing. */
+    static final Comparator<RideMark> ORDER_OF_PARTITIONS =
+            BY_RANK.thenComparingLong(RideMark::writtenMillis).thenComparing(ORDER);
 
     long rankMillis() {
         return Objects.requireNonNullElse(rank, millis);
@@ -56,6 +62,15 @@ record RideMark(
 
     boolean sharesPartitionWith(RideMark other) {
         return topic.equals(other.topic) && partition == other.partition;
+    }
+
+    /** An unknown record with a lower offset, but a later timestamp, is from a topic that was cut short or made anew. */
+    boolean wasWrittenAfter(RideMark other) {
+        return (sharesPartitionWith(other) && offset > other.offset) || writtenMillis() > other.writtenMillis();
+    }
+
+    boolean statesALaterTimeThan(RideMark other) {
+        return stated && (millis > other.millis || (millis == other.millis && ends));
     }
 
     boolean saysTheSameAs(RideMark other) {

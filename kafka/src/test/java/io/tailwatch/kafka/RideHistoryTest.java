@@ -74,6 +74,37 @@ class RideHistoryTest {
         assertThat(List.of(latestOf(start, end), latestOf(end, start))).containsOnly(end);
     }
 
+    private static RideMark in(int partition, boolean ends, long millis, long timestamp) {
+        return new RideMark("r", ends, millis, millis != timestamp, "t", partition, 0, timestamp, null, SINK);
+    }
+
+    private static void assertOrderHoweverRead(RideMark first, RideMark second) {
+        assertOrder(first, second);
+        assertThat(List.of(latestOf(second, first), latestOf(second, first, second, first)))
+                .containsOnly(second);
+    }
+
+    @Test
+    void acrossPartitionsTimestampsStandInForOffsets() {
+        for (boolean ends : new boolean[] {false, true}) {
+            assertOrderHoweverRead(in(1, !ends, 900, 100), in(0, ends, 110, 110));
+            assertOrderHoweverRead(in(1, !ends, 100, 100), in(0, ends, 90, 110));
+        }
+    }
+
+    @Test
+    void alsoBetweenStartsOfOneTime() {
+        assertOrderHoweverRead(in(1, false, 90, 100), in(0, false, 90, 110));
+    }
+
+    @Test
+    void butStatedTimesStillComeFirstAndARepeatRevivesNothing() {
+        assertOrderHoweverRead(in(1, false, 10, 110), in(0, true, 20, 100));
+        assertThat(latestOf(in(0, false, 90, 100), in(1, true, 110, 110), in(2, false, 90, 120))
+                        .ends())
+                .isTrue();
+    }
+
     @Test
     void aRepeatedStartRevivesNoRide() {
         assertThat(List.of(
