@@ -15,7 +15,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
 final class Arrears {
     enum Kind {
         NEW,
-        /** It has not been read before. */
+        /** No attempt can have saved it. */
         PASSED_OVER,
         /** It has been sent, and let go. */
         OWED,
@@ -36,6 +36,9 @@ final class Arrears {
 
     private static final class Place {
         final OffsetSet owed = new OffsetSet();
+
+        /** Those of the owed that no attempt can have saved. */
+        final OffsetSet unsent = new OffsetSet();
 
         /** Stretches with owed records, of which it no longer knows which. */
         final OffsetRanges blurred = new OffsetRanges();
@@ -78,6 +81,7 @@ final class Arrears {
             // Compaction or retention has taken these.
             for (long gone = place.owed.ceiling(expected); gone < offset; gone = place.owed.ceiling(gone)) {
                 place.owed.remove(gone);
+                place.unsent.remove(gone);
                 tally.count("skipped", 1);
             }
             place.blurred.remove(expected, offset);
@@ -92,6 +96,7 @@ final class Arrears {
         boolean owed = place.owed.remove(offset);
         owed |= place.blurred.remove(offset, offset + 1) > 0;
         boolean passedOver = place.passedOver.remove(offset, offset + 1) > 0;
+        passedOver |= place.unsent.remove(offset);
         // An offset that is lower than expected means that the topic was cut short or made anew.
         if (offset >= place.present || offset < expected) {
             place.present = offset + 1;
@@ -105,15 +110,28 @@ final class Arrears {
     }
 
     void owe(SinkRecord record) {
+        addDebt(record, false);
+    }
+
+    void oweUnsent(SinkRecord record) {
+        addDebt(record, true);
+    }
+
+    private void addDebt(SinkRecord record, boolean unsent) {
         Place place = places.get(Offsets.partitionOf(record));
         // Else a rebalance has come between, after which it is delivered again anyway.
         if (place != null && record.originalKafkaOffset() < place.present) {
             place.owed.add(record.originalKafkaOffset());
+            if (unsent) {
+                place.unsent.add(record.originalKafkaOffset());
+            }
         }
     }
 
     long bytes() {
-        return places.values().stream().mapToLong(place -> place.owed.bytes()).sum();
+        return places.values().stream()
+                .mapToLong(place -> place.owed.bytes() + place.unsent.bytes())
+                .sum();
     }
 
     /** To send a position twice is safe, and better than to stop all shards for lack of memory. */
@@ -122,6 +140,7 @@ final class Arrears {
             for (Place place : places.values()) {
                 place.blurred.add(place.owed.ceiling(0), place.present);
                 place.owed.clear();
+                place.unsent.clear();
             }
         }
     }

@@ -146,6 +146,7 @@ final class PositionsIntake implements Intake {
         naming.release((position, origin) -> ship(position, origin, schedule, now));
         naming.letGo(oldestOfUse(schedule, now), arrears::owe);
         shipments.send(schedule, now);
+        shipments.letGoOfPutOff(schedule, now, arrears);
         shipments.settle(now, schedule.lastClosedAt(now), position -> carrier.takes(position, now));
         shipments.giveUpOnTheFarFuture(schedule, now);
         shipments.letGo(schedule.lastClosedAt(now), arrears::owe);

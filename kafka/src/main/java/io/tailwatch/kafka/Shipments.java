@@ -59,7 +59,12 @@ final class Shipments {
     }
 
     /** @param inDoubt whether an earlier batch may have saved them */
-    private record Kind(long tick, boolean coordinates, Origin origin, boolean inDoubt) {}
+    private record Kind(long tick, boolean coordinates, Origin origin, boolean inDoubt) {
+        boolean isOpen(Schedule schedule, long nowMillis) {
+            return tick > schedule.lastClosedAt(nowMillis)
+                    && tick <= schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
+        }
+    }
 
     private final TailwatchClient client;
     private final Tally tally;
@@ -93,9 +98,7 @@ final class Shipments {
         for (Iterator<Map.Entry<Kind, List<Position>>> each = waiting.entrySet().iterator(); each.hasNext(); ) {
             Map.Entry<Kind, List<Position>> entry = each.next();
             Kind kind = entry.getKey();
-            boolean isOpen = kind.tick > schedule.lastClosedAt(nowMillis)
-                    && kind.tick <= schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
-            if (isOpen || odd++ < MOST_ODD_BATCHES_AT_ONCE) {
+            if (kind.isOpen(schedule, nowMillis) || odd++ < MOST_ODD_BATCHES_AT_ONCE) {
                 List<Position> all = entry.getValue();
                 List<Sent> batches = kind.origin == Origin.OWED || kind.origin == Origin.PASSED_OVER ? setAside : sent;
                 for (int from = 0; from < all.size(); from += MAX_BATCH) {
@@ -171,8 +174,28 @@ final class Shipments {
         waiting.values().forEach(all -> all.removeIf(position -> isGone.test(position.record())));
         waiting.values().removeIf(List::isEmpty);
         waitingCount = waiting.values().stream().mapToInt(List::size).sum();
+        putOffCount = Math.min(putOffCount, waitingCount);
         batches().forEach(batch -> batch.drop(isGone));
         dropSettled();
+    }
+
+    /**
+     * Hands over the records that wait for their turn among the odd ticks, while too many are held. One device's old track has a
+     * tick for each position, and must not stop the reading.
+     */
+    void letGoOfPutOff(Schedule schedule, long nowMillis, Arrears arrears) {
+        int excess = behindCount() - MOST_SET_ASIDE;
+        for (var each = waiting.entrySet().iterator(); excess > 0 && each.hasNext(); ) {
+            Map.Entry<Kind, List<Position>> entry = each.next();
+            if (!entry.getKey().isOpen(schedule, nowMillis)) {
+                List<Position> all = entry.getValue();
+                all.stream().map(Position::record).forEach(entry.getKey().inDoubt ? arrears::owe : arrears::oweUnsent);
+                excess -= all.size();
+                waitingCount -= all.size();
+                putOffCount = Math.max(0, putOffCount - all.size());
+                each.remove();
+            }
+        }
     }
 
     /** While too many are set aside, stops sending the oldest that can no longer be saved, and hands over their records. */
@@ -217,7 +240,7 @@ final class Shipments {
     }
 
     int size() {
-        return waitingCount + sizeOf(sent) + Math.max(0, setAsideCount() - MOST_SET_ASIDE);
+        return waitingCount - putOffCount + sizeOf(sent) + Math.max(0, behindCount() - MOST_SET_ASIDE);
     }
 
     private int setAsideCount() {

@@ -130,6 +130,36 @@ class ShipmentsTest {
         }
     }
 
+    @Test
+    void oneDevicesOldTrackTakesNoRoomFromThePresentAndStaysOwed() throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Settings settings = settingsFor(silent.getLocalPort());
+            try (TailwatchClient client = settings.newClient();
+                    Tally tally = new Tally(settings, null)) {
+                Shipments shipments = new Shipments(client, tally);
+                Arrears arrears = new Arrears((partition, offset) -> {}, tally);
+                List<SinkRecord> track = LongStream.range(0, 216_000)
+                        .mapToObj(offset -> new SinkRecord("topic", 0, null, null, null, "{}", offset))
+                        .toList();
+                long now = Schedule.WALL.closeMillis(1_000_000);
+                for (SinkRecord record : track) {
+                    arrears.pass(record, now);
+                    shipments.add(record.kafkaOffset(), new Position(record, "1", 1, 0, null, 3, 0), Origin.NEW);
+                }
+                shipments.send(Schedule.WALL, now);
+                shipments.letGoOfPutOff(Schedule.WALL, now, arrears);
+                assertThat(shipments.size()).isEqualTo(Shipments.MOST_ODD_BATCHES_AT_ONCE);
+
+                arrears.steer(Schedule.WALL, now, 0, true);
+                long readAgain = track.stream()
+                        .skip(arrears.firstOwed(StubWorker.partition(0)))
+                        .filter(record -> arrears.pass(record, now) == Arrears.Kind.PASSED_OVER)
+                        .count();
+                assertThat(readAgain + shipments.unsettled().count()).isEqualTo(track.size());
+            }
+        }
+    }
+
     private static Settings settingsFor(int port) {
         return Records.settings(PositionsSink.definition(), Map.of(Settings.SERVERS, "http://127.0.0.1:" + port));
     }
