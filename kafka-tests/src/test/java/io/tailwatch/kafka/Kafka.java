@@ -31,6 +31,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A real broker, and a real Connect worker in exactly-once mode, each a process on loopback. */
@@ -155,6 +156,18 @@ final class Kafka implements AutoCloseable {
                         .handle((_, failure) -> failure == null)
                         .toCompletableFuture()
                         .get());
+    }
+
+    String settingOf(String topic, String name) throws Exception {
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        return admin.describeConfigs(List.of(resource))
+                .all()
+                .get()
+                .values()
+                .iterator()
+                .next()
+                .get(name)
+                .value();
     }
 
     void deleteTopic(String name) throws Exception {

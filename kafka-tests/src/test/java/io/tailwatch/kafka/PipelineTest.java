@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.management.ObjectName;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -251,6 +253,25 @@ final class PipelineTest {
         state.add(Entry.ofDevice("first"));
         kafka.await("the first entry", () -> state.write(State.PATIENCE));
         return state;
+    }
+
+    @Test
+    void aStateTopicThatComesBackWithTheBrokersDefaultsGetsItsSettings() throws Exception {
+        try (State state = stateIn("bare", Map.of())) {
+            kafka.await("the old topic", () -> state.catchUp(_ -> {}));
+            kafka.deleteTopic("bare");
+            try {
+                kafka.createTopic("bare", 1);
+            } catch (ExecutionException e) {
+                // After a slow first attempt, the task may have been quicker.
+                assertThat(e).hasCauseInstanceOf(TopicExistsException.class);
+            }
+            kafka.await("the settings", () -> {
+                var unused = state.hasLostEntries();
+                return state.catchUp(_ -> {})
+                        && kafka.settingOf("bare", "cleanup.policy").equals("compact,delete");
+            });
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a task's last entry back now and then, since a broker that loses power may lose what it has confirmed. Not thread-safe. */
@@ -56,6 +57,10 @@ final class LastWrite {
             return found.get(0).offset() != written.offset() || found.get(0).timestamp() != written.timestamp();
         } catch (InvalidOffsetException e) {
             return true;
+        } catch (AuthorizationException e) {
+            // Else every call would ask again, and the consumer would log each refusal.
+            sought = null;
+            throw e;
         }
     }
 }

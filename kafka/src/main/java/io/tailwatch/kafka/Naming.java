@@ -12,6 +12,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
@@ -20,6 +22,7 @@ import org.apache.kafka.connect.sink.SinkRecord;
  */
 final class Naming {
     private static final Duration AGAIN_AFTER = Duration.ofDays(1);
+    private static final Duration PAUSE_AFTER_REFUSAL = Duration.ofSeconds(10);
     private static final int MOST_HELD = 100_000;
 
     private record Held(Position position, Origin origin) {}
@@ -27,6 +30,8 @@ final class Naming {
     private final State state;
     private final Consumer<Position> refuse;
     private final Holders holders = new Holders();
+    private final Outage refusal =
+            new Outage("the right to read other tasks' names, which tell two devices with one hash apart");
     private final List<Held> held = new ArrayList<>();
     private final Map<Long, String> unwritten = new HashMap<>();
     private final Set<Long> beingWritten = new HashSet<>();
@@ -74,7 +79,7 @@ final class Naming {
 
     /** Gives the positions whose names are now stored. */
     void release(BiConsumer<Position, Origin> send) throws InterruptedException {
-        readNames();
+        readNamesIfAllowed();
         while (!(beingWritten.isEmpty() && unwritten.isEmpty()) && state.write(State.A_MOMENT)) {
             named.addAll(beingWritten);
             held.removeIf(one -> refuses(one.position));
@@ -96,6 +101,19 @@ final class Naming {
             namedEarlier = named;
             named = new HashSet<>();
             namedSinceNanos = System.nanoTime();
+        }
+    }
+
+    /** 0.5.0 only wrote here. A fleet's positions must not stop for want of a right that it never needed. */
+    private void readNamesIfAllowed() throws InterruptedException {
+        try {
+            readNames();
+        } catch (ConnectException e) {
+            if (!(e.getCause() instanceof AuthorizationException)) {
+                throw e;
+            }
+            refusal.note(String.valueOf(e.getMessage()));
+            nextReadNanos = System.nanoTime() + PAUSE_AFTER_REFUSAL.toNanos();
         }
     }
 

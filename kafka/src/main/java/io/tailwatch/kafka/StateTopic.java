@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -25,7 +24,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -36,7 +34,6 @@ final class StateTopic implements State {
     /** Longer than any ride, and than a sink goes without naming a device again. */
     static final Duration RETENTION = Duration.ofDays(7);
 
-    private static final int MOST_REPLICAS = 3;
     private static final Duration PAUSE = Duration.ofMillis(100);
 
     private record Sent(Entry entry, Future<RecordMetadata> answer, long nanos) {}
@@ -48,6 +45,8 @@ final class StateTopic implements State {
     private final Deque<Entry> unsent = new ArrayDeque<>();
     private final Deque<Sent> sent = new ArrayDeque<>();
     private final LastWrite lastWrite;
+    private final StateTopicSetup setup;
+    private volatile boolean setupIsDue;
     private boolean exists;
     private long unsentSinceNanos;
     private @Nullable Future<?> creation;
@@ -63,6 +62,7 @@ final class StateTopic implements State {
         name = "the topic %s at %s".formatted(partition.topic(), settings.getList(Settings.BROKERS));
         outage = new Outage(name);
         lastWrite = new LastWrite(partition);
+        setup = new StateTopicSetup(partition.topic());
     }
 
     private interface Step {
@@ -75,6 +75,7 @@ final class StateTopic implements State {
         long untilNanos = System.nanoTime() + PATIENCE.toNanos();
         try {
             awaitTopic(patience);
+            setUpIfDue();
             return step.run(untilNanos);
         } catch (TimeoutException e) {
             outage.note("the brokers have not answered");
@@ -88,11 +89,20 @@ final class StateTopic implements State {
             outage.note(cause.toString());
             Thread.sleep(PAUSE.toMillis());
         }
-        if (exists && (creation == null || creation.isDone())) {
-            // It may have been deleted. If this fails too, the task's next failure tries again.
+        setUpAgain();
+        return false;
+    }
+
+    /** It may have been deleted. */
+    private void setUpAgain() {
+        setupIsDue = true;
+        setUpIfDue();
+    }
+
+    private void setUpIfDue() {
+        if (setupIsDue && exists && (creation == null || creation.isDone())) {
             creation = createAfter(PATIENCE);
         }
-        return false;
     }
 
     /** Beside the task, whose other work must not wait for a silent broker. */
@@ -101,8 +111,12 @@ final class StateTopic implements State {
             Thread.sleep(pause.toMillis());
             Admin brokers = Admin.create(settings.kafka());
             try {
-                createIfAbsent(brokers, System.nanoTime() + 5 * PATIENCE.toNanos());
+                setupIsDue = false;
+                setup.ensure(brokers, System.nanoTime() + 5 * PATIENCE.toNanos());
                 return true;
+            } catch (ExecutionException | TimeoutException e) {
+                setupIsDue = true;
+                throw e;
             } finally {
                 brokers.close(Duration.ZERO);
             }
@@ -121,7 +135,7 @@ final class StateTopic implements State {
                         || isUnknownHost(failure.getCause()));
     }
 
-    private static <T> T await(Future<T> answer, long untilNanos)
+    static <T> T await(Future<T> answer, long untilNanos)
             throws ExecutionException, InterruptedException, TimeoutException {
         return answer.get(Math.max(0, untilNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
     }
@@ -142,32 +156,6 @@ final class StateTopic implements State {
                 throw silence;
             }
             throw e.getCause() instanceof ExecutionException refusal ? refusal : e;
-        }
-    }
-
-    private void createIfAbsent(Admin brokers, long untilNanos)
-            throws ExecutionException, InterruptedException, TimeoutException {
-        try {
-            if (!await(brokers.listTopics().names(), untilNanos).contains(partition.topic())) {
-                // The brokers' own default is one.
-                int replicas = Math.min(
-                        MOST_REPLICAS,
-                        await(brokers.describeCluster().nodes(), untilNanos).size());
-                NewTopic topic = new NewTopic(partition.topic(), 1, (short) Math.max(1, replicas))
-                        .configs(Map.of(
-                                "cleanup.policy",
-                                "compact,delete",
-                                // Brokers refuse a writer's own time if it is over an hour ahead.
-                                "message.timestamp.type",
-                                "LogAppendTime",
-                                "retention.ms",
-                                Long.toString(RETENTION.toMillis())));
-                await(brokers.createTopics(List.of(topic)).all(), untilNanos);
-            }
-        } catch (ExecutionException e) {
-            if (!(e.getCause() instanceof TopicExistsException)) {
-                throw e;
-            }
         }
     }
 
@@ -235,7 +223,11 @@ final class StateTopic implements State {
     @Override
     public boolean hasLostEntries() {
         try {
-            return lastWrite.isLost(this::checker);
+            boolean lost = lastWrite.isLost(this::checker);
+            if (lost) {
+                setUpAgain();
+            }
+            return lost;
         } catch (KafkaException e) {
             outage.note("its last entry cannot be read back: " + e);
             return false;
@@ -259,6 +251,7 @@ final class StateTopic implements State {
             boolean isCutShort = open.position(partition, PATIENCE) > end;
             if (isMadeAnew(untilNanos) || isCutShort) {
                 open.seekToBeginning(List.of(partition));
+                setUpAgain();
             }
             while (open.position(partition, PATIENCE) < end) {
                 if (System.nanoTime() - untilNanos >= 0) {
@@ -328,6 +321,7 @@ final class StateTopic implements State {
         Map<String, Object> config = settings.kafka();
         config.put("auto.offset.reset", offsetReset);
         config.put("enable.auto.commit", false);
+        config.put("allow.auto.create.topics", false);
         config.putIfAbsent("max.poll.records", 10_000);
         // The next catching up waits behind the fetch that the last one left open.
         config.put("fetch.max.wait.ms", 10);

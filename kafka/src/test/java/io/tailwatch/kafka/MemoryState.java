@@ -7,11 +7,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.connect.errors.ConnectException;
 
 /** A state topic as a list of its keys. */
 final class MemoryState {
     final List<String> keys = new ArrayList<>();
     boolean down;
+    boolean writeOnly;
 
     /** Whether entries are at hand for a reader that does not wait. */
     boolean prompt;
@@ -59,6 +62,9 @@ final class MemoryState {
 
             @Override
             public boolean catchUp(Consumer<Entry> reader) {
+                if (writeOnly) {
+                    throw new ConnectException(new TopicAuthorizationException("no right to read"));
+                }
                 while (!down && next < keys.size()) {
                     reader.accept(Json.read(keys.get(next++).getBytes(UTF_8), Entry.class));
                 }

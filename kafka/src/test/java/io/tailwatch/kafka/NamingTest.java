@@ -49,6 +49,12 @@ class NamingTest {
     }
 
     @Test
+    void aTaskThatMayOnlyWriteGoesOnWithTheNamesThatItKnows() throws InterruptedException {
+        state.writeOnly = true;
+        assertThat(report(task(), ONE, OTHER)).containsExactly(ONE);
+    }
+
+    @Test
     void twoTasksThatHaveEachStoredOneAgreeOnceTheyHaveReadOn() throws InterruptedException {
         Naming first = task();
         Naming second = task();
