@@ -15,6 +15,8 @@ in the log and in `positions.bin`. So a carried position and a timely one at tha
 | Let the source mark results | Subscribers over HTTP and `incident` would still say `exact`. A carried vehicle may be missing from any list, so one slow device would make every ride's results stale. |
 | Remove the setting | A fleet that relies on it would lose its late positions at the upgrade. |
 
+The last was built, and run with a real broker. A van 10 m behind the rider reported 4 s late. With the setting it led the list. Without it the van was in no list, and the result still said `exact`. That is worse for the rider, so the setting stays.
+
 A slot of a path takes the latest position at or before its tick. So no slot has an older place than it would have if the position were refused. What is false is the vehicle's `silent_ticks`, by up to the setting.
 
 **Test.** `CarrierTest.noPlaceIsSavedAsThatOfAnotherTick`, which is expected to fail

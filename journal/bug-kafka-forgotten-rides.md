@@ -14,6 +14,8 @@ So the source now also stores the end of each ride that a whole event lacks.
 **What no connector can mend.** A ride that is ended over HTTP during such an outage, and forgotten, gets `incomplete` records up to the last tick that is `partial`. Neither Kafka nor the cluster has its last tick any more, so an end at the outage's start
 looks just like one at that tick. The source must write too many records for the first, or too few for the second. It writes too many, since a missing record can hide that a ride is unwatched.
 
+The other choice was built: to fill in only rides whose end a connector saw. The test's ride then had no record for any of its three ticks.
+
 **Cost.** Two more state entries for each ride, and a pass over the rides at each tick, which was not measured.
 
 **Test.** `ResultsOutletTest.aRideThatTheClusterHasForgottenHasARecordForEachOfItsTicks` and `aRideThatWasSeenToEndOverHttpGetsNoMoreRecords`. `andNoneAfterAnEndOverHttpThatNoConnectorSaw` is expected to fail.

@@ -11,6 +11,8 @@ Status: fixed in part. Found by a model that wrote none of the product, testing 
 A user's own `JsonConverter` still cuts such ids, and no sink can tell 2^64+7 from 7 afterwards. Refusing negative numbers would catch only half, and would stop every fleet with signed ids.
 The converter gives equal values for the two, as `JsonConverterTest.noSinkCanTellALargerOneFromItsLast64Bits` shows, and Connect's API gives a sink no record's bytes. So a sink could only refuse every numeric id, which would stop each such fleet with 0.5.0's example settings.
 
+A connector that gives its tasks `ByteArrayConverter` as their `value.converter` was built too. A real worker passed over that, and still listed device 7.
+
 **Cost.** Not measured.
 
 **Test.** `PipelineTest.theExamplesSettingsKeepEveryDigitOfANumericId`, and `PositionTest.aNumericIdKeepsItsDigitsAndLosesItsScale` and `aValueWithTwoObjectsIsRefused`. `JsonConverterTest.soDoesALargerOne` is expected to fail.

@@ -14,6 +14,8 @@ If both names have been stored, the lesser of those bits wins. The topic's order
 **What is left.** A task cannot refuse before it has read the first name. That takes a moment if two tasks meet the two at once. After its start a task waits 2 s for the topic, and reads the rest beside its work.
 Waiting for all would lose the whole fleet's positions at each start: a week of 50,000 rides at a time, of 15 minutes each, is over 100 million entries. Two rides that reach two tasks at the same moment also pass.
 
+That wait was built: a task read to the topic's end before it stored a name. The open test then passed. But with 10 million entries in a real broker, a restarted task first committed positions after 29 s in place of 3.4 s, in one run each. It was undone.
+
 **Cost.** Up to 2 s at a task's start, and about 64 MB in each task for 2 million devices. The plugin has one more library. [The figures](bug-kafka-skipped-records.md) include the second hash of each position.
 
 **Test.** `PositionsIntakeTest.twoDevicesWithOneHashAreNeverSavedAsOneVehicle`, the two of `RidesIntakeTest` with `AnothersHash` in their names, and `NamingTest`, whose `aTaskThatHasNotReadTheFirstNameYetRefusesTheSecondToo` is expected to fail.

@@ -1,13 +1,24 @@
-# A Kafka task that is a little too slow passes over whole ticks
+# A Kafka task that was a little too slow passed over whole ticks
 
-Status: open.
+Status: fixed before any release. Found by an independent check by a model that wrote none of the product, which [wrote a deleted test again](loosened-tests.md).
 
-**Found by.** An independent check by a model that wrote none of the product, which [wrote a deleted test again](loosened-tests.md).
+**How it showed.** A task could read 9,500 of each second's 10,000 records. It saved next to nothing of 15 ticks in 55.
 
-**How it showed.** In a unit test, a task reads 9,000 of each second's 10,000 records. After 26 s it passes over 30,000 that could still be saved, which is three whole ticks of its partition. At 9,800 a second it never does. It was not run against Kafka.
+**Cause.** `Backlog` sent a task to the end at its second leap within five ticks, however small both were. And the trips back for what it had passed over took a quarter of the time that it lacked.
 
-**Cause.** `Backlog` sends a task to the end at its second leap within five ticks, however small both are. Release 0.5.0 did so only if a task was late for a whole tick. The records still get their outcomes later.
+**Fix.** It goes to the end only if it must pass over more than it has read since its last leap. After a second leap it makes no trip until it has kept up for five ticks.
 
-**Fix.** None was tried. The size of the leaps could have a say.
+These are single runs of 55 ticks with a real broker, on four cores. A transform set the task's pace.
 
-**Test.** `BacklogTest.aTaskThatReadsMostOfEachTickPassesOverNothingOfUse`, expected to fail.
+| | Saved | Ticks with under a tenth |
+| --- | --- | --- |
+| 0.5.0, which dropped what it passed over | 82% | 0 |
+| Before | 57% | 15 |
+| With the first change alone | 53% | 0 |
+| With both | 70% | 0 |
+| At 14,000 a second and paused for 12 s, before | 70% | 14 |
+| The same, with both | 80% | 10, all of the pause |
+
+**Cost.** While a task stays too slow, what it has passed over gets no dead letters, and its offsets stand.
+
+**Test.** `BacklogTest.aTaskThatReadsMostOfEachTickPassesOverNothingOfUse` and `aTaskThatKeepsFallingBehindGoesBackOnlyOnceItKeepsUp`

@@ -267,7 +267,7 @@ final class PipelineTest {
                 assertThat(e).hasCauseInstanceOf(TopicExistsException.class);
             }
             kafka.await("the settings", () -> {
-                var unused = state.hasLostEntries();
+                state.hasLostEntries();
                 return state.catchUp(_ -> {})
                         && kafka.settingOf("bare", "cleanup.policy").equals("compact,delete");
             });

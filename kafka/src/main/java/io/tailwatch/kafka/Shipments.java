@@ -43,6 +43,9 @@ final class Shipments {
     /** Each tick costs a request, and devices with wrong clocks may name any number of them. */
     static final int MOST_ODD_BATCHES_AT_ONCE = 64;
 
+    /** The client asks about closed ticks only some 300 times a second. More would pile up in the present's room. */
+    private static final int MOST_ODD_BATCHES_UNANSWERED = 256;
+
     /** After an attempt in doubt, the client repeats a position until it is no longer early. Nobody waits longer than this for that. */
     private static final int FURTHEST_AWAITED_TICKS = 60;
 
@@ -94,15 +97,17 @@ final class Shipments {
 
     /** Sends all for the open ticks, and some for others. Only the cluster says which are late or early. */
     void send(Schedule schedule, long nowMillis) {
-        int odd = 0;
+        long unanswered = batches().filter(batch -> batch.isOddAndUnanswered).count();
+        long oddRoom = Math.min(MOST_ODD_BATCHES_AT_ONCE, MOST_ODD_BATCHES_UNANSWERED - unanswered);
         for (Iterator<Map.Entry<Kind, List<Position>>> each = waiting.entrySet().iterator(); each.hasNext(); ) {
             Map.Entry<Kind, List<Position>> entry = each.next();
             Kind kind = entry.getKey();
-            if (kind.isOpen(schedule, nowMillis) || odd++ < MOST_ODD_BATCHES_AT_ONCE) {
+            if (kind.isOpen(schedule, nowMillis) || oddRoom-- > 0) {
                 List<Position> all = entry.getValue();
                 List<Sent> batches = kind.origin == Origin.OWED || kind.origin == Origin.PASSED_OVER ? setAside : sent;
                 for (int from = 0; from < all.size(); from += MAX_BATCH) {
-                    batches.add(new Sent(kind, all.subList(from, Math.min(all.size(), from + MAX_BATCH)), nowMillis));
+                    batches.add(new Sent(
+                            kind, all.subList(from, Math.min(all.size(), from + MAX_BATCH)), schedule, nowMillis));
                 }
                 waitingCount -= all.size();
                 each.remove();
@@ -274,12 +279,14 @@ final class Shipments {
         private CompletableFuture<Receipt> last;
         private long sentMillis;
         private boolean inDoubt;
+        private boolean isOddAndUnanswered;
 
-        Sent(Kind kind, List<Position> positions, long nowMillis) {
+        Sent(Kind kind, List<Position> positions, Schedule schedule, long nowMillis) {
             this.kind = kind;
             open = positions;
             firstSentMillis = nowMillis;
             inDoubt = kind.inDoubt;
+            isOddAndUnanswered = !kind.isOpen(schedule, nowMillis);
             sendOpen(nowMillis);
         }
 
@@ -345,6 +352,7 @@ final class Shipments {
             }
             tally.count(kind.origin == Origin.CARRIED ? "carried" : "saved", accepted);
             boolean any = left.size() < open.size();
+            isOddAndUnanswered &= !any;
             open = left;
             indexes = Arrays.copyOf(indexes, left.size());
             return any;

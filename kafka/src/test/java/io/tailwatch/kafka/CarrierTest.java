@@ -26,9 +26,7 @@ class CarrierTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The log cannot mark a position as carried, so results take it for the place at that tick",
-            withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bug-kafka-carried-is-exact.md", withExceptions = AssertionError.class)
     void noPlaceIsSavedAsThatOfAnotherTick() {
         takes(98_000, 100_300);
         advance(101_200);
