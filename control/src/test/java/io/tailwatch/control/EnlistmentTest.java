@@ -78,6 +78,18 @@ class EnlistmentTest {
         assertThat(tenure(standby).firstTick()).isEqualTo(BOUND + 1);
     }
 
+    @Test
+    void noLateEntryReleasesAnOwnerThatKnowsOfTheForce() {
+        owner.apply(grant("b", 1, BOUND, true));
+        owner.apply(new Command.Grant(tenure(owner).enlistment().asForced(), false));
+        AppliedLog restarted = owner.restored();
+
+        restarted.apply(grant("b", 1, BOUND, false));
+        restarted.apply(new Command.Release("b", 1));
+
+        assertThat(tenure(restarted).grantedThrough()).isEqualTo(BOUND);
+    }
+
     /** Entries come late, twice or never, links are cut, and any view that a log has ever shown may still be in use. */
     @Test
     void noTwoViewsOfThreeClustersEverLeaseOneTick() {

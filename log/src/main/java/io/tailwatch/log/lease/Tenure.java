@@ -308,7 +308,10 @@ public record Tenure(
     }
 
     public Tenure releasing(String standby, long number) {
-        return enlistment != null && enlistment.standby().equals(standby) && enlistment.number() <= number
+        return enlistment != null
+                        && enlistment.standby().equals(standby)
+                        && enlistment.number() <= number
+                        && !enlistment.forced()
                 ? with(null)
                 : this;
     }

@@ -76,6 +76,7 @@ record Forcing(Follower.Parts parts, Lookout lookout, Waits waits) {
 
     /** Only the operator can know that a silent standby has not been forced, and never will be. */
     CompletableFuture<Report> releaseAsOwner(Enlistment held, boolean onOperatorsWord) {
+        refuseIfForced();
         long orderedMillis = parts.liveness().nowMillis();
         Supplier<Poll> poll = () -> Poll.since(orderedMillis, held.standby(), parts.liveness());
         return waits.until(() -> poll.get().isDecided(), PATIENCE).thenCompose(_ -> {
@@ -94,15 +95,23 @@ record Forcing(Follower.Parts parts, Lookout lookout, Waits waits) {
             }
             return parts.control()
                     .submit(new Command.Release(held.standby(), held.number()))
+                    .thenRun(this::refuseIfForced)
                     .thenApply(_ -> report(
                             Stage.RELEASED,
                             "This cluster goes on alone. Never force standby %s.".formatted(held.standby())));
         });
     }
 
+    private void refuseIfForced() {
+        Enlistment held = parts.tenure().enlistment();
+        if (held != null && held.forced()) {
+            throw new BadInputException(HeldLease.takeoverBy(held.standby()));
+        }
+    }
+
     private void refuseUnlessSilent(String standby, Poll words) {
         if (!words.saying(Reply.AS_OWNER).isEmpty()) {
-            throw new BadInputException("standby %s has taken over, so remove this cluster".formatted(standby));
+            throw new BadInputException(HeldLease.takeoverBy(standby));
         }
         if (!words.saying(Reply.AS_STANDBY).isEmpty()) {
             throw new BadInputException(

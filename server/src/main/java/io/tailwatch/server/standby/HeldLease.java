@@ -54,6 +54,10 @@ record HeldLease(Follower.Parts parts) {
                 .formatted(held.standby());
     }
 
+    static String takeoverBy(String standby) {
+        return "standby %s has taken over, so remove this cluster".formatted(standby);
+    }
+
     /** Empty while the standby renews the lease, or none may be forced. */
     Optional<String> problem() {
         Tenure tenure = parts.tenure();
@@ -62,6 +66,9 @@ record HeldLease(Follower.Parts parts) {
                 || tenure.role() != Tenure.Role.OWNING
                 || parts.control().view().isLeftBehind()) {
             return Optional.empty();
+        }
+        if (held.forced()) {
+            return Optional.of(takeoverBy(held.standby()));
         }
         Schedule schedule = parts.config().schedule();
         long now = parts.liveness().nowMillis();

@@ -1,6 +1,7 @@
 package io.tailwatch.server.standby;
 
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.control.Command;
 import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.LogDescription;
@@ -38,6 +39,10 @@ final class Lookout {
     private @Nullable Reach said;
     private long begun;
     private long newestEnded;
+
+    /** The latest tick at which the other cluster has said that it took over. */
+    private long ownsFrom = -1;
+
     private volatile @Nullable String trouble;
     private volatile List<Integer> withoutRoute = List.of();
 
@@ -69,6 +74,7 @@ final class Lookout {
             watch.calls.close();
             watch = null;
             said = null;
+            ownsFrom = -1;
             trouble = null;
             withoutRoute = List.of();
         }
@@ -106,6 +112,7 @@ final class Lookout {
                 if (failure == null) {
                     learn(asking, description);
                 }
+                noteForce(asking.target.cluster);
             }
         });
     }
@@ -129,7 +136,18 @@ final class Lookout {
         withoutRoute = Poll.since(0, cluster, parts.liveness()).withoutRoute();
     }
 
+    /** Until the control log has it, since the standby may never answer again. */
+    private void noteForce(String cluster) {
+        Tenure tenure = parts.tenure();
+        Enlistment held = tenure.enlistment();
+        if (held != null && held.standby().equals(cluster) && !held.forced() && ownsFrom > tenure.grantedThrough()) {
+            var _ = parts.control().submit(new Command.Grant(held.asForced(), false));
+        }
+    }
+
     private void learn(Watch asked, LogDescription description) {
+        ownsFrom = Math.max(
+                ownsFrom, Objects.requireNonNullElse(description.tenure().firstTick(), -1L));
         if (asked.target.isSource) {
             onSource.accept(asked.calls, description);
         } else if (parts.tenure().role() == Tenure.Role.HANDED_OVER

@@ -9,6 +9,7 @@ import io.tailwatch.model.wire.Switch.Stage;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.cluster.SimulatedServer.Running;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +90,24 @@ class EnlistedStandbyTest {
 
         assertThat(sites.ended(Sites.order(owner, Wish.RELEASE_BY_FORCE)).exceptionNow())
                 .hasMessageContaining("has taken over");
+    }
+
+    @Test
+    void anOldSiteThatHasHeardOfTheForceIsNeverReleased() {
+        enlist(Schedule.WALL);
+        sites.cutApart(owner, standby, 50_000);
+        sites.carryOut(standby, Wish.FORCE, Stage.FORCED);
+        sites.world.run(sites.cutUntilMillis() - sites.world.millis() + 10_000.0);
+        sites.cutApart(owner, standby, FOR_GOOD);
+        owner.servers().forEach(server -> server.stop(true));
+        owner.servers().forEach(SimulatedServer::start);
+        sites.world.run(20_000);
+
+        assertThat(sites.ended(Sites.order(owner, Wish.RELEASE_BY_FORCE)))
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .withMessageContaining("has taken over");
+        assertThat(Sites.problems(owner)).containsOnly("standby 1 has taken over, so remove this cluster");
     }
 
     @Test
