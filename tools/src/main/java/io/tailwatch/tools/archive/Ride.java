@@ -67,7 +67,7 @@ record Ride(Query query, List<Leg> legs) {
         for (Served served : serving) {
             for (QueryRecord.Listing listing : served.queries().listings()) {
                 StandingQuery life = listing.standing();
-                Key key = new Key(life.firstTick(), life.query().rider());
+                Key key = Key.of(life);
                 if (life.firstTick() <= served.lastTick()) {
                     lives.put(key, life);
                     seenStanding
@@ -91,24 +91,62 @@ record Ride(Query query, List<Leg> legs) {
             throw found.isEmpty() ? noQuery(archive, serving, id, asked) : several(found, id);
         }
         StandingQuery life = found.getFirst();
-        TickRanges seen =
-                seenStanding.getOrDefault(new Key(life.firstTick(), life.query().rider()), new TickRanges());
-        // After a restore from an older backup, the last word may be that it ended before ticks in which it was seen.
-        Run ticks = new Run(
-                Math.max(asked.first(), life.firstTick()),
-                Math.min(asked.last(), Math.max(life.lastTick(), seen.span().last())));
+        TickRanges seen = seenStanding.getOrDefault(Key.of(life), new TickRanges());
+        List<QueryRecord.Listing> everywhere = allowsGaps ? listingsOf(archive, history, life, asked) : List.of();
+        long earliestEnd = everywhere.stream()
+                .mapToLong(listing -> listing.standing().lastTick())
+                .reduce(life.lastTick(), Math::min);
+        long listedThrough =
+                everywhere.stream().mapToLong(listing -> listing.ticks().last()).reduce(-1, Math::max);
+        // After a restore from an older backup, a word may be that it ended before ticks in which it was seen.
+        long end = earliestEnd >= seen.span().last()
+                ? earliestEnd
+                : Math.max(life.lastTick(), seen.span().last());
+        Run ticks = new Run(Math.max(asked.first(), life.firstTick()), Math.min(asked.last(), end));
         List<Leg> legs = legs(archive, serving, ticks, life.query().measure(), allowsGaps);
-        List<Run> unseen =
-                TickRanges.of(ticks.first(), ticks.last()).without(seen).runs();
+        TickRanges bridged = unknown(serving, legs).within(ticks.first(), Math.min(listedThrough, earliestEnd));
+        TickRanges unseen =
+                TickRanges.of(ticks.first(), ticks.last()).without(seen).without(bridged);
         if (!unseen.isEmpty()) {
             throw new BadInputException(
                     "the archive does not show that query %d stood in %s. It may have ended, and the archive missed when"
-                            .formatted(id, unseen.getFirst()));
+                            .formatted(id, unseen.runs().getFirst()));
         }
         return new Ride(life.query(), legs);
     }
 
-    private record Key(long firstTick, long rider) {}
+    private record Key(long firstTick, long rider) {
+        static Key of(StandingQuery life) {
+            return new Key(life.firstTick(), life.query().rider());
+        }
+    }
+
+    /** The ticks that have neither queries nor whole positions, as between two owners. None gets an exact result. */
+    private static TickRanges unknown(List<Served> serving, List<Leg> legs) {
+        TickRanges lacking = new TickRanges();
+        legs.forEach(leg -> lacking.addAll(leg.evidence().gaps()));
+        return lacking.without(listed(serving));
+    }
+
+    private static TickRanges listed(List<Served> serving) {
+        TickRanges listed = new TickRanges();
+        serving.forEach(served -> listed.addAll(served.ticks()));
+        return listed;
+    }
+
+    /** Also in the histories that served none of these ticks: only a successor may know of an end. */
+    private static List<QueryRecord.Listing> listingsOf(
+            Archive archive, OptionalInt only, StandingQuery life, Run ticks) throws IOException {
+        List<QueryRecord.Listing> listings = new ArrayList<>();
+        for (History history : Lineage.of(archive).histories()) {
+            if (only.orElse(history.number()) == history.number()) {
+                listings.addAll(QueryRecord.read(history.folder(), life.query().id(), ticks.first(), ticks.last())
+                        .listings());
+            }
+        }
+        listings.removeIf(listing -> !Key.of(listing.standing()).equals(Key.of(life)));
+        return listings;
+    }
 
     private static List<Served> serving(Archive archive, OptionalInt number, long id, Run asked) throws IOException {
         var _ = archive.first().origin();
@@ -227,10 +265,7 @@ record Ride(Query query, List<Leg> legs) {
     }
 
     private static BadInputException noQuery(Archive archive, List<Served> serving, long id, Run asked) {
-        TickRanges unknown = TickRanges.of(asked.first(), asked.last());
-        for (Served served : serving) {
-            unknown = unknown.without(served.ticks());
-        }
+        TickRanges unknown = TickRanges.of(asked.first(), asked.last()).without(listed(serving));
         return new BadInputException(
                 unknown.isEmpty()
                         ? "the archive has no query %d in %s".formatted(id, asked)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ShardTick.Mark;
@@ -29,7 +28,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive has every tick or says which it lacks, deletes none on one clock's word, and hides no doubt. */
 class KeepingEvidenceTest extends ArchiverFixture {
@@ -347,7 +345,6 @@ class KeepingEvidenceTest extends ArchiverFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-partial-incident-across-force.md", withExceptions = BadInputException.class)
     void aRideThatStoodOnBothSidesOfAForcedSwitchCanBeReadInPart() throws Exception {
         start();
         closeAndAwait(first, 1, 40);
@@ -359,6 +356,52 @@ class KeepingEvidenceTest extends ArchiverFixture {
 
         assertThat(partial.gaps()).containsExactly("ticks 41 to 69");
         assertThat(partial.results()).hasSize(101);
+    }
+
+    /** The archive has the first cluster until tick 40, and the second owns the ticks from 70 on. */
+    private void loseTheFirstCluster(Consumer<MockCluster> change) throws Exception {
+        start();
+        closeAndAwait(first, 1, 40);
+        MockCluster next = successor(town, WINDOW, 70, 70);
+        change.accept(next);
+        atAddress = next;
+        closeAndAwait(next, 2, 110);
+    }
+
+    private List<Result> partialResults(long from, long until) throws Exception {
+        return new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, from, until, true).results();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {45, 60, 110})
+    void aRideThatEndedBetweenTwoOwnersIsReadUpToItsEnd(int until) throws Exception {
+        loseTheFirstCluster(forced -> {
+            forced.copies = new LogDescription.Copies(0, true);
+            forced.hadCopied = tick -> tick < 40;
+            forced.queries = List.of(query(5, 10, 50L));
+        });
+
+        List<Result> results = partialResults(10, until);
+
+        assertThat(results.getLast().tick()).isEqualTo(Math.min(50, until));
+        assertThat(results).allMatch(result -> (result.status() == Status.EXACT) == (result.tick() <= 40));
+        assertRefused(10, until, "missing ticks 41 to");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, 40})
+    void aRideThatARestoreRevivedIsNotReadPastItsEnd(long end) throws Exception {
+        first.queries = List.of(query(5, 10, end));
+        loseTheFirstCluster(restored -> restored.queries = List.of(query(5, 10, null)));
+
+        assertThatThrownBy(() -> partialResults(10, 110)).hasMessageContaining("stood in ticks %d to 69", end + 1);
+    }
+
+    @Test
+    void aRideThatNoLaterOwnerListsIsNotTakenToGoOn() throws Exception {
+        loseTheFirstCluster(next -> next.queries = List.of());
+
+        assertThatThrownBy(() -> partialResults(10, 60)).hasMessageContaining("stood in ticks 41 to 60");
     }
 
     /** The second cluster owned ticks 50 to 99, and is gone. */
