@@ -44,8 +44,9 @@ final class ArchiveCommand implements Callable<Integer> {
             throw new BadInputException("--keep-hours must be over 0 and at most 1,000,000, not " + keepHours);
         }
         new Archiver(
-                        () -> connect.eachCluster(Right.EXPORT).stream()
-                                .map(options -> options.withGiveUpAfter(GIVE_UP_AFTER))
+                        connect.eachCluster(Right.EXPORT).stream()
+                                .<Archiver.Source>map(
+                                        source -> () -> source.read().withGiveUpAfter(GIVE_UP_AFTER))
                                 .toList(),
                         new Archive(out),
                         keepHours == null

@@ -8,6 +8,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.archive.Archiver;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -53,22 +54,20 @@ final class ConnectOptions {
         if (folders.size() > 1) {
             throw new BadInputException("give --cluster only once");
         }
-        ClientOptions options = eachCluster(needed).getFirst();
+        ClientOptions options = eachCluster(needed).getFirst().read();
         return urls.isEmpty() && folder().isPresent() ? options.withServers(Roster.urls(folder().get())) : options;
     }
 
-    /** One for each folder, as it is now, or else just one. It asks no server. */
-    List<ClientOptions> eachCluster(Right... needed) throws IOException {
+    /** One for each folder, or else just one. They ask no server. */
+    List<Archiver.Source> eachCluster(Right... needed) {
         if (folders.isEmpty()) {
             URI local = URI.create("http://127.0.0.1:" + ClusterSettings.DEFAULT_PORT);
-            return List.of(
+            return List.of(() ->
                     ClientOptions.of(urls.isEmpty() ? List.of(local) : urls).withCredentials(caCert, givenToken()));
         }
-        List<ClientOptions> each = new ArrayList<>();
-        for (Path folder : folders) {
-            each.add(optionsOf(new ClusterFolder(folder), needed));
-        }
-        return each;
+        return folders.stream()
+                .<Archiver.Source>map(folder -> () -> optionsOf(new ClusterFolder(folder), needed))
+                .toList();
     }
 
     private @Nullable String givenToken() {

@@ -202,7 +202,7 @@ class ArchiveCommandTest {
     private FutureTask<Void> startArchive(List<ClientOptions> clusters, List<String> said) {
         FutureTask<Void> run = new FutureTask<>(() -> {
             new Archiver(
-                            () -> List.copyOf(clusters),
+                            List.of(clusters::getFirst, clusters::getLast),
                             new Archive(folder.resolve("archive")),
                             Duration.ofHours(1),
                             said::add)

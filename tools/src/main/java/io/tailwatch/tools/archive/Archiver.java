@@ -9,7 +9,6 @@ import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
@@ -29,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a lineage of clusters into an archive, through any outage, restore or switch. */
@@ -40,12 +40,12 @@ public final class Archiver {
     /** A token or certificate is not accepted. */
     private static final Set<Integer> SHUT_OUT = Set.of(401, 403, 495);
 
-    /** How to reach each cluster that the user has named. Asked in every round, for a new token or server. */
-    public interface Addresses {
-        List<ClientOptions> read() throws IOException;
+    /** How to reach a cluster that the user has named. Asked in every round, for a new token or server. */
+    public interface Source {
+        ClientOptions read() throws IOException;
     }
 
-    private final Addresses addresses;
+    private final GivenWays given;
     private final Archive archive;
     private final @Nullable Duration kept;
     private final Report report;
@@ -55,20 +55,20 @@ public final class Archiver {
     private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    private List<Way> given = List.of();
     private long admittedNanos = System.nanoTime();
 
     /** @param kept null for as long as the folder's last run kept its files */
-    public Archiver(Addresses addresses, Archive archive, @Nullable Duration kept, Consumer<String> out) {
-        this(addresses, archive, kept, out, InstantSource.system());
+    public Archiver(List<Source> sources, Archive archive, @Nullable Duration kept, Consumer<String> out) {
+        this(sources, archive, kept, out, InstantSource.system());
     }
 
-    Archiver(Addresses addresses, Archive archive, @Nullable Duration kept, Consumer<String> out, InstantSource clock) {
-        this.addresses = addresses;
+    Archiver(
+            List<Source> sources, Archive archive, @Nullable Duration kept, Consumer<String> out, InstantSource clock) {
         this.archive = archive;
         this.kept = kept;
         this.clock = clock;
         report = new Report(out);
+        given = new GivenWays(sources, report);
         open = new OpenHistories(archive, report);
     }
 
@@ -83,9 +83,14 @@ public final class Archiver {
                 throw new BadInputException("another archive is being written in " + archive.path());
             }
             Expiry expiry = new Expiry(archive, kept, clock, report);
+            Whereabouts whereabouts = new Whereabouts(archive, given::include, report);
             while (true) {
-                readAddresses();
-                take(lookout.look(ways()), expiry);
+                given.read(archive.first().exists());
+                Lookout.Round round = lookout.look(ways(whereabouts));
+                take(round, expiry);
+                for (Lookout.Sighting seen : round.sightings()) {
+                    whereabouts.note(seen);
+                }
                 switch (failures.poll(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
                     case null -> {}
                     case IOException failure -> throw failure;
@@ -96,32 +101,14 @@ public final class Archiver {
         }
     }
 
-    private void readAddresses() throws IOException {
-        try {
-            List<Way> read = new ArrayList<>();
-            for (ClientOptions options : addresses.read()) {
-                Way way = Way.of(options);
-                if (!given.contains(way)) {
-                    // It refuses a CA file that is half written.
-                    new LogReader(options).close();
-                }
-                read.add(way);
-            }
-            given = read;
-        } catch (IOException | UncheckedIOException | BadInputException | ClientException beingEdited) {
-            if (given.isEmpty()) {
-                throw beingEdited;
-            }
-        }
-    }
-
     /** A successor has its predecessor's authority and tokens. */
-    private List<Way> ways() throws IOException {
-        List<Way> ways = new ArrayList<>(given);
-        for (List<URI> stored : open.addresses()) {
-            for (Way way : given) {
+    private List<Way> ways(Whereabouts whereabouts) throws IOException {
+        List<Way> ways = new ArrayList<>(given.all());
+        for (List<URI> stored : Stream.concat(open.addresses().stream(), whereabouts.addresses())
+                .toList()) {
+            for (Way way : given.all()) {
                 List<URI> more = LogReader.verifiable(way.options(), stored).stream()
-                        .filter(url -> !isGiven(url))
+                        .filter(url -> !given.include(url))
                         .toList();
                 if (!more.isEmpty() && !ways.contains(way.to(more))) {
                     ways.add(way.to(more));
@@ -131,15 +118,11 @@ public final class Archiver {
         return ways;
     }
 
-    private boolean isGiven(URI server) {
-        return given.stream().anyMatch(way -> way.servers().contains(server));
-    }
-
     private void take(Lookout.Round round, Expiry expiry) throws IOException, InterruptedException {
         List<Lookout.Sighting> withTicks = new ArrayList<>();
         for (Lookout.Sighting seen : round.sightings()) {
             LogDescription log = seen.found().log();
-            if (!archive.isOfLineage(log) && isGiven(seen.server())) {
+            if (!archive.isOfLineage(log) && given.include(seen.server())) {
                 throw ofAnotherCluster(seen);
             }
             // Until its first tick, nobody knows where a cluster's ticks begin.
@@ -205,7 +188,7 @@ public final class Archiver {
                 .removeIf(failure -> failure.status() / 100 != 4 || failure.status() == 408 || failure.status() == 429);
         Optional<ClientException> refusal = refusals.values().stream().findFirst();
         if (followed.isEmpty()
-                && given.stream().allMatch(way -> refusals.keySet().containsAll(way.servers()))) {
+                && given.all().stream().allMatch(way -> refusals.keySet().containsAll(way.servers()))) {
             throw refusal.orElseThrow().status() == 404
                     ? new BadInputException("the cluster is of an earlier release; use that release's archive")
                     : refusal.orElseThrow();

@@ -83,11 +83,16 @@ abstract class ArchiverFixture {
     }
 
     void start(URI... more) {
-        var options = ClientOptions.of(
-                        Stream.concat(Stream.of(address), Stream.of(more)).toList())
-                .withGiveUpAfter(Duration.ofMillis(100));
-        Archiver archiver =
-                new Archiver(() -> List.of(options), archive, kept, said::add, () -> Instant.ofEpochMilli(nowMillis));
+        start(List.of(() ->
+                optionsOf(Stream.concat(Stream.of(address), Stream.of(more)).toList())));
+    }
+
+    static ClientOptions optionsOf(List<URI> urls) {
+        return ClientOptions.of(urls).withGiveUpAfter(Duration.ofMillis(100));
+    }
+
+    void start(List<Archiver.Source> sources) {
+        Archiver archiver = new Archiver(sources, archive, kept, said::add, () -> Instant.ofEpochMilli(nowMillis));
         run = new FutureTask<>(() -> {
             archiver.run();
             return null;

@@ -1,0 +1,61 @@
+package io.tailwatch.tools.archive;
+
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.LogReader;
+import io.tailwatch.model.BadInputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The way to each cluster that the user has named, as it was when it could last be read. */
+final class GivenWays {
+    private final List<Archiver.Source> sources;
+    private final Report report;
+    private final Map<Archiver.Source, Way> ways = new LinkedHashMap<>();
+    private final Set<Archiver.Source> unreadable = new HashSet<>();
+
+    GivenWays(List<Archiver.Source> sources, Report report) {
+        this.sources = sources;
+        this.report = report;
+    }
+
+    /** @param mayLackSome whether one that has never been read may be the folder of a cluster that was removed */
+    void read(boolean mayLackSome) throws IOException {
+        for (Archiver.Source source : sources) {
+            try {
+                ClientOptions options = source.read();
+                Way way = Way.of(options);
+                if (!ways.containsValue(way)) {
+                    // It refuses a CA file that is half written.
+                    new LogReader(options).close();
+                }
+                ways.put(source, way);
+                unreadable.remove(source);
+            } catch (IOException | UncheckedIOException | BadInputException | ClientException failure) {
+                boolean isNews = unreadable.add(source);
+                boolean hasNone = ways.isEmpty() && unreadable.containsAll(sources);
+                if (hasNone || (!mayLackSome && !ways.containsKey(source))) {
+                    throw failure;
+                }
+                if (isNews) {
+                    report.say(
+                            "Cannot read a cluster's settings, and goes on with what it has: " + failure.getMessage());
+                }
+            }
+        }
+    }
+
+    List<Way> all() {
+        return ways.values().stream().distinct().toList();
+    }
+
+    boolean include(URI server) {
+        return ways.values().stream().anyMatch(way -> way.servers().contains(server));
+    }
+}

@@ -1,0 +1,75 @@
+package io.tailwatch.tools.archive;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailwatch.model.wire.LogDescription;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+/** An archive keeps its way to each cluster while servers and folders come and go. */
+class FindingClustersTest extends ArchiverFixture {
+    private final AtomicBoolean folderIsGone = new AtomicBoolean();
+
+    private Archiver.Source oldFolder() {
+        return () -> {
+            if (folderIsGone.get()) {
+                throw new NoSuchFileException("old/cluster.json");
+            }
+            return optionsOf(List.of(address));
+        };
+    }
+
+    @Test
+    void findsAForcedStandbyWhoseServersWereAllReplacedBeforeARestart() throws Exception {
+        MockCluster standby = successor(town, WINDOW, 100, 100);
+        var owning = standby.tenure;
+        standby.tenure = new LogDescription.Tenure("following", null, null, null);
+        var atGiven = new AtomicReference<>(standby);
+        URI given = serve(atGiven::get);
+        standby.servers = List.of(serve(() -> standby));
+        start(given);
+        closeAndAwait(first, 1, 40);
+        standby.awaitRound();
+        stop();
+
+        atGiven.set(null);
+        atAddress = null;
+        standby.tenure = owning;
+        start(given);
+        closeAndAwait(standby, 2, 140);
+
+        assertRight(130, 140);
+    }
+
+    @Test
+    void goesOnReadingOneFolderOnceAnotherIsGoneAlsoAfterARestart() throws Exception {
+        var inNewFolder = new AtomicReference<>(address);
+        List<Archiver.Source> folders = List.of(oldFolder(), () -> optionsOf(List.of(inNewFolder.get())));
+        start(folders);
+        closeAndAwait(first, 1, 40);
+
+        folderIsGone.set(true);
+        atAddress = null;
+        inNewFolder.set(serve(() -> first));
+        closeAndAwait(first, 1, 60);
+        awaitSaying("old/cluster.json");
+        stop();
+        start(folders);
+        closeAndAwait(first, 1, 80);
+
+        assertRight(10, 80);
+    }
+
+    @Test
+    void aFirstRunRefusesAFolderThatIsMissing() {
+        folderIsGone.set(true);
+
+        start(List.of(() -> optionsOf(List.of(address)), oldFolder()));
+
+        assertThatThrownBy(run::get).hasCauseInstanceOf(NoSuchFileException.class);
+    }
+}
