@@ -8,7 +8,7 @@ Status: fixed, for stalls of up to 3 s.
 
 **Cause.** A gateway waited only 250 ms for servers that all the others missed. That was the [price of never waiting for the past](bug-resume-waited-for-a-verdict.md).
 
-**Fix.** It waits longer if two silent servers could hold both copies: they are in different zones, both were there at the tick's close, and one's process has not ended.
+**Fix.** It waits longer if two silent servers could hold both copies: they are in different zones, both [could still work](bug-cut-off-holders-were-not-awaited.md) at the tick's close, and one's process has not ended.
 If other servers have parts of that tick, it was searched. The stream then ends after 700 ms with no event, and the subscriber resumes. That goes on until the holders have been silent for 3 s.
 A tick of which nobody has any part is given up 700 ms into the silence.
 

@@ -127,6 +127,20 @@ class HealingCutTest {
     }
 
     @Test
+    void holdersThatWereCutOffJustBeforeTheCloseAreAwaitedToo() {
+        stores.get(1).add(new RegionView(TICK + 1, 0, RegionMap.even(2, new int[] {1, 3})), List.of(), true, true);
+        advanceTo(WALL.tickMillis() - 300);
+        network.stalled.addAll(List.of(3, 4));
+        network.stalled.forEach(network.ends.getFirst()::awayMillis);
+        advanceTo(WALL.tickMillis() + 900);
+        TickResults resumed = collect(TICK + 1);
+
+        time.advance(Duration.ofMillis(740));
+
+        assertThat(resumed.isPutOff()).isTrue();
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/bug-resume-in-a-short-stall.md", withExceptions = AssertionError.class)
     void andForALongerOne() {
         stores.get(1).add(new RegionView(TICK, 0, RegionMap.even(2, new int[] {1, 3})), List.of(), true, true);
@@ -166,9 +180,13 @@ class HealingCutTest {
     }
 
     private TickResults collect() {
+        return collect(TICK);
+    }
+
+    private TickResults collect(long tick) {
         var wanted = new WantedQueries(1);
         wanted.add(7);
-        var results = new TickResults(TICK, wanted);
+        var results = new TickResults(tick, wanted);
         collector.collect(List.of(results), () -> {});
         return results;
     }
