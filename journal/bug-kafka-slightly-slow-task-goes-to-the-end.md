@@ -19,6 +19,15 @@ These are single runs of 55 ticks with a real broker, on four cores. A transform
 | At 14,000 a second and paused for 12 s, before | 70% | 14 |
 | The same, with both | 80% | 10, all of the pause |
 
+`OutageBenchmark` ran once each, with [the earlier settings](bug-kafka-skipped-records.md). There, killed servers had taken 3.9 to 5.9 s without this fix.
+
+| Seconds until a tick had some positions, and all | Before | After |
+| --- | --- | --- |
+| A cold start | 6.5, over 20 | 5.8, 18.8 |
+| Connector paused | 0.8, 0.8 | 1.2, 1.2 |
+| Worker killed | 3.2, 7.2 | 3.7, 4.7 |
+| Servers killed | 0.8, 0.8 | 0.4, 5.4 |
+
 **Cost.** While a task stays too slow, what it has passed over gets no dead letters, and its offsets stand.
 
 **Test.** `BacklogTest.aTaskThatReadsMostOfEachTickPassesOverNothingOfUse` and `aTaskThatKeepsFallingBehindGoesBackOnlyOnceItKeepsUp`

@@ -3,8 +3,6 @@ package io.tailwatch.kafka;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -25,8 +23,6 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
     }
 
     static final class Reader {
-        private static final Duration MOST_CLOCK_ERROR = Duration.ofHours(1);
-
         private final Settings settings;
         private final Holders devices;
 
@@ -37,7 +33,7 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
 
         /** Null for an event that neither starts nor ends a ride. */
         @Nullable
-        Ride read(SinkRecord record, long nowMillis) {
+        Ride read(SinkRecord record) {
             Field.Source source = Field.Source.of(record);
             String event = settings.field("event").text(source);
             boolean ends = settings.getList(RidesSink.END_EVENTS).contains(event);
@@ -47,10 +43,6 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
             Field time = settings.field("time");
             boolean stated = time.isIn(source);
             long millis = (stated ? time : new Field("$timestamp")).unixMillis(source);
-            // A time that is further ahead would hide the ride's later records.
-            if (millis > nowMillis + MOST_CLOCK_ERROR.toMillis()) {
-                throw new BadInputException("its time, " + Instant.ofEpochMilli(millis) + ", is over an hour ahead");
-            }
             RideMark mark = new RideMark(
                     settings.field("ride").text(source),
                     ends,
@@ -61,7 +53,8 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
                     record.originalKafkaOffset(),
                     record.timestamp(),
                     null,
-                    RideMark.Sink.of(settings));
+                    RideMark.Sink.of(settings),
+                    null);
             if (ends) {
                 return new Ride(mark, 0, 0, Measure.SAME_TICK, List.of());
             }

@@ -89,10 +89,22 @@ final class RideHistory {
         return marks.stream().filter(test).mapToLong(RideMark::rankMillis).max();
     }
 
+    boolean wasRefused(RideMark mark) {
+        return heeded(mark.id()).anyMatch(other -> other.refuses(mark));
+    }
+
+    /** Whether it has been delivered, or written, before. */
+    boolean isRepeat(RideMark mark) {
+        return marksOf(mark.id()).stream().anyMatch(mark::saysTheSameAs);
+    }
+
     private List<RideMark> marksOf(String ride) {
+        return heeded(ride).filter(mark -> mark.refusedMillis() == null).toList();
+    }
+
+    private Stream<RideMark> heeded(String ride) {
         return byQuery.getOrDefault(Ids.of(ride), List.of()).stream()
-                .filter(mark -> mark.id().equals(ride) && sink.heeds(mark))
-                .toList();
+                .filter(mark -> mark.id().equals(ride) && sink.heeds(mark));
     }
 
     /** Whether its query's id is another ride's, in any feed. */

@@ -1,5 +1,6 @@
 package io.tailwatch.kafka;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param timestamp Kafka's. 0.5.0 stored none.
  * @param rank its time, or a little more to keep the order of {@link RideHistory}. Null until it is ranked, and from 0.5.0.
  * @param sink the one that read the record. 0.5.0 stored none.
+ * @param refusedMillis present if the record was refused for this time. Its mark then stands in no order.
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 record RideMark(
         String id,
         boolean ends,
@@ -22,7 +25,8 @@ record RideMark(
         long offset,
         @Nullable Long timestamp,
         @Nullable Long rank,
-        @Nullable Sink sink) {
+        @Nullable Sink sink,
+        @Nullable Long refusedMillis) {
     record Sink(String connector, String feed) {
         static Sink of(Settings settings) {
             return new Sink(settings.connector(), settings.getString(Settings.FEED));
@@ -57,7 +61,21 @@ record RideMark(
     }
 
     RideMark ranked(long rankMillis) {
-        return new RideMark(id, ends, millis, stated, topic, partition, offset, timestamp, rankMillis, sink);
+        return new RideMark(
+                id, ends, millis, stated, topic, partition, offset, timestamp, rankMillis, sink, refusedMillis);
+    }
+
+    /** It is dated 1970, so that it hides no later record from 0.5.0. Its rank only says how long it is kept. */
+    RideMark refused(long nowMillis) {
+        long keptFrom = Math.min(millis, nowMillis + StateTopic.RETENTION.toMillis());
+        return new RideMark(id, ends, 0, stated, topic, partition, offset, timestamp, keptFrom, sink, millis);
+    }
+
+    boolean refuses(RideMark other) {
+        return refusedMillis != null
+                && refusedMillis == other.millis
+                && sharesPartitionWith(other)
+                && offset == other.offset;
     }
 
     boolean sharesPartitionWith(RideMark other) {

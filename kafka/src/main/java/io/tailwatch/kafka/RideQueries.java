@@ -27,6 +27,8 @@ final class RideQueries implements AutoCloseable {
         ENDED,
         EXPIRED,
         NO_ROOM,
+        /** The start has been made before, and its query was ended past the sink. */
+        OVER,
         /** A query of another feed has the id. */
         TAKEN,
         /** The query has been changed meanwhile. */
@@ -63,11 +65,12 @@ final class RideQueries implements AutoCloseable {
     }
 
     /** @param restartedMillis as {@link RideHistory#restartedMillis} gives it */
-    Future<Answer> make(Ride ride, OptionalLong restartedMillis, long version, ClusterTime.Reading time) {
+    Future<Answer> make(
+            Ride ride, boolean isRepeat, OptionalLong restartedMillis, long version, ClusterTime.Reading time) {
         String path = pathOf(ride) + "?unchanged_since=" + version;
         return threads.submit(() -> {
             try {
-                return ride.mark().ends() ? end(ride, path, time) : start(ride, restartedMillis, path, time);
+                return ride.mark().ends() ? end(ride, path, time) : start(ride, isRepeat, restartedMillis, path, time);
             } catch (ClientException e) {
                 if (isNoSuchQuery(e)) {
                     return new Answer(ride.mark().ends() ? Kind.ENDED : Kind.OVERTAKEN);
@@ -95,7 +98,7 @@ final class RideQueries implements AutoCloseable {
     }
 
     private Answer end(Ride ride, String path, ClusterTime.Reading time) throws InterruptedException {
-        StandingQuery running = running(ride, time.schedule().tickAt(time.nowMillis()));
+        StandingQuery running = ifRunning(newest(ride), time);
         return running != null && isAnotherFeeds(running) ? new Answer(Kind.TAKEN) : end(path);
     }
 
@@ -111,7 +114,8 @@ final class RideQueries implements AutoCloseable {
         return Json.MAPPER.convertValue(reply, WireQuery.class).standing();
     }
 
-    private Answer start(Ride ride, OptionalLong restartedMillis, String path, ClusterTime.Reading time)
+    private Answer start(
+            Ride ride, boolean isRepeat, OptionalLong restartedMillis, String path, ClusterTime.Reading time)
             throws InterruptedException {
         Schedule schedule = time.schedule();
         long untilMillis = ride.mark().millis() + maxMillis;
@@ -119,9 +123,17 @@ final class RideQueries implements AutoCloseable {
             return new Answer(Kind.EXPIRED);
         }
         Query wanted = ride.query(feed, schedule.tickAt(untilMillis));
-        StandingQuery running = running(ride, schedule.tickAt(time.nowMillis()));
+        StandingQuery newest = newest(ride);
+        StandingQuery running = ifRunning(newest, time);
         if (running == null) {
-            return put(path, wanted);
+            // After an end in the topic, an equal query may be that of the id's previous ride.
+            boolean isOver = isRepeat
+                    && restartedMillis.isEmpty()
+                    && newest != null
+                    && !isAnotherFeeds(newest)
+                    && ride.isServedBy(newest.query())
+                    && newest.query().untilTick() == wanted.untilTick();
+            return isOver ? new Answer(Kind.OVER) : put(path, wanted);
         }
         if (isAnotherFeeds(running)) {
             return new Answer(Kind.TAKEN);
@@ -152,10 +164,17 @@ final class RideQueries implements AutoCloseable {
                 new StandingQuery(query, added.required("first_tick").asLong(), query.untilTick()));
     }
 
-    private @Nullable StandingQuery running(Ride ride, long nowTick) throws InterruptedException {
+    private static @Nullable StandingQuery ifRunning(@Nullable StandingQuery query, ClusterTime.Reading time) {
+        return query != null
+                        && query.lastTick() == query.query().untilTick()
+                        && query.lastTick() > time.schedule().tickAt(time.nowMillis())
+                ? query
+                : null;
+    }
+
+    private @Nullable StandingQuery newest(Ride ride) throws InterruptedException {
         try {
-            StandingQuery newest = shown(client.request("GET", pathOf(ride), null));
-            return newest.lastTick() == newest.query().untilTick() && newest.lastTick() > nowTick ? newest : null;
+            return shown(client.request("GET", pathOf(ride), null));
         } catch (ClientException e) {
             if (isNoSuchQuery(e)) {
                 return null;

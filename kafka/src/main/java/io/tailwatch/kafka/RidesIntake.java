@@ -3,6 +3,7 @@ package io.tailwatch.kafka;
 import io.tailwatch.client.ClientException;
 import io.tailwatch.model.BadInputException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -47,10 +48,11 @@ final class RidesIntake implements Intake {
     private static final Duration IDLE_PERIOD = Duration.ofMillis(100);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
     private static final Duration PAUSE_WITHOUT_ROOM = Duration.ofMillis(500);
+    private static final Duration MOST_CLOCK_ERROR = Duration.ofHours(1);
     private static final Duration PRUNE_PERIOD = Duration.ofHours(1);
 
     /** @param takenMillis when another feed's query was first found under its id */
-    private record Change(Ride ride, SinkRecord record, OptionalLong takenMillis) {
+    private record Change(Ride ride, SinkRecord record, boolean isRepeat, OptionalLong takenMillis) {
         String id() {
             return ride.mark().id();
         }
@@ -178,6 +180,8 @@ final class RidesIntake implements Intake {
         unranked.forEach(record -> rank(record, nowMillis));
         unranked.clear();
         if (!state.write(State.PATIENCE)) {
+            // A refused record's offset waits for its mark too.
+            entriesStored = false;
             return false;
         }
         unstored.forEach(this::admit);
@@ -188,7 +192,7 @@ final class RidesIntake implements Intake {
     /** Also one that is superseded at once gets a mark, by which its repeat is known. */
     private void rank(SinkRecord record, long nowMillis) {
         try {
-            Ride ride = record.value() == null ? null : reader.read(record, nowMillis);
+            Ride ride = record.value() == null ? null : reader.read(record);
             if (ride == null) {
                 tally.count("ignored", 1);
                 return;
@@ -201,13 +205,29 @@ final class RidesIntake implements Intake {
             if (history.excludes(ride.mark().id())) {
                 throw new BadInputException("its id has the same hash as another ride's; rename it");
             }
-            RideMark mark = history.rank(ride.mark());
-            history.note(mark);
-            state.add(Entry.of(mark));
-            unstored.add(new Change(ride, record, OptionalLong.empty()));
+            checkTime(ride.mark(), nowMillis);
+            boolean isRepeat = history.isRepeat(ride.mark());
+            store(history.rank(ride.mark()));
+            unstored.add(new Change(ride, record, isRepeat, OptionalLong.empty()));
         } catch (BadInputException e) {
             tally.refuse(record, "invalid", String.valueOf(e.getMessage()));
         }
+    }
+
+    /** A time that is far ahead would hide the ride's later records. It would also do so when it is delivered again, and is near. */
+    private void checkTime(RideMark mark, long nowMillis) {
+        if (!history.wasRefused(mark)) {
+            if (mark.millis() <= nowMillis + MOST_CLOCK_ERROR.toMillis()) {
+                return;
+            }
+            store(mark.refused(nowMillis));
+        }
+        throw new BadInputException("its time, " + Instant.ofEpochMilli(mark.millis()) + ", was over an hour ahead");
+    }
+
+    private void store(RideMark mark) {
+        history.note(mark);
+        state.add(Entry.of(mark));
     }
 
     private void admit(Change change) {
@@ -235,7 +255,10 @@ final class RidesIntake implements Intake {
         due.forEach((id, change) -> {
             if (history.isLatest(change.ride.mark())) {
                 underWay.put(
-                        id, new Attempt(change, queries.make(change.ride, history.restartedMillis(id), number, time)));
+                        id,
+                        new Attempt(
+                                change,
+                                queries.make(change.ride, change.isRepeat, history.restartedMillis(id), number, time)));
             } else {
                 tally.count("superseded", 1);
             }
@@ -264,6 +287,7 @@ final class RidesIntake implements Intake {
             switch (answer.kind()) {
                 case STARTED -> tally.count("started", 1);
                 case ENDED -> tally.count("ended", 1);
+                case OVER -> tally.count("superseded", 1);
                 case EXPIRED -> refuseAsExpired(change.record);
                 case NO_ROOM -> awaitRoom(change);
                 case TAKEN -> awaitId(change, time.nowMillis());
@@ -291,7 +315,8 @@ final class RidesIntake implements Intake {
                 || awaitingId.size() >= MOST_AWAITING_ID) {
             tally.refuse(change.record, "invalid", "a query of another feed has its id; rename it");
         } else {
-            awaitingId.put(change.id(), new Change(change.ride, change.record, OptionalLong.of(since)));
+            awaitingId.put(
+                    change.id(), new Change(change.ride, change.record, change.isRepeat, OptionalLong.of(since)));
         }
     }
 

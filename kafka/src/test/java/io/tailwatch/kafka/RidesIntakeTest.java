@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class RidesIntakeTest {
@@ -168,6 +169,47 @@ class RidesIntakeTest {
             after.write(1, now, "start", "{'ride':1,'event':'start','rider':6,'time':%d}".formatted(now - 5000));
             after.drain();
         }
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
+    void aRecordThatWasTooFarAheadStaysRefusedWhenItsTimeHasCome() throws InterruptedException {
+        long ahead = now + 7_200_000;
+        write(1, "start", now, ",'time':" + ahead);
+        write(1, "end", now, ",'time':" + now);
+        write(2, "end", now, ",'time':" + ahead);
+        write(2, "start", now, ",'time':" + now);
+        worker.drain();
+        cluster.clock = () -> ahead;
+        worker.resetOffsets();
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(2L);
+    }
+
+    private void redeliverAStartAfterItsEndOverHttp(boolean remembers) throws InterruptedException {
+        write(1, "start", now, "");
+        worker.drain();
+        cluster.queries.endOverHttp(1, remembers);
+        worker.resetOffsets();
+        worker.drain();
+    }
+
+    @Test
+    void onlyANewStartRevivesARideThatWasEndedOverHttp() throws InterruptedException {
+        redeliverAStartAfterItsEndOverHttp(true);
+        assertThat(cluster.queries.running()).isEmpty();
+
+        write(1, "start", now + 1, "");
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-kafka-redelivery-after-an-end-over-http.md",
+            withExceptions = AssertionError.class)
+    void alsoOnceTheClusterHasForgottenIt() throws InterruptedException {
+        redeliverAStartAfterItsEndOverHttp(false);
         assertThat(cluster.queries.running()).isEmpty();
     }
 

@@ -14,6 +14,7 @@ final class StubQueries {
 
     private final Map<Long, StandingQuery> running = new HashMap<>();
     private final Map<Long, Long> changedAt = new HashMap<>();
+    private final Map<Long, StandingQuery> remembered = new HashMap<>();
     private long version = 1;
     private int room = Integer.MAX_VALUE;
     private int ends;
@@ -31,6 +32,13 @@ final class StubQueries {
         return ends;
     }
 
+    synchronized void endOverHttp(long id, boolean remembers) {
+        StandingQuery ended = Objects.requireNonNull(running.remove(id));
+        if (remembers) {
+            remembered.put(id, new StandingQuery(ended.query(), ended.firstTick(), ended.firstTick()));
+        }
+    }
+
     synchronized int looks() {
         return looks;
     }
@@ -45,7 +53,8 @@ final class StubQueries {
                 before == null ? refusal(404, "there is no query " + id) : new Reply(200, WireQuery.shown(before));
         if (method.equals("GET")) {
             looks++;
-            return shown;
+            StandingQuery ended = remembered.get(id);
+            return before == null && ended != null ? new Reply(200, WireQuery.shown(ended)) : shown;
         }
         if (changedAt.getOrDefault(id, 0L) > parameters.getOrDefault("unchanged_since", -1L)) {
             return refusal(412, "changed");
