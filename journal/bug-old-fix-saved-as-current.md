@@ -20,7 +20,7 @@ Refusing a fix for any later one of its vehicle was rejected: when clocks go bac
 Reading it as UTC does not escape that, since an hour-old fix from Paris then passes. Refusing every time without a zone would lose all positions of the fleets that send them, which release 0.5.0 saves and its manual allows.
 Remembering each vehicle's zone fails at its first fix, at a border, and when clocks change. Only the sender knows the zone.
 So a fix whose age is the difference of two zones, to the second, passes unless its batch has the current one too.
-A name with an unknown word, such as `pickup_time`, is ignored. A time on the batch itself is refused only if it is too early for the tick, since it is often when the batch was sent, or sent again.
+A name with an unknown word, such as `pickup_time`, is ignored. A time on the batch itself is refused only if it is too early for the tick, since it is often when the batch was sent, or sent again. Without a zone it must be too early in every zone.
 
 **Cost.** A sender whose `time` holds something else must rename it. The time was not measured.
 
