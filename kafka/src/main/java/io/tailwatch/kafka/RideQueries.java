@@ -76,7 +76,7 @@ final class RideQueries implements AutoCloseable {
                     return new Answer(ride.mark().ends() ? Kind.ENDED : Kind.OVERTAKEN);
                 } else if (e.status() == 409 || e.status() == 412) {
                     return new Answer(Kind.OVERTAKEN);
-                } else if (e.status() == 429 && !ride.mark().ends()) {
+                } else if (isLackOfRoom(e) && !ride.mark().ends()) {
                     return new Answer(Kind.NO_ROOM);
                 }
                 throw e;
@@ -95,6 +95,12 @@ final class RideQueries implements AutoCloseable {
     /** A proxy's 404 says nothing of the query. */
     private static boolean isNoSuchQuery(ClientException e) {
         return e.status() == 404 && String.valueOf(e.getMessage()).contains("there is no query");
+    }
+
+    /** A proxy's rate limit and a server's overload give 429 too, and are outwaited. */
+    private static boolean isLackOfRoom(ClientException e) {
+        String why = String.valueOf(e.getMessage());
+        return e.status() == 429 && (why.contains("the memory for queries") || why.contains("the query table is full"));
     }
 
     private Answer end(Ride ride, String path, ClusterTime.Reading time) throws InterruptedException {

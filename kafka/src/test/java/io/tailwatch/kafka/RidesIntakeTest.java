@@ -72,6 +72,18 @@ class RidesIntakeTest {
     }
 
     @Test
+    void aProxysRateLimitIsNoLackOfRoom() throws InterruptedException {
+        int rides = RidesIntake.MOST_WITHOUT_ROOM + 2 * RideQueries.AT_ONCE;
+        cluster.proxy = method -> method.equals("PUT") && cluster.turnedAway.get() < rides + 2000 ? 429 : 200;
+        for (int ride = 0; ride < rides; ride++) {
+            write(ride, "start", now, "");
+        }
+        worker.runUntil(
+                () -> !worker.refusals.isEmpty() || !cluster.queries.running().isEmpty());
+        assertThat(worker.refusals).isEmpty();
+    }
+
+    @Test
     void aRepeatedStartChangesNothingAndAnotherReplacesTheQueryWithNoEnd() throws InterruptedException {
         write(1, "start", now - 9000, "");
         worker.drain();

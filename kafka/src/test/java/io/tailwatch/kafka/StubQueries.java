@@ -72,7 +72,7 @@ final class StubQueries {
                 return refusal(409, "another query has the id");
             }
             if (running.size() >= room) {
-                return refusal(429, "full");
+                return refusal(429, "the memory for queries and their results is full");
             }
             running.put(id, new StandingQuery(query, tick + 1, query.untilTick(), version));
         }
