@@ -1,6 +1,7 @@
 package io.tailwatch.kafka;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ final class RideHistory {
     private static long rankOfStated(RideMark mark, List<RideMark> marks) {
         OptionalLong repeated = highest(marks, mark::saysTheSameAs);
         if (repeated.isPresent()) {
+            if (restatesTheLatestInANewTopic(mark, marks)) {
+                return repeated.getAsLong() + 1;
+            }
             boolean wasLastOfItsBatch =
                     marks.stream().anyMatch(old -> old.isOfTheSameRecordAs(mark) && old.timestamp() == null);
             return wasLastOfItsBatch ? aboveItsBatch(repeated.getAsLong(), mark, marks) : repeated.getAsLong();
@@ -52,6 +56,17 @@ final class RideHistory {
             return belowLater(mark, marks);
         }
         return above(belowLater(mark, marks), marks, other -> other.stated() || mark.wasWrittenAfter(other));
+    }
+
+    /** Its lower offset would lose the tie, though it may correct the rider. */
+    private static boolean restatesTheLatestInANewTopic(RideMark mark, List<RideMark> marks) {
+        RideMark latest = Collections.max(marks, RideMark.ORDER);
+        return mark.saysTheSameAs(latest)
+                && marks.stream().noneMatch(mark::isOfTheSameRecordAs)
+                && mark.sharesPartitionWith(latest)
+                && mark.offset() < latest.offset()
+                && latest.timestamp() != null
+                && mark.wasWrittenAfter(latest);
     }
 
     private static long rankOfUnstated(RideMark mark, List<RideMark> marks) {

@@ -98,6 +98,15 @@ class RideHistoryTest {
     }
 
     @Test
+    void alsoInATopicThatIsMadeAnewUnlessTheRideHasEnded() {
+        RideMark corrected = in(0, false, 90, 2000);
+        assertThat(latestOf(timed(false, 90, 5), corrected, corrected)).isEqualTo(corrected);
+        assertThat(latestOf(timed(false, 90, 5), untimed(true, 80, 6), corrected)
+                        .ends())
+                .isTrue();
+    }
+
+    @Test
     void butStatedTimesStillComeFirstAndARepeatRevivesNothing() {
         assertOrderHoweverRead(in(1, false, 10, 110), in(0, true, 20, 100));
         assertThat(latestOf(in(0, false, 90, 100), in(1, true, 110, 110), in(2, false, 90, 120))

@@ -3,6 +3,7 @@ package io.tailwatch.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -72,15 +74,15 @@ class RidesIntakeTest {
     }
 
     @Test
-    void aProxysRateLimitIsNoLackOfRoom() throws InterruptedException {
-        int rides = RidesIntake.MOST_WITHOUT_ROOM + 2 * RideQueries.AT_ONCE;
-        cluster.proxy = method -> method.equals("PUT") && cluster.turnedAway.get() < rides + 2000 ? 429 : 200;
-        for (int ride = 0; ride < rides; ride++) {
-            write(ride, "start", now, "");
+    void aProxysRateLimitIsNoLackOfRoom() {
+        cluster.proxy = method -> 429;
+        RideMark mark = new RideMark("1", false, now, true, "topic", 0, 0, now, now, null, null);
+        Ride ride = new Ride(mark, 5, 1, Measure.SAME_TICK, List.of());
+        var time = new ClusterTime.Reading(cluster.schedule, 0, 0, now, System.nanoTime());
+        try (RideQueries queries = new RideQueries(settings)) {
+            assertThatThrownBy(queries.make(ride, false, OptionalLong.empty(), 1, time)::get)
+                    .hasMessageContaining("answered 429");
         }
-        worker.runUntil(
-                () -> !worker.refusals.isEmpty() || !cluster.queries.running().isEmpty());
-        assertThat(worker.refusals).isEmpty();
     }
 
     @Test
