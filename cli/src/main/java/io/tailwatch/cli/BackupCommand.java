@@ -41,6 +41,18 @@ final class BackupCommand implements Callable<Integer> {
     /** Longer than an election. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    /** An owner that has just returned has no lease either, until its standby notices. */
+    private static final class LapsedLease extends BadInputException {
+        private static final long serialVersionUID = 1;
+
+        LapsedLease() {
+            super(
+                    "this cluster's lease has run out, so its standby may have taken over: back up the one that owns the queries");
+        }
+    }
+
     @Mixin
     private ConnectOptions cluster;
 
@@ -98,7 +110,7 @@ final class BackupCommand implements Callable<Integer> {
                 : Optional.of(folder.get().config().clusterId());
         long giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
         try (TailwatchClient client = new TailwatchClient(cluster.clientOptions(Right.EXPORT))) {
-            while (true) {
+            for (int round = 0; ; round++) {
                 List<String> failures = new ArrayList<>();
                 List<RuntimeException> refusals = new ArrayList<>();
                 for (URI server : client.servers()) {
@@ -120,14 +132,16 @@ final class BackupCommand implements Callable<Integer> {
                     }
                 }
                 if (refusals.size() == failures.size()) {
-                    throw refusals.getFirst();
-                }
-                if (System.nanoTime() - giveUpNanos > 0) {
+                    if (refusals.stream().noneMatch(LapsedLease.class::isInstance)
+                            || round >= PATIENCE.dividedBy(PAUSE)) {
+                        throw refusals.getFirst();
+                    }
+                } else if (System.nanoTime() - giveUpNanos > 0) {
                     throw new IOException(
                             "no server gave the queries (%s). If the control group is lost, stop the servers and use backup --data"
                                     .formatted(String.join("; ", failures)));
                 }
-                Thread.sleep(500);
+                Thread.sleep(PAUSE);
             }
         }
     }
@@ -151,8 +165,7 @@ final class BackupCommand implements Callable<Integer> {
         }
         if (header.settings().schedule().tickAt(header.takenAtMs())
                 > header.tenure().grantedThrough()) {
-            throw new BadInputException(
-                    "this cluster's lease has run out, so its standby may have taken over: back up the one that owns the queries");
+            throw new LapsedLease();
         }
     }
 

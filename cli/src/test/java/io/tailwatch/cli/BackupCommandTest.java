@@ -43,6 +43,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -235,27 +237,41 @@ class BackupCommandTest {
                 .contains("1 standing query");
     }
 
-    @Test
-    void aSiteThatMayHaveBeenReplacedByForceGivesNoBackup() throws Exception {
-        var lapsed = new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("new", List.of(), 1, 900, true));
+    private static byte[] headerAtTick901(long leasedThrough) {
+        var leased = new Tenure(
+                Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("new", List.of(), 1, leasedThrough, true));
         var settings = QueryFile.Settings.of(1, 3, Schedule.WALL, "cost");
-        byte[] header = Json.write(new QueryFile.Header(
-                QueryFile.FORMAT, "old", "old", 901_000, 1, 0, 900, 0, -1, null, lapsed, "graph", settings));
+        return Json.write(new QueryFile.Header(
+                QueryFile.FORMAT, "old", "old", 901_000, 1, 0, 900, 0, -1, null, leased, "graph", settings));
+    }
+
+    private Run backUpAtTick901(LongSupplier leasedThrough) throws Exception {
         HttpServer replaced = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         replaced.createContext("/", exchange -> {
             exchange.getResponseHeaders().add("Content-Type", QueryFile.MEDIA_TYPE);
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(header);
+            exchange.getResponseBody().write(headerAtTick901(leasedThrough.getAsLong()));
             exchange.getResponseBody().write("\n{\"end\":0}\n".getBytes(UTF_8));
             exchange.close();
         });
         replaced.start();
         started.add(() -> replaced.stop(0));
 
-        Run backup = Run.of(
+        return Run.of(
                 folder,
                 "backup --url http://127.0.0.1:%d --out @/backup"
                         .formatted(replaced.getAddress().getPort()));
+    }
+
+    @Test
+    void aBackupWaitsForALeaseThatIsAboutToBeRenewed() throws Exception {
+        assertThat(backUpAtTick901(new AtomicLong(900)::getAndIncrement).exitCode())
+                .isZero();
+    }
+
+    @Test
+    void aSiteThatMayHaveBeenReplacedByForceGivesNoBackup() throws Exception {
+        Run backup = backUpAtTick901(() -> 900);
 
         assertThat(backup.err()).contains("lease has run out");
         assertThat(backup.exitCode()).isEqualTo(2);
