@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients get from a cluster for the ticks that are another's. */
 class OwnershipApiTest {
@@ -69,6 +70,22 @@ class OwnershipApiTest {
         assertElsewhere(post(T + 1, 17));
         assertElsewhere(api.get("/v1/feeds/default/results"));
         assertElsewhere(api.get("/readyz"));
+    }
+
+    @Test
+    void anExportDoesNotWaitBeyondALeaseThatHasRunOut() {
+        cluster.book.tenure = LEASED;
+        cluster.now = (T + 1) * 1000;
+
+        assertElsewhere(api.get("/v1/positions?from=%d&until=%d".formatted(T + 1, T + 1)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-successor-lacks-earlier-ticks.md", withExceptions = AssertionError.class)
+    void aPositionFromBeforeTheCopiesStillGetsAFinalAnswer() {
+        cluster.book.tenure = STANDBY.copying("old", 1000, 990, true, null).succeeding(1001);
+
+        assertThat(reasonOf(post(989, 17))).isNotEqualTo("expired");
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.tailwatch.gateway.http.export;
 
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
+import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.PositionLog.TickPositions;
@@ -98,7 +99,7 @@ public final class ExportRoutes {
 
         /** A successor's shards seal the ticks that it never got as if they were empty. */
         private void requireKnown() {
-            Tenure tenure = parts.book().tenure();
+            Tenure tenure = new Ownership(parts).tenureFor(tick);
             if (tenure.role() == Tenure.Role.FOLLOWING) {
                 throw notOwner("this server's cluster is starting, or has not taken over; try another server");
             }

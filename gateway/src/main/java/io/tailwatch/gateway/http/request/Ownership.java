@@ -70,6 +70,12 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
         }
     }
 
+    /** The ticks within a lease stay this cluster's when that has run out. */
+    public Tenure tenureFor(long tick) {
+        Tenure tenure = book.tenure();
+        return tick <= tenure.grantedThrough() ? tenure : undoubtedTenure();
+    }
+
     /** Until its last tick has closed, since no other cluster takes that. The successor is ready from the start of that tick. */
     public void requireReady() {
         Tenure tenure = book.tenure();
