@@ -8,7 +8,8 @@
 
 **Cause.** A tick with a position that cannot be placed is given up. The standby has confirmed the handover two ticks before it sees that, and cannot take it back.
 
-**Fix.** None tried. A handover that waited for T − 1 would leave T without an owner meanwhile, and results without the position are not exact.
+**Fix.** None built. A handover that waited for T − 1 would leave T without an owner meanwhile, and results without the position are not exact.
 The owner would have to learn which roads its successor lacks, and refuse them from the confirmation on. `switch --drop-off-map` does without such positions, and so avoids it.
+To refuse beforehand, the standby would have to know the old graph's edges, and it has only the fingerprint. Refusing every other graph would have all operators drop positions, also where a map is wrong.
 
 **Test.** `LastTicksTest.aPositionOffItsMapInTheLastTickCostsNoResults`, expected to fail.

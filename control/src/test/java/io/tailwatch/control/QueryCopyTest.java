@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueryCopyTest {
     private static final long NOW = 1_800_000_000_000L;
@@ -82,6 +84,32 @@ class QueryCopyTest {
             table.lives(id.getAsLong()).forEach(life -> all.add(life.life()));
         }
         return all;
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-force-undoes-a-change-that-was-shown.md",
+            withExceptions = AssertionError.class)
+    void forceLeavesAllOrNoneOfABatch() throws IOException {
+        next.state = ControlState.founding(new ClusterConfig(
+                2,
+                "next",
+                AppliedLog.MEMBERS,
+                3,
+                60,
+                Schedule.WALL,
+                "cost",
+                new Origin("test", "test", List.of("http://test"))));
+        next.apply(new Command.AllowForce("next"));
+        long number = next.state.clusterState().tenure().enlistment().number();
+        next.apply(new Command.Grant(new Enlistment("next", List.of(), number, 40, true), false));
+        addMany(10, 0, 1500);
+        copy(file(OptionalLong.empty()), 2);
+
+        next.apply(new Command.Force(41, 0));
+
+        assertThat(next.state.clusterState().tenure().owns(41) ? table(next).size() : 0)
+                .isIn(0, 1500);
     }
 
     @ParameterizedTest

@@ -13,7 +13,8 @@ import java.util.List;
  * @param number rises with each of that standby's enlistments
  * @param through the bound
  * @param agreed whether the owner is known to have committed it. Until then the standby cannot be forced.
- * @param copied in the owner's log, the version through which the standby has every change of a query
+ * @param copied in the owner's log, the version through which the standby has every change of a query. In the
+ *     standby's, that through which it needs them to be forced: the owner acknowledged those before it was bound.
  * @param forced in the owner's log, whether it has heard that the standby has taken over. Nothing releases it then.
  */
 public record Enlistment(

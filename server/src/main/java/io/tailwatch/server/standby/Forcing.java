@@ -52,10 +52,17 @@ record Forcing(Follower.Parts parts, Lookout lookout, Waits waits) {
                 ("This standby may now be forced. If it dies or is cut off, cluster %s acknowledges no change of a query,"
                                 + " and stops within %d ticks. Run switch --release before you stop it.")
                         .formatted(source.id(), Grants.ticksAhead(parts.config().schedule()));
-        return waits.until(() -> parts.queries().snapshot().copiedThrough().orElse(-1) >= answer.lastChange(), PATIENCE)
+        return waits.until(this::isFullyEnlisted, PATIENCE)
                 .thenApply(copied -> copied
                         ? report(Stage.ENLISTED, terms)
-                        : report(Stage.STUCK, "it is enlisted, but has not copied the newest queries"));
+                        : report(Stage.STUCK, "it cannot be forced until it has copied the newest queries"));
+    }
+
+    /** Whether the owner is bound, and every change that it acknowledged before that is here. */
+    boolean isFullyEnlisted() {
+        QuerySnapshot here = parts.queries().snapshot();
+        Enlistment own = here.tenure().enlistment();
+        return own != null && own.agreed() && here.copiedThrough().orElse(-1) >= own.copied();
     }
 
     CompletableFuture<Report> releaseAsStandby(Tenure.Copy copy) {
@@ -153,7 +160,9 @@ record Forcing(Follower.Parts parts, Lookout lookout, Waits waits) {
         QuerySnapshot here = parts.queries().snapshot();
         long first = Math.max(parts.nowTick(), here.fixedThrough() + 1);
         Report waiting = report(Stage.FOLLOWING, "the other cluster's lease has yet to run out, and " + silence);
-        if (!here.tenure().mayForce(first) || parts.liveness().mayBeAhead()) {
+        if (!here.tenure().mayForce(first)
+                || !isFullyEnlisted()
+                || parts.liveness().mayBeAhead()) {
             return CompletableFuture.completedFuture(waiting);
         }
         String loss = lossOf(parts.control().view().clusterState().lease(), copy);

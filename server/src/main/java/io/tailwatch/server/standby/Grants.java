@@ -53,7 +53,7 @@ record Grants(Follower.Parts parts, String ownerId, OtherCluster owner) {
         if (through <= own.through() || (own.agreed() && parts.liveness().mayBeAhead())) {
             return send(own);
         }
-        return commit(own, through, own.agreed()).thenCompose(_ -> {
+        return commit(own, through, own.agreed(), own.copied()).thenCompose(_ -> {
             // The entry has had no effect if the standby was forced meanwhile.
             Tenure tenure = parts.tenure();
             Enlistment committed = tenure.enlistment();
@@ -80,13 +80,15 @@ record Grants(Follower.Parts parts, String ownerId, OtherCluster owner) {
         if (answer.objection() != null) {
             return parts.control().submit(new Command.Release(own.standby(), own.number()));
         }
-        return own.agreed() ? CompletableFuture.completedFuture(null) : commit(own, own.through(), true);
+        return own.agreed()
+                ? CompletableFuture.completedFuture(null)
+                : commit(own, own.through(), true, answer.lastChange());
     }
 
-    private CompletableFuture<Void> commit(Enlistment own, long through, boolean agreed) {
+    private CompletableFuture<Void> commit(Enlistment own, long through, boolean agreed, long needed) {
         return parts.control()
                 .submit(new Command.Grant(
-                        new Enlistment(own.standby(), List.of(), own.number(), through, agreed), false));
+                        new Enlistment(own.standby(), List.of(), own.number(), through, agreed, needed), false));
     }
 
     /** Frees the owner of all enlistments so far. False if this cluster may be forced, or has been. */

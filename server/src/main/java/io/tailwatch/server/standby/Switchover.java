@@ -115,7 +115,7 @@ public final class Switchover {
         if (!order.force() || order.onlyFollow() || order.allowForce()) {
             return claim(order);
         }
-        if (own != null && own.agreed()) {
+        if (own != null && forcing.isFullyEnlisted()) {
             return forcing.forceUnlessAlive(copy, own, () -> claim(order));
         }
         return claim(order)

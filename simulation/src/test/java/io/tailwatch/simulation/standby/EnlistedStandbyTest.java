@@ -12,6 +12,7 @@ import io.tailwatch.simulation.cluster.SimulatedServer.Running;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EnlistedStandbyTest {
     private static final double FOR_GOOD = 1e8;
@@ -20,10 +21,14 @@ class EnlistedStandbyTest {
     private SimulatedCluster owner;
     private SimulatedCluster standby;
 
-    private void enlist(Schedule schedule) {
+    private void found(Schedule schedule) {
         sites = new Sites(0, 2, schedule);
         owner = sites.clusters.getFirst();
         standby = sites.clusters.getLast();
+    }
+
+    private void enlist(Schedule schedule) {
+        found(schedule);
         sites.carryOut(standby, Wish.ALLOW_FORCE, Stage.ENLISTED);
     }
 
@@ -41,6 +46,46 @@ class EnlistedStandbyTest {
         assertThat(Sites.standing(standby))
                 .extracting(life -> life.query().id())
                 .containsExactly(2L);
+    }
+
+    @Test
+    void aStandbyThatLacksAChangeFromBeforeItsEnlistmentIsNotForced() {
+        found(Schedule.WALL);
+        sites.await(standby, tenure -> tenure.copy() != null && tenure.copy().through() > tenure.knownFrom());
+        sites.links(standby, owner).forEach(link -> link.withholdsQueries = true);
+        sites.world.run(100);
+        assertThat(sites.ended(Sites.add(owner, 1))).isCompleted();
+        assertThat(sites.ended(Sites.order(standby, Wish.ALLOW_FORCE)).join().detail())
+                .contains("the newest queries");
+        owner.servers().forEach(server -> server.stop(true));
+        sites.world.run(50_000);
+
+        assertThat(sites.ended(Sites.order(standby, Wish.FORCE)))
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .withMessageContaining("cannot be forced");
+
+        owner.servers().forEach(SimulatedServer::start);
+        sites.links(standby, owner).forEach(link -> link.withholdsQueries = false);
+        sites.carryOut(standby, Wish.ALLOW_FORCE, Stage.ENLISTED);
+        owner.servers().forEach(server -> server.stop(true));
+        sites.carryOut(standby, Wish.FORCE, Stage.FORCED);
+        assertThat(Sites.standing(standby)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-force-undoes-a-change-that-was-shown.md",
+            withExceptions = AssertionError.class)
+    void forceUndoesNoChangeThatTheOwnerHasShown() {
+        enlist(Schedule.WALL);
+        sites.cutApart(owner, standby, FOR_GOOD);
+        var _ = sites.ended(Sites.add(owner, 1));
+        var shown = Sites.standing(owner);
+
+        sites.carryOut(standby, Wish.FORCE, Stage.FORCED);
+
+        assertThat(Sites.standing(standby)).hasSameSizeAs(shown);
     }
 
     @Test

@@ -36,6 +36,7 @@ final class SimulatedOther implements OtherCluster {
     static final class Link {
         double oneWayMillis;
         long cutUntilMillis;
+        boolean withholdsQueries;
         UnaryOperator<ShardTick> plantedBug = UnaryOperator.identity();
     }
 
@@ -76,6 +77,9 @@ final class SimulatedOther implements OtherCluster {
 
     @Override
     public CompletableFuture<InputStream> queries(LogDescription described, OptionalLong since) {
+        if (link.get().withholdsQueries) {
+            return CompletableFuture.failedFuture(new IOException("no queries"));
+        }
         return call(
                 2000,
                 server -> server.core().queries().sync().thenApply(_ -> {

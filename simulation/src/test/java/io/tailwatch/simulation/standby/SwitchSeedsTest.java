@@ -93,9 +93,7 @@ class SwitchSeedsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An owner acknowledges before its standby has a copy",
-            withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bug-force-loses-what-was-not-copied.md", withExceptions = AssertionError.class)
     void forceLosesNothingThatWasAcknowledged() {
         assertThat(TwoClusters.ticksLostToForceInACut(0)).isZero();
     }
