@@ -33,6 +33,18 @@ These are the verdicts of an independent check by a model that wrote none of the
 | `ChaseTest`, "saves most of each tick" | Deleted with no successor for that half. [The system fails it](bug-kafka-slightly-slow-task-goes-to-the-end.md). |
 | `RollbackTest`, the missed expiry | Restored. The server must now stop and keep its files, since the rule that let it join could erase a shard. |
 
+A second such check read these against 9273aba3. None needed restoring.
+
+| Test | Verdict |
+| --- | --- |
+| `SendingTest` | Same assertions, and one more test. The cancel now follows the first request, so there are always repeats to end. Copies are still counted. They get no answer, which would shorten the client's patience. |
+| `LoadBalancerTest` | Same assertions, and one more test. Each test has its own nginx and no earlier one opens a second stream, so the lowered rate hides nothing. The manual's rate and burst are no longer loaded, and were never reached. |
+| `PlantedBugsTest` | Stricter. The search with its own faults is unchanged. The search to seed 2,000 is a second requirement. |
+| `ResumeCheck` | Stricter. An event that came has the same limit and excuses. The new excuses apply only to the new cases. |
+| `TwoClusters` | Stricter on two owners: no overlap is excused, and leases are checked after force too. The cases on lists of standbys and on standing down went with that mechanism, which [the lease](lease.md) replaced. One of them, expected to fail, had all disks from before the standby. It has no successor, and the promises allow only one such disk. |
+| `FakeCluster` of the gateway | As strict. A lease that runs out replaces the doubt as the trigger, with the same assertions. A shard that is away now fails every whole read. |
+| `MockCluster` | It gained switches, all off by default, and a `now_ms` in its replies. |
+
 ## Fixes, switched off
 
 | Fix | Without it |

@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -248,8 +249,8 @@ class SubscriptionTest {
 
     /** A refusal may look like any failure, when the time ends before every server has been asked. */
     @ParameterizedTest
-    @ValueSource(ints = {401, 503})
-    void aRefusedTokenIsNotKept(int status) throws IOException, InterruptedException {
+    @CsvSource({"401, 600", "401, 0", "503, 0"})
+    void aRefusedTokenIsNotKept(int status, int secondsToGiveUp) throws IOException, InterruptedException {
         try (FakeServer server = new FakeServer((number, exchange) -> {
                     if (!"Bearer good".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
                         FakeServer.reply(exchange, status, "{}");
@@ -262,7 +263,7 @@ class SubscriptionTest {
                 });
                 TailwatchClient client = new TailwatchClient(options(server)
                         .withCredentials(null, "good")
-                        .withGiveUpAfter(Duration.ofSeconds(5))
+                        .withGiveUpAfter(Duration.ofSeconds(secondsToGiveUp))
                         .withPatience(Duration.ofMinutes(1)))) {
             CountDownLatch heard = new CountDownLatch(1);
             client.subscribeToFeed("f", 0, 1, (event, received) -> heard.countDown());

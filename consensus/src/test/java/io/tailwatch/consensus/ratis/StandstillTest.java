@@ -91,17 +91,27 @@ class StandstillTest {
     @Execution(CONCURRENT)
     void everyServerNamesAGroupThatTakesNoEntry() {
         try (var cluster = started(1)) {
-            cluster.lose((_, request) -> !entriesIn(request).isEmpty());
-            var _ = cluster.get(cluster.leader(SHARD)).propose(SHARD, Tally.entry(cluster.acknowledged(SHARD) + 1, 8));
-            await(
-                    "the report",
-                    () -> cluster.all().stream()
-                            .allMatch(server -> server.problems().toString().contains("shard 0 takes no entry")));
+            stallTheLeader(cluster);
+            await("the report", () -> {
+                // A pause may end the lead, and a successor leads only once it has committed an entry.
+                if (cluster.findLeader(SHARD).isEmpty()) {
+                    stallTheLeader(cluster);
+                }
+                return IntStream.range(0, 3).allMatch(server -> cluster.reports(server, "shard 0 takes no entry"));
+            });
 
             cluster.lose((_, _) -> false);
             cluster.commit(SHARD, 1, 8);
             cluster.awaitWhole(SHARD, 0, 1, 2);
         }
+    }
+
+    private static void stallTheLeader(TestCluster cluster) {
+        cluster.lose((_, _) -> false);
+        cluster.commit(SHARD, 1, 8);
+        RatisGroups leader = cluster.get(cluster.leader(SHARD));
+        cluster.lose((_, request) -> !entriesIn(request).isEmpty());
+        var _ = leader.propose(SHARD, Tally.entry(cluster.acknowledged(SHARD) + 1, 8));
     }
 
     @Test
