@@ -94,7 +94,8 @@ final class PositionsIntake implements Intake {
             arrears.steer(
                     schedule,
                     reading.nowMillis(),
-                    shipments.behindCount() + naming.heldCount() + tally.unreportedCount());
+                    shipments.behindCount() + naming.heldCount() + tally.unreportedCount(),
+                    backlog.leavesSpareTime(nanos));
         }
         flow.callAgainWithin(LINGER.dividedBy(2), reading != null && !shipments.isFull() && !naming.isFull());
         broken = false;
@@ -145,6 +146,7 @@ final class PositionsIntake implements Intake {
         naming.release((position, origin) -> ship(position, origin, schedule, now));
         naming.letGo(oldestOfUse(schedule, now), arrears::owe);
         shipments.send(schedule, now);
+        shipments.letGoOfPutOff(schedule, now, arrears);
         shipments.settle(now, schedule.lastClosedAt(now), position -> carrier.takes(position, now));
         shipments.giveUpOnTheFarFuture(schedule, now);
         shipments.letGo(schedule.lastClosedAt(now), arrears::owe);

@@ -5,22 +5,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 
 /**
- * Gives each record of a ride its rank, once. That is its time, raised just above the records that it is known to follow:
- * by their stated times if both have one, and else by their order in a partition. Not thread-safe.
+ * Gives each record of a ride its rank, once. That is its time, moved to just above the records that it is known to follow, or below
+ * those that it precedes: by their stated times if both have one, and else by the order in which they were written. Not thread-safe.
  */
 final class RideHistory {
     private final Map<Long, List<RideMark>> byQuery = new HashMap<>();
+    private final RideMark.Sink sink;
+
+    RideHistory(RideMark.Sink sink) {
+        this.sink = sink;
+    }
 
     /** Takes in a mark that was stored. */
     void note(RideMark mark) {
         List<RideMark> marks = byQuery.computeIfAbsent(Ids.of(mark.id()), id -> new ArrayList<>(2));
         RideMark ranked = mark.rank() == null ? rank(mark) : mark;
-        marks.removeIf(other -> other.isOfTheSameRecordAs(ranked) && other.rankMillis() <= ranked.rankMillis());
-        if (marks.stream().noneMatch(ranked::isOfTheSameRecordAs)) {
+        // Two feeds' sinks may read one topic.
+        Predicate<RideMark> isCopy =
+                other -> other.isOfTheSameRecordAs(ranked) && sink.heeds(other) == sink.heeds(ranked);
+        marks.removeIf(other -> isCopy.test(other) && other.rankMillis() <= ranked.rankMillis());
+        if (marks.stream().noneMatch(isCopy)) {
             marks.add(ranked);
         }
     }
@@ -38,19 +48,17 @@ final class RideHistory {
                     marks.stream().anyMatch(old -> old.isOfTheSameRecordAs(mark) && old.timestamp() == null);
             return wasLastOfItsBatch ? aboveItsBatch(repeated.getAsLong(), mark, marks) : repeated.getAsLong();
         }
-        if (marks.stream()
-                .anyMatch(other -> other.stated()
-                        && (other.millis() > mark.millis() || (other.millis() == mark.millis() && other.ends())))) {
-            return mark.millis();
+        if (marks.stream().anyMatch(other -> other.statesALaterTimeThan(mark))) {
+            return belowLater(mark, marks);
         }
-        return above(mark.millis(), marks, other -> other.stated() || wasWrittenAfter(mark, other));
+        return above(belowLater(mark, marks), marks, other -> other.stated() || mark.wasWrittenAfter(other));
     }
 
     private static long rankOfUnstated(RideMark mark, List<RideMark> marks) {
         OptionalLong redelivered = highest(marks, mark::isOfTheSameRecordAs);
         return redelivered.isPresent()
                 ? aboveItsBatch(redelivered.getAsLong(), mark, marks)
-                : above(mark.millis(), marks, other -> wasWrittenAfter(mark, other));
+                : above(belowLater(mark, marks), marks, mark::wasWrittenAfter);
     }
 
     /** 0.5.0 marked only a batch's last record, so those before it are first ranked when they are delivered again. */
@@ -63,10 +71,14 @@ final class RideHistory {
                         && !(mark.stated() && other.stated()));
     }
 
-    /** An unknown record with a lower offset, but a later timestamp, is from a topic that was cut short or made anew. */
-    private static boolean wasWrittenAfter(RideMark mark, RideMark other) {
-        return mark.sharesPartitionWith(other)
-                && (mark.offset() > other.offset() || mark.writtenMillis() > other.writtenMillis());
+    /** Partitions are read in any order, so a later record may have its rank already. */
+    private static long belowLater(RideMark mark, List<RideMark> marks) {
+        return marks.stream()
+                .filter(other -> (mark.stated() && other.stated())
+                        ? other.statesALaterTimeThan(mark)
+                        : (!mark.sharesPartitionWith(other) && other.wasWrittenAfter(mark)))
+                .mapToLong(other -> other.rankMillis() - 1)
+                .reduce(mark.millis(), Math::min);
     }
 
     private static long above(long least, List<RideMark> marks, Predicate<RideMark> earlier) {
@@ -79,19 +91,28 @@ final class RideHistory {
 
     private List<RideMark> marksOf(String ride) {
         return byQuery.getOrDefault(Ids.of(ride), List.of()).stream()
-                .filter(mark -> mark.id().equals(ride))
+                .filter(mark -> mark.id().equals(ride) && sink.heeds(mark))
                 .toList();
     }
 
-    /** Whether its query's id is another ride's. */
+    /** Whether its query's id is another ride's, in any feed. */
     boolean excludes(String ride) {
+        List<RideMark> marks = byQuery.get(Ids.of(ride));
         return Ids.isHashed(ride)
-                && byQuery.containsKey(Ids.of(ride))
-                && marksOf(ride).isEmpty();
+                && marks != null
+                && marks.stream().map(RideMark::id).noneMatch(ride::equals);
     }
 
+    /** Records that state one time share a rank. Offsets then decide within a partition, and timestamps among them. */
     boolean isLatest(RideMark mark) {
-        return marksOf(mark.id()).stream().max(RideMark.ORDER).orElse(mark).isOfTheSameRecordAs(mark);
+        Map<TopicPartition, RideMark> latest = new HashMap<>();
+        marksOf(mark.id())
+                .forEach(one -> latest.merge(
+                        new TopicPartition(one.topic(), one.partition()), one, BinaryOperator.maxBy(RideMark.ORDER)));
+        return latest.values().stream()
+                .max(RideMark.ORDER_OF_PARTITIONS)
+                .orElse(mark)
+                .isOfTheSameRecordAs(mark);
     }
 
     /** If the id has had an end, the time of the first start since. A query that is older is an earlier ride's. */

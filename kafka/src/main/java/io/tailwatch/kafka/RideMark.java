@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param stated whether the time is from the record's value, and not Kafka's timestamp
  * @param timestamp Kafka's. 0.5.0 stored none.
  * @param rank its time, or a little more to keep the order of {@link RideHistory}. Null until it is ranked, and from 0.5.0.
+ * @param sink the one that read the record. 0.5.0 stored none.
  */
 record RideMark(
         String id,
@@ -20,14 +21,32 @@ record RideMark(
         int partition,
         long offset,
         @Nullable Long timestamp,
-        @Nullable Long rank) {
-    /** A total order, in which an end wins a tie. */
-    static final Comparator<RideMark> ORDER = Comparator.comparingLong(RideMark::rankMillis)
-            .thenComparing(RideMark::ends)
-            .thenComparing(RideMark::topic)
+        @Nullable Long rank,
+        @Nullable Sink sink) {
+    record Sink(String connector, String feed) {
+        static Sink of(Settings settings) {
+            return new Sink(settings.connector(), settings.getString(Settings.FEED));
+        }
+
+        /** Another feed's record changes no query of this one. A sink keeps its past if it gets another name or feed. */
+        boolean heeds(RideMark mark) {
+            return mark.sink == null || mark.sink.feed.equals(feed) || mark.sink.connector.equals(connector);
+        }
+    }
+
+    /** An end wins a tie. */
+    private static final Comparator<RideMark> BY_RANK =
+            Comparator.comparingLong(RideMark::rankMillis).thenComparing(RideMark::ends);
+
+    /** A total order. */
+    static final Comparator<RideMark> ORDER = BY_RANK.thenComparing(RideMark::topic)
             .thenComparingInt(RideMark::partition)
             .thenComparingLong(RideMark::offset)
             .thenComparingLong(RideMark::millis);
+
+    /** The same for marks of different partitions, whose offsets say nothing. */
+    static final Comparator<RideMark> ORDER_OF_PARTITIONS =
+            BY_RANK.thenComparingLong(RideMark::writtenMillis).thenComparing(ORDER);
 
     long rankMillis() {
         return Objects.requireNonNullElse(rank, millis);
@@ -38,11 +57,20 @@ record RideMark(
     }
 
     RideMark ranked(long rankMillis) {
-        return new RideMark(id, ends, millis, stated, topic, partition, offset, timestamp, rankMillis);
+        return new RideMark(id, ends, millis, stated, topic, partition, offset, timestamp, rankMillis, sink);
     }
 
     boolean sharesPartitionWith(RideMark other) {
         return topic.equals(other.topic) && partition == other.partition;
+    }
+
+    /** An unknown record with a lower offset, but a later timestamp, is from a topic that was cut short or made anew. */
+    boolean wasWrittenAfter(RideMark other) {
+        return (sharesPartitionWith(other) && offset > other.offset) || writtenMillis() > other.writtenMillis();
+    }
+
+    boolean statesALaterTimeThan(RideMark other) {
+        return stated && (millis > other.millis || (millis == other.millis && ends));
     }
 
     boolean saysTheSameAs(RideMark other) {

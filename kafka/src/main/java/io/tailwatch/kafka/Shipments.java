@@ -43,6 +43,9 @@ final class Shipments {
     /** Each tick costs a request, and devices with wrong clocks may name any number of them. */
     static final int MOST_ODD_BATCHES_AT_ONCE = 64;
 
+    /** The client asks about closed ticks only some 300 times a second. More would pile up in the present's room. */
+    private static final int MOST_ODD_BATCHES_UNANSWERED = 256;
+
     /** After an attempt in doubt, the client repeats a position until it is no longer early. Nobody waits longer than this for that. */
     private static final int FURTHEST_AWAITED_TICKS = 60;
 
@@ -59,7 +62,12 @@ final class Shipments {
     }
 
     /** @param inDoubt whether an earlier batch may have saved them */
-    private record Kind(long tick, boolean coordinates, Origin origin, boolean inDoubt) {}
+    private record Kind(long tick, boolean coordinates, Origin origin, boolean inDoubt) {
+        boolean isOpen(Schedule schedule, long nowMillis) {
+            return tick > schedule.lastClosedAt(nowMillis)
+                    && tick <= schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
+        }
+    }
 
     private final TailwatchClient client;
     private final Tally tally;
@@ -89,17 +97,17 @@ final class Shipments {
 
     /** Sends all for the open ticks, and some for others. Only the cluster says which are late or early. */
     void send(Schedule schedule, long nowMillis) {
-        int odd = 0;
+        long unanswered = batches().filter(batch -> batch.isOddAndUnanswered).count();
+        long oddRoom = Math.min(MOST_ODD_BATCHES_AT_ONCE, MOST_ODD_BATCHES_UNANSWERED - unanswered);
         for (Iterator<Map.Entry<Kind, List<Position>>> each = waiting.entrySet().iterator(); each.hasNext(); ) {
             Map.Entry<Kind, List<Position>> entry = each.next();
             Kind kind = entry.getKey();
-            boolean isOpen = kind.tick > schedule.lastClosedAt(nowMillis)
-                    && kind.tick <= schedule.tickAt(nowMillis) + Schedule.MAX_TICKS_AHEAD;
-            if (isOpen || odd++ < MOST_ODD_BATCHES_AT_ONCE) {
+            if (kind.isOpen(schedule, nowMillis) || oddRoom-- > 0) {
                 List<Position> all = entry.getValue();
                 List<Sent> batches = kind.origin == Origin.OWED || kind.origin == Origin.PASSED_OVER ? setAside : sent;
                 for (int from = 0; from < all.size(); from += MAX_BATCH) {
-                    batches.add(new Sent(kind, all.subList(from, Math.min(all.size(), from + MAX_BATCH)), nowMillis));
+                    batches.add(new Sent(
+                            kind, all.subList(from, Math.min(all.size(), from + MAX_BATCH)), schedule, nowMillis));
                 }
                 waitingCount -= all.size();
                 each.remove();
@@ -171,8 +179,28 @@ final class Shipments {
         waiting.values().forEach(all -> all.removeIf(position -> isGone.test(position.record())));
         waiting.values().removeIf(List::isEmpty);
         waitingCount = waiting.values().stream().mapToInt(List::size).sum();
+        putOffCount = Math.min(putOffCount, waitingCount);
         batches().forEach(batch -> batch.drop(isGone));
         dropSettled();
+    }
+
+    /**
+     * Hands over the records that wait for their turn among the odd ticks, while too many are held. One device's old track has a
+     * tick for each position, and must not stop the reading.
+     */
+    void letGoOfPutOff(Schedule schedule, long nowMillis, Arrears arrears) {
+        int excess = behindCount() - MOST_SET_ASIDE;
+        for (var each = waiting.entrySet().iterator(); excess > 0 && each.hasNext(); ) {
+            Map.Entry<Kind, List<Position>> entry = each.next();
+            if (!entry.getKey().isOpen(schedule, nowMillis)) {
+                List<Position> all = entry.getValue();
+                all.stream().map(Position::record).forEach(entry.getKey().inDoubt ? arrears::owe : arrears::oweUnsent);
+                excess -= all.size();
+                waitingCount -= all.size();
+                putOffCount = Math.max(0, putOffCount - all.size());
+                each.remove();
+            }
+        }
     }
 
     /** While too many are set aside, stops sending the oldest that can no longer be saved, and hands over their records. */
@@ -217,7 +245,7 @@ final class Shipments {
     }
 
     int size() {
-        return waitingCount + sizeOf(sent) + Math.max(0, setAsideCount() - MOST_SET_ASIDE);
+        return waitingCount - putOffCount + sizeOf(sent) + Math.max(0, behindCount() - MOST_SET_ASIDE);
     }
 
     private int setAsideCount() {
@@ -251,12 +279,14 @@ final class Shipments {
         private CompletableFuture<Receipt> last;
         private long sentMillis;
         private boolean inDoubt;
+        private boolean isOddAndUnanswered;
 
-        Sent(Kind kind, List<Position> positions, long nowMillis) {
+        Sent(Kind kind, List<Position> positions, Schedule schedule, long nowMillis) {
             this.kind = kind;
             open = positions;
             firstSentMillis = nowMillis;
             inDoubt = kind.inDoubt;
+            isOddAndUnanswered = !kind.isOpen(schedule, nowMillis);
             sendOpen(nowMillis);
         }
 
@@ -322,6 +352,7 @@ final class Shipments {
             }
             tally.count(kind.origin == Origin.CARRIED ? "carried" : "saved", accepted);
             boolean any = left.size() < open.size();
+            isOddAndUnanswered &= !any;
             open = left;
             indexes = Arrays.copyOf(indexes, left.size());
             return any;
