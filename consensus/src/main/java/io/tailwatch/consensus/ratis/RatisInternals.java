@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
@@ -143,10 +144,44 @@ final class RatisInternals {
                     && info.getLifeCycleState() == LifeCycle.State.RUNNING
                     && info.getCurrentTerm() == term) {
                 try {
-                    method(replica, "changeToCandidate", boolean.class).invoke(replica, true);
+                    changeToCandidate(replica);
                 } catch (ReflectiveOperationException e) {
                     throw new IOException("cannot start an election in " + replica, e);
                 }
+            }
+        }
+    }
+
+    /**
+     * Ratis closes a candidate that an unfinished change drops, though its log may be the only one that can win. So its
+     * election gets the two sets of voters the other way round. It needs a majority of each either way.
+     */
+    private static void changeToCandidate(RaftServer.Division replica) throws ReflectiveOperationException {
+        Method change = method(replica, "changeToCandidate", boolean.class);
+        RaftConfiguration voters = replica.getRaftConf();
+        RaftPeer self = voters.getPeer(replica.getId());
+        if (self == null || voters.getCurrentPeers().contains(self)) {
+            change.invoke(replica, true);
+            return;
+        }
+        Object before = field(voters, "oldConf");
+        var joint = voters.getClass().getDeclaredConstructor(before.getClass(), before.getClass(), long.class);
+        joint.setAccessible(true);
+        Object lists = field(field(replica, "state"), "configurationManager");
+        Object reversed = joint.newInstance(before, field(voters, "conf"), voters.getLogEntryIndex());
+        replaceVoters(lists, voters, reversed);
+        try {
+            change.invoke(replica, true);
+        } finally {
+            replaceVoters(lists, reversed, voters);
+        }
+    }
+
+    private static void replaceVoters(Object lists, Object expected, Object next) throws ReflectiveOperationException {
+        Field current = accessible(lists, "currentConf");
+        synchronized (lists) {
+            if (expected.equals(current.get(lists))) {
+                current.set(lists, next);
             }
         }
     }

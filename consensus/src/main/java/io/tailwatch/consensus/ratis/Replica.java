@@ -216,6 +216,12 @@ final class Replica implements Moves.Leader, AutoCloseable {
                 .toList();
     }
 
+    /** Whether that server votes, and still will after any change that is under way. */
+    boolean keepsVoter(int voter) {
+        return division.getRaftConf().getCurrentPeers().stream()
+                .anyMatch(peer -> RatisNames.server(peer.getId()) == voter);
+    }
+
     /** A replica that may take itself for the sole voter opens with its elections paused, until this allows them. */
     void reviewElections(boolean allowed) throws IOException {
         if (electionsPaused) {

@@ -129,7 +129,7 @@ final class ReplicaGate {
         var candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         replica.wakeFor(candidate);
         RequestVoteReplyProto reply =
-                !replica.voters().contains(RatisNames.server(candidate)) && grantsStranger(replica, candidate, request)
+                !replica.keepsVoter(RatisNames.server(candidate)) && grantsStranger(replica, candidate, request)
                         ? granted(replica, request)
                         : replica.server().requestVote(request);
         if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
@@ -141,7 +141,7 @@ final class ReplicaGate {
 
     /**
      * Ratis refuses a candidate that is not among the voters that it knows. But one with a longer log may have become a voter
-     * in entries that only a leader can bring here, and may be the only one that can win.
+     * in entries that only a leader can bring here, and may be the only one that can win. So may one that is being dropped.
      */
     private boolean grantsStranger(Replica replica, RaftPeerId candidate, RequestVoteRequestProto request)
             throws IOException {

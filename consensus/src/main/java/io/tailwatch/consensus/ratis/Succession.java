@@ -66,7 +66,8 @@ final class Succession {
         LogPlace longest = Fence.newest(statuses.values()).last();
         Optional<Integer> chosen = Stream.concat(preferred.get().stream(), replica.voters().stream())
                 .filter(voter -> statusOf(voter, statuses).last().equals(longest))
-                .min(Comparator.<Integer, Boolean>comparing(
+                .min(Comparator.<Integer, Boolean>comparing(voter -> !replica.keepsVoter(voter))
+                        .thenComparing(
                                 voter -> Drain.of(local.liveness(), voter).givesUp(Drain.Work.LEADS))
                         .thenComparing(voter -> statusOf(voter, statuses).delay()));
         if (chosen.equals(Optional.of(local.self()))
