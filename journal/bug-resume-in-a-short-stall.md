@@ -8,12 +8,14 @@ Status: fixed, for stalls of up to 3 s.
 
 **Cause.** A gateway waited only 250 ms for servers that all the others missed. That was the [price of never waiting for the past](bug-resume-waited-for-a-verdict.md).
 
-**Fix.** It waits longer if two silent servers could hold both copies: they are in different zones, both were there at the tick's close, and one's process has not ended.
+**Fix.** It waits longer if two silent servers could hold both copies: they are in different zones, both were there a second before the tick's close, and one's process has not ended.
 If other servers have parts of that tick, it was searched. The stream then ends after 700 ms with no event, and the subscriber resumes. That goes on until the holders have been silent for 3 s.
 A tick of which nobody has any part is given up 700 ms into the silence.
+
+At first both had to be there at the close itself. A second independent check cut two servers off 0.3 s before one. They delivered that tick under their lease, and a resume elsewhere got `incomplete`.
 
 Holding the stream open for those 3 s was rejected, since a subscriber could not tell that from a dead server.
 
 **Cost.** When two machines die together without closing their ports, such a subscriber's later ticks come up to 3 s late.
 
-**Tests.** `HealingCutTest.aResumeOutwaitsAShortStallOfBothHolders` and `aTickThatWasSearchedIsPutOffForSomeSecondsOfAStall`. `andForALongerOne` is expected to fail: no wait is long enough for every stall, and each holds up the present when the holders are dead.
+**Tests.** `HealingCutTest.aResumeOutwaitsAShortStallOfBothHolders`, `aTickThatWasSearchedIsPutOffForSomeSecondsOfAStall` and `soIsOneThatClosedWithinTheLeaseOfHoldersThatWereCutOff`. `andForALongerOne` is expected to fail: no wait is long enough for every stall, and each holds up the present when the holders are dead.

@@ -2,6 +2,7 @@ package io.tailwatch.region.results;
 
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Zones;
+import io.tailwatch.transport.detector.DetectorTimes;
 import java.util.List;
 
 /** Whether both copies of a result may be on silent servers, of which one may be back in a moment. */
@@ -16,10 +17,10 @@ final class StalledHolders {
         apart = Twins.zonesKeptApart(liveness.members());
     }
 
-    /** For a tick that closed so long ago. A server that was away by then has none of its results. */
+    /** For a tick that closed so long ago. Servers that are cut off search on until their lease ends. */
     boolean mayHave(long ageMillis, long longestStallMillis) {
         List<Integer> holders = unheard.stream()
-                .filter(server -> liveness.awayMillis(server) < ageMillis)
+                .filter(server -> liveness.awayMillis(server) < ageMillis + DetectorTimes.LEASE / DetectorTimes.MILLI)
                 .toList();
         return apart.sizes(holders).size() > 1
                 && holders.stream()

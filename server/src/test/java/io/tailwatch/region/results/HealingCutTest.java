@@ -127,6 +127,18 @@ class HealingCutTest {
     }
 
     @Test
+    void soIsOneThatClosedWithinTheLeaseOfHoldersThatWereCutOff() {
+        network.stalled.addAll(List.of(3, 4));
+        time.advance(Duration.ofMillis(1));
+        var holders = new StalledHolders(network.ends.getFirst(), List.of(3, 4));
+        network.ends.getFirst().awayMillis(3);
+        network.ends.getFirst().awayMillis(4);
+        time.advance(Duration.ofMillis(2000));
+        assertThat(holders.mayHave(1700, 3000)).as("closed 0.3 s into the cut").isTrue();
+        assertThat(holders.mayHave(700, 3000)).as("closed after their lease").isFalse();
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/bug-resume-in-a-short-stall.md", withExceptions = AssertionError.class)
     void andForALongerOne() {
         stores.get(1).add(new RegionView(TICK, 0, RegionMap.even(2, new int[] {1, 3})), List.of(), true, true);
