@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by** reading the code, after [the same mistake with two servers](bug-two-servers-disputed-an-allowed-skew.md).
+**Found by** reading the code, after [the same mistake with two servers](bug-two-servers-disputed-an-allowed-skew.md). An independent check by a model that wrote none of the product also showed it, after a plain start.
 
 **How it showed.** With stepped failure detectors, two of four wall clocks were 230 ms ahead. One link was cut for 2 s. A server still had no majority 30 s later. Six and eight servers did the same. Nothing was lost or wrong.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such servers' times can differ by as much as their clocks do.
 
-**Test.** `EvenSkewTest`. Six of its seven cases fail without the fix.
+**Test.** `EvenSkewTest`. Six of its seven cases fail without the fix. Of four real servers, one that had been paused for 2 s still refused work 6 s later. With the fix, all served after each was paused.
