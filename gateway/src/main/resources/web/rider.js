@@ -286,15 +286,19 @@ function pastOf(query, closed, signal) {
   return query !== undefined && from < closed ? pastResults(query, from, closed - 1, signal) : [];
 }
 
+/** The ends that no token was good for. The next one that adds a query is. */
+const refusedEnds = [];
+
 async function addQuery(rider, measure, signal, onFailure) {
   const query = String(crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n);
   const until = clock().clock === 'manual' ? null : clock().fixed_through + OWN_QUERY_TICKS;
   const body = JSON.stringify({ rider, k: OWN_K, measure, feed: 'map', until_tick: until });
   const added = await persist(() => call(`v1/queries/${query}`, { method: 'PUT', body }), signal, onFailure);
+  refusedEnds.splice(0).forEach((again) => again());
   const remove = (headers) => persist(() => call(`v1/queries/${query}`, { method: 'DELETE', keepalive: true, headers }));
   // A new token ends the watch, and may be mistyped. But the one that added the query may have been removed.
   const asAdded = authorization();
-  const end = () => remove(asAdded).catch(() => remove({})).catch(() => {});
+  const end = () => remove(asAdded).catch(() => remove({})).catch(({ status }) => [401, 403].includes(status) && refusedEnds.push(end));
   if (signal.aborted) end();
   signal.addEventListener('abort', end);
   return { ...added, rider, measure, own: true };

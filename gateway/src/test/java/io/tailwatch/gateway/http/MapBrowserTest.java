@@ -193,6 +193,35 @@ class MapBrowserTest extends MapInBrowser {
     }
 
     @Test
+    void aQueryThatNoTokenCouldEndIsEndedWithTheNextGoodOne(@TempDir Path folder) {
+        Tokens old = Tokens.create(folder.resolve("tokens.json"));
+        Tokens rotated = Tokens.create(folder.resolve("rotated.json"));
+        api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, old, HttpClient.newBuilder());
+        open("/?rider=5");
+        awaitSignIn();
+        type("token", secretFor(old, Tokens.Right.QUERY));
+        awaitSubscribed(api);
+        long first = api.cluster.book.ofFeed("map", 1, 1).getFirst().query().id();
+        api.tokens = rotated;
+        await("it asks for a token", () -> browser.findElement(By.id("token")).isDisplayed());
+        browser.executeScript("""
+                const real = fetch;
+                window.ends = 0;
+                window.fetch = (url, options) => real(url, options).finally(() => { ends += options.method === 'DELETE'; });
+                """);
+
+        type("token", "typo");
+        await("both tokens have been tried", () -> (Boolean) browser.executeScript("return ends >= 2"));
+        await("it asks again", () -> browser.findElement(By.id("token")).isDisplayed());
+        type("token", secretFor(rotated, Tokens.Right.QUERY));
+
+        await(
+                "the first query ends",
+                () -> api.cluster.book.ofFeed("map", 1, 1).stream()
+                        .noneMatch(own -> own.query().id() == first));
+    }
+
+    @Test
     void aMistypedTokenLeavesNoQueryOfThePage(@TempDir Path folder) {
         Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
         api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, null, tokens, HttpClient.newBuilder());
