@@ -67,12 +67,15 @@ final class Bundle {
         return parts.get(0).join(parts).post(PATH, json);
     }
 
-    /** Gives each batch its part of the reply. */
-    void learn(Reply reply) {
+    void read(Reply reply) {
         if (reply.isSuccess()) {
             outcomes = Json.read(reply.body(), Answer.class)
                     .codes(parts.stream().mapToInt(Cargo::size).sum());
         }
+    }
+
+    /** Gives each batch its part of the reply, which has been read. */
+    void learn(Reply reply) {
         int from = 0;
         for (int i = 0; i < batches.size(); i++) {
             batches.get(i).learn(reply, outcomes, from);

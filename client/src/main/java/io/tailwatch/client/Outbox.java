@@ -244,13 +244,18 @@ final class Outbox {
                     return false;
                 }
                 backoff = bundle.backoff();
+                boolean seemedClosed = tick <= closed.get();
                 long sentNanos = System.nanoTime();
                 reply = router.ask(bundle.call(router.options.json()), backoff);
                 reply.closesInMillis().ifPresent(millis -> closes.learn(tick, sentNanos, Duration.ofMillis(millis)));
-                bundle.learn(reply);
+                bundle.read(reply);
                 if (bundle.foundLate()) {
                     closed.accumulateAndGet(tick, Math::max);
+                } else if (seemedClosed && reply.closesInMillis().orElse(0) > 0) {
+                    // A cluster that was restored with longer ticks has lower numbers.
+                    closed.set(tick - 1);
                 }
+                bundle.learn(reply);
             } finally {
                 permits.leave();
             }

@@ -9,6 +9,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,6 +38,34 @@ class NeverHangsTest {
             client.useToken("two\r\n");
             assertThatThrownBy(() -> client.useToken("th\nree")).isInstanceOf(BadInputException.class);
             assertThat(client.status().asText()).isEqualTo("Bearer two");
+        }
+    }
+
+    /** As after a restore with longer ticks. Only 32 requests for closed ticks are under way at once. */
+    @Test
+    void openTicksWithLowerNumbersThanALateOneDoNotWaitLikeClosedOnes() throws Exception {
+        CountDownLatch held = new CountDownLatch(40);
+        try (FakeServer server = new FakeServer((number, exchange) -> {
+                    if (number == 0) {
+                        reply(exchange, 200, "{'rejected':[{'index':0,'reason':'late'}]}");
+                    } else if (number == 1) {
+                        exchange.getResponseHeaders().add(PositionBatchCodec.CLOSES_IN_HEADER, "900");
+                        reply(exchange, 200, "{'rejected':[]}");
+                    } else {
+                        held.countDown();
+                        held.await();
+                        reply(exchange, 200, "{'rejected':[]}");
+                    }
+                });
+                TailwatchClient client = new TailwatchClient(options(server).withPatience(Duration.ofHours(1)))) {
+            assertThat(client.send(one(1000)).join().outcome(0)).isEqualTo(Outcome.LATE);
+            assertThat(client.send(one(1)).join().outcome(0)).isEqualTo(Outcome.ACCEPTED);
+
+            var receipts = LongStream.range(2, 2 + held.getCount())
+                    .mapToObj(tick -> client.send(one(tick)))
+                    .toList();
+
+            assertThat(receipts).allMatch(receipt -> receipt.join().outcome(0) == Outcome.ACCEPTED);
         }
     }
 
