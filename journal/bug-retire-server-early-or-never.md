@@ -12,3 +12,6 @@ A server without a majority asks the others whether it has been retired, and say
 **Cost.** On the manual clock, ticks that are under way are done again.
 
 **Tests.** `MembersTest`, `ZoneProblemsTest`.
+
+**A lead, not repeated.** The command once returned while `status` still listed two replicas on that server. A server is removed only once the control leader has heard from each group that it is no voter there.
+`status` shows what the answering server has heard, which may be older. That would explain it, but only the code was read.
