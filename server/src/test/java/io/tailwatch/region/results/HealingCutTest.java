@@ -133,7 +133,7 @@ class HealingCutTest {
         var holders = new StalledHolders(network.ends.getFirst(), List.of(3, 4));
         network.ends.getFirst().awayMillis(3);
         network.ends.getFirst().awayMillis(4);
-        time.advance(Duration.ofMillis(2000));
+        time.advance(Duration.ofSeconds(2));
         assertThat(holders.mayHave(1700, 3000)).as("closed 0.3 s into the cut").isTrue();
         assertThat(holders.mayHave(700, 3000)).as("closed after their lease").isFalse();
     }
