@@ -7,7 +7,8 @@ Found by an independent check by a model that wrote none of the product. With `b
 **Cause.** The mark was dropped only at the file's start.
 
 **Fix.** A column's name loses whatever is invisible around it, and the quotes that such a character kept from being read.
-It also loses what R and other encodings make of a mark, such as `ï..` or `?`, unless another column has the plain name.
+The first also loses what R and other encodings make of a mark, such as `ï..` or `?`, unless another column has the plain name.
+Stripping undecodable bytes from every name was undone: an independent check showed that a GBK column for trucks' one-way roads then counted as `oneway`.
 
 **Cost.** None.
 

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,7 @@ public final class CsvTable implements AutoCloseable {
             Pattern.compile("^[\\p{Z}\\p{C}\"#]*+(ï»¿[\"#]*+)?|(?<![\\p{Z}\\p{C}\"])[\\p{Z}\\p{C}\"]++$");
 
     /** What R, and encodings other than Latin-1, make of a byte-order mark. */
-    private static final Pattern MANGLED_MARK = Pattern.compile("^([ï\uFFFD]\\.\\.|x\\.u\\.feff\\.|ôªø|[?\uFFFD]+)");
+    private static final Pattern MANGLED_MARK = Pattern.compile("^([ï\uFFFD]\\.\\.|x\\.u\\.feff\\.|ôªø|\\?+)\"*");
 
     private final Path file;
     private final char separator;
@@ -88,20 +87,17 @@ public final class CsvTable implements AutoCloseable {
         List<String> written = Objects.requireNonNull(row).getFields().stream()
                 .map(name -> AROUND_A_NAME.matcher(name).replaceAll("").toLowerCase(Locale.ROOT))
                 .toList();
-        names = withoutMangledMarks(written);
+        names = withoutMangledMark(written);
         headerLine = line;
         marks = Stream.generate(Marks::new).limit(names.size()).toList();
     }
 
     /** A script may have copied such a column to its right name, and then that one counts. */
-    private static List<String> withoutMangledMarks(List<String> written) {
-        Set<String> taken = Set.copyOf(written);
-        return written.stream()
-                .map(name -> {
-                    String plain = MANGLED_MARK.matcher(name).replaceFirst("");
-                    return taken.contains(plain) ? name : plain;
-                })
-                .toList();
+    private static List<String> withoutMangledMark(List<String> written) {
+        String plain = MANGLED_MARK.matcher(written.getFirst()).replaceFirst("");
+        return written.contains(plain)
+                ? written
+                : Stream.concat(Stream.of(plain), written.stream().skip(1)).toList();
     }
 
     /** A line for Excel, such as {@code sep=;}. The header shows the separator too. */

@@ -107,15 +107,18 @@ final class CarRoads {
 
     /** Several barriers on one node may stand side by side, as a stile does beside a gate. */
     static boolean stopsCars(Map<String, String> nodeTags) {
-        String barriers = nodeTags.get("barrier");
-        return barriers != null && words(barriers, false).allMatch(barrier -> stopsCars(barrier, nodeTags));
+        String listed = nodeTags.get("barrier");
+        List<String> barriers = listed == null
+                ? List.of()
+                : words(listed, false).filter(word -> !word.isEmpty()).toList();
+        return !barriers.isEmpty() && barriers.stream().allMatch(barrier -> stopsCars(barrier, nodeTags));
     }
 
     private static boolean stopsCars(String barrier, Map<String, String> nodeTags) {
         if (OBSTACLES.contains(barrier) || "fixed".equals(nodeTags.get("bollard"))) {
             // A tag for all public service vehicles is meant for buses, which pass a trap that no taxi does.
             Map<String, String> forCars = new HashMap<>(nodeTags);
-            forCars.values().removeIf("psv"::equals);
+            forCars.replaceAll((_, value) -> value.replace("psv", "bus"));
             return !isOpen(forCars, MOTOR_KEYS, false) && !isOpen(forCars, List.of("taxi"), false);
         }
         if (isOpenToSomeCars(nodeTags)) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ class CsvTableTest {
                 "ï..id,lat,length_m\n1,48.5,12.3\n2,-3,7",
                 "X.U.FEFF.id,lat,length_m\n1,48.5,12.3\n2,-3,7",
                 "?id,lat,length_m\n1,48.5,12.3\n2,-3,7",
-                "\uFFFDid,lat,length_m\n1,48.5,12.3\n2,-3,7",
+                "?\"id\",lat,length_m\n1,48.5,12.3\n2,-3,7",
                 "Ôªøid,lat,length_m\n1,48.5,12.3\n2,-3,7",
                 "ï..id,lat,length_m,id\n8,48.5,12.3,1\n9,-3,7,2",
                 "sep=|\nid|lat|length_m\n1|48.5|12.3\n2|-3|7",
@@ -54,6 +55,15 @@ class CsvTableTest {
     void readsEveryDialectAlike(String text) throws IOException {
         Files.writeString(file, text);
         assertThat(read()).isEqualTo(ROWS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'旧oneway,id', GBK", "'id,旧oneway', GBK", "'id,旧oneway', US-ASCII"})
+    void aNameThatCannotBeDecodedIsNotTakenForItsEnd(String header, String charset) throws IOException {
+        Files.write(file, header.getBytes(Charset.forName(charset)));
+        try (CsvTable table = CsvTable.open(file)) {
+            assertThat(table.has("oneway")).isFalse();
+        }
     }
 
     @Test
