@@ -6,7 +6,7 @@ Status: fixed before any release. Found by an independent check by a model that 
 
 **Cause.** `Backlog` sent a task to the end at its second leap within five ticks, however small both were. And the trips back for what it had passed over took a quarter of the time that it lacked.
 
-**Fix.** It goes to the end only if it must pass over more than it has read since its last leap. After a second leap it makes no trip until it has kept up for five ticks.
+**Fix.** It goes to the end only if it must pass over more than it has read since its last leap, or [most of that was late](bug-kafka-slow-task-stayed-late.md). After a second leap it makes no trip until it has kept up for five ticks.
 
 These are single runs of 55 ticks with a real broker, on four cores. A transform set the task's pace.
 

@@ -1,5 +1,6 @@
 package io.tailwatch.kafka;
 
+import io.tailwatch.model.Outcome;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,15 +23,20 @@ final class Backlog {
     /** A leap after longer is for another outage. */
     private static final int LONGEST_CHASE_TICKS = 5;
 
+    /** Where a leap ended, and by how many the task's timely positions then outnumbered its late ones. */
+    private record Landing(long offset, long surplus) {}
+
     private final Ends ends;
     private final Arrears arrears;
+    private final Tally tally;
     private final Map<TopicPartition, Long> chasedSinceNanos = new HashMap<>();
-    private final Map<TopicPartition, Long> landedAt = new HashMap<>();
+    private final Map<TopicPartition, Landing> landings = new HashMap<>();
     private @Nullable Long strainedUntilNanos;
 
-    Backlog(Ends ends, Arrears arrears) {
+    Backlog(Ends ends, Arrears arrears, Tally tally) {
         this.ends = ends;
         this.arrears = arrears;
+        this.tally = tally;
     }
 
     /**
@@ -53,9 +59,11 @@ final class Backlog {
             strainedUntilNanos = nanos + LONGEST_CHASE_TICKS * tick.toNanos();
         }
         // Each leap is to the tick that closes next, so a slow task would be late for every tick.
-        // One that reads more than it passes over still saves a part of each, and would lose whole ticks at the end.
-        long read = from - landedAt.getOrDefault(partition, from);
-        boolean tooSlow = ticks > 0 && ticks <= LONGEST_CHASE_TICKS && to - from > read;
+        // But one that reads most records, and saves most of those, would lose more at the end.
+        long surplus = tally.of("saved") - tally.of("carried") - tally.of(Outcome.LATE.reason());
+        Landing landing = landings.getOrDefault(partition, new Landing(from, surplus));
+        boolean readsTooFew = ticks <= LONGEST_CHASE_TICKS && to - from > from - landing.offset;
+        boolean tooSlow = ticks > 0 && (readsTooFew || surplus < landing.surplus);
         if (tooSlow) {
             to = Math.max(to, ends.latest(partition));
         }
@@ -65,7 +73,7 @@ final class Backlog {
                 to - 1,
                 partition,
                 tooSlow ? "as this task is too slow to catch up" : "as they were written before any open tick");
-        landedAt.put(partition, to);
+        landings.put(partition, new Landing(to, surplus));
         arrears.leapTo(partition, to);
     }
 

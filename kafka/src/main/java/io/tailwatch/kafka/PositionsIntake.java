@@ -61,7 +61,7 @@ final class PositionsIntake implements Intake {
         shipments = all;
         carrier = new Carrier(carryMillis, position -> all.refuse(position, Outcome.LATE));
         arrears = new Arrears(context::offset, tally);
-        backlog = new Backlog(ends, arrears);
+        backlog = new Backlog(ends, arrears, tally);
         if (settings.getBoolean(PositionsSink.SKIP_BACKLOG)) {
             ends.follow(brokers);
         }

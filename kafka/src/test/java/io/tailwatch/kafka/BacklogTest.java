@@ -24,7 +24,7 @@ class BacklogTest {
     private long next;
     private final Arrears arrears = new Arrears((partition, offset) -> next = offset, tally);
     private final Ends ends = new Ends();
-    private final Backlog backlog = new Backlog(ends, arrears);
+    private final Backlog backlog = new Backlog(ends, arrears, tally);
 
     BacklogTest() {
         ends.watch(List.of(PARTITION));
@@ -88,6 +88,22 @@ class BacklogTest {
                 readAt(second, 0);
                 assertThat(next).isLessThanOrEqualTo(oldestOfUse);
             }
+        }
+    }
+
+    /** Positions take a second to reach Kafka, so those at the edge of use are late already. */
+    @ParameterizedTest
+    @ValueSource(ints = {9000, 9800})
+    void aTaskThatReadsMostOfEachTickTooLateGoesToTheEnd(int perSecond) {
+        int lastSaving = 0;
+        for (int second = 1; second < 200; second++) {
+            for (int read = 0; read < perSecond && next < 10_000L * second; read++) {
+                boolean isLate = next < 10_000L * (second - 2);
+                tally.count(isLate ? "late" : "saved", 1);
+                lastSaving = isLate ? lastSaving : second;
+                readAt(second, 0);
+            }
+            assertThat(second - lastSaving).isLessThan(30);
         }
     }
 
