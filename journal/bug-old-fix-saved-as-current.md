@@ -13,7 +13,8 @@ A name's other words counted only before the word for the time, so `timestamp_gp
 An empty object or list is no time, like an empty text; it had made the position `invalid`.
 
 A tracker's buffer of over an hour holds a fix that fits the tick in another zone. It came first in the batch, so it was saved, and the current one was a `conflict`.
-Now only the latest of a vehicle's fixes that fit is current. If two devices with clocks in different zones report one vehicle in one batch, the one that is behind is `invalid`.
+Now both are `invalid`, which costs that vehicle one tick. So are those of two devices with clocks in different zones that report one vehicle in one batch.
+Taking the later one was undone. An independent check showed that after clocks go back it saved a fix that was 30 minutes old.
 Refusing a fix for any later one of its vehicle was rejected: when clocks go back in autumn, it would refuse the current one.
 
 **What no rule can mend.** At 08:00 UTC, `07:00:00` is both a fix from London that is an hour old and a current one from the Azores. The requests are the same bytes, so a server must save the old fix or refuse the right one.
@@ -24,4 +25,4 @@ A name with an unknown word, such as `pickup_time`, is ignored. A time on the ba
 
 **Cost.** A sender whose `time` holds something else must rename it. The time was not measured.
 
-**Test.** `PositionsApiTest.aPositionsOwnTimeMustBeInItsTickUnderAnyName`, `aBatchsOwnTimeMayBeWhenItWasSentButNoEarlier`, `ofTwoTimesInOneFormOnlyTheWrongOneIsRefused`, `ofAVehiclesFixesThatFitTheTickInDifferentZonesOnlyTheLatestIsCurrent` and `aTimeThatCannotBeReadIsNamedUnlessItIsThatOfSomethingElse`. `aFixWithoutAZoneThatIsJustAnHourOldIsRefused` is expected to fail.
+**Test.** `PositionsApiTest.aPositionsOwnTimeMustBeInItsTickUnderAnyName`, `aBatchsOwnTimeMayBeWhenItWasSentButNoEarlier`, `ofTwoTimesInOneFormOnlyTheWrongOneIsRefused`, `noneOfAVehiclesFixesIsCurrentIfTheyFitTheTickInDifferentZones` and `aTimeThatCannotBeReadIsNamedUnlessItIsThatOfSomethingElse`. `aFixWithoutAZoneThatIsJustAnHourOldIsRefused` is expected to fail.

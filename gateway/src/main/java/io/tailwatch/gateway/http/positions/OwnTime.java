@@ -165,8 +165,8 @@ record OwnTime(Form form, double value) {
     }
 
     /** Whether the two lie too far apart to be in one tick, if one clock gave both. */
-    boolean isOverATickBefore(OwnTime other, Schedule schedule) {
-        return other.value - value >= (double) schedule.tickMillis() / 1000 + 2 * SLACK_SECONDS;
+    boolean isOverATickFrom(OwnTime other, Schedule schedule) {
+        return Math.abs(other.value - value) >= (double) schedule.tickMillis() / 1000 + 2 * SLACK_SECONDS;
     }
 
     /** For a whole batch's time, which may be when it was sent: it is wrong only if no batch of the tick is sent so early. */

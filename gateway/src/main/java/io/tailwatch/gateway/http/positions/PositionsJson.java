@@ -22,6 +22,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -165,34 +167,38 @@ final class PositionsJson {
         }
         PositionBatch read = positions.build();
         if (OwnTime.isDate(tick, schedule)) {
-            refuseOldLocalTimes(read.vehicles());
+            refuseRivalLocalTimes(read.vehicles());
         }
         return new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm());
     }
 
-    /** Of a tracker's buffered fixes, the one that is an hour old fits the tick in another zone. But a vehicle is in only one. */
-    private void refuseOldLocalTimes(long[] vehicles) {
+    /** Of a tracker's buffered fixes, an old one may fit the tick in another zone. After clocks go back, that one seems the later. */
+    private void refuseRivalLocalTimes(long[] vehicles) {
         List<StatedTime> fitting = ownTimes.stream()
                 .filter(own -> own.time().form() == OwnTime.Form.DATE_WITHOUT_ZONE && !faults.containsKey(own.index()))
                 .toList();
-        Long2ObjectMap<StatedTime> latestByVehicle = new Long2ObjectOpenHashMap<>(fitting.size());
+        Long2ObjectMap<StatedTime> firstByVehicle = new Long2ObjectOpenHashMap<>(fitting.size());
+        LongSet inDoubt = new LongOpenHashSet();
         for (StatedTime own : fitting) {
-            latestByVehicle.merge(vehicles[own.index()], own, (one, other) -> isOutdatedBy(one, other) ? other : one);
+            StatedTime first = firstByVehicle.putIfAbsent(vehicles[own.index()], own);
+            if (first != null && areRivals(first, own)) {
+                inDoubt.add(vehicles[own.index()]);
+            }
         }
         for (StatedTime own : fitting) {
-            if (isOutdatedBy(own, latestByVehicle.get(vehicles[own.index()]))) {
+            if (inDoubt.contains(vehicles[own.index()])) {
                 faults.put(
                         own.index(),
                         "its own " + own.meaning().name()
-                                + " is before that of its vehicle's current fix; send it with its own tick");
+                                + " and another of its vehicle fit the tick in different zones; give the zone");
             }
         }
     }
 
     /** Fields of different names may be in different zones. */
-    private boolean isOutdatedBy(StatedTime one, StatedTime other) {
+    private boolean areRivals(StatedTime one, StatedTime other) {
         return one.meaning().name().equals(other.meaning().name())
-                && one.time().isOverATickBefore(other.time(), schedule);
+                && one.time().isOverATickFrom(other.time(), schedule);
     }
 
     private void list() throws IOException {

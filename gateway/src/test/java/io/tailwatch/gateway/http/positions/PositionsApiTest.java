@@ -520,8 +520,8 @@ class PositionsApiTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"07:00:00, 08:00:00, 0", "13:30:00, 13:00:01, 1", "09:00:00, 08:59:59, -1"})
-    void ofAVehiclesFixesThatFitTheTickInDifferentZonesOnlyTheLatestIsCurrent(String first, String second, int old) {
+    @CsvSource({"07:00:00, 08:00:00, 1", "03:00:00, 03:30:00, 1", "13:30:00, 13:00:01, 1", "09:00:00, 08:59:59, 3"})
+    void noneOfAVehiclesFixesIsCurrentIfTheyFitTheTickInDifferentZones(String first, String second, int accepted) {
         try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
             String fix = "{'vehicle':%d,'edge':17,'offset_m':0,'time':'2027-01-15T%s'}";
             String fixes = String.join(
@@ -533,11 +533,7 @@ class PositionsApiTest {
             String reply = manual.send("POST", "/v1/positions", "{'tick':1800000000,'positions':[" + fixes + "]}")
                     .body();
 
-            assertThat(reply)
-                    .contains(
-                            old < 0
-                                    ? "\"accepted\":3"
-                                    : "\"accepted\":2,\"rejected\":[{\"index\":" + old + ",\"reason\":\"invalid");
+            assertThat(reply).contains("\"accepted\":" + accepted).doesNotContain("conflict");
         }
     }
 
