@@ -83,6 +83,7 @@ final class PeerRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+        JointOpening.arrange(division, state);
         Appender appender = new Appender(division, state, follower, local, group, machine);
         appenders.put(RatisNames.server(follower.getId()), appender);
         return appender;

@@ -319,11 +319,11 @@ final class RatisInternals {
         }
     }
 
-    private static Object field(Object owner, String name) throws ReflectiveOperationException {
+    static Object field(Object owner, String name) throws ReflectiveOperationException {
         return accessible(owner, name).get(owner);
     }
 
-    private static Field accessible(Object owner, String name) throws NoSuchFieldException {
+    static Field accessible(Object owner, String name) throws NoSuchFieldException {
         Field field = owner.getClass().getDeclaredField(name);
         field.setAccessible(true);
         return field;

@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +27,7 @@ class UnfinishedSwapTest {
     Path folder;
 
     private volatile int proposer = -1;
+    private final Set<LogEntryProto> listsSent = ConcurrentHashMap.newKeySet();
 
     @Test
     void aGroupGoesOnIfItsLeaderDiesWhenOnlyTheLeaverHasTheJointVoters() {
@@ -37,8 +42,14 @@ class UnfinishedSwapTest {
                 return replica != null && !replica.keepsVoter(LEAVER);
             });
 
+            long term = cluster.get(LEAVER).replica(SHARD).last().getTerm();
             cluster.stop(proposer);
-            cluster.lose((_, _) -> false);
+            cluster.lose((_, request) -> {
+                appendIn(request).getEntriesList().stream()
+                        .filter(LogEntryProto::hasConfigurationEntry)
+                        .forEach(listsSent::add);
+                return false;
+            });
             cluster.commit(SHARD, 3, 8);
 
             await(
@@ -47,25 +58,39 @@ class UnfinishedSwapTest {
             await("a leader that stays", () -> cluster.findLeader(SHARD).orElse(LEAVER) != LEAVER);
             cluster.commit(SHARD, 1, 8);
             assertThat(cluster.get(LEAVER).keeper(SHARD).isDamaged()).isFalse();
+            LogEntryProto opening = listsSent.stream()
+                    .filter(entry -> entry.getTerm() > term)
+                    .min(Comparator.comparing(TermIndex::valueOf))
+                    .orElseThrow();
+            assertThat(opening.getConfigurationEntry().getOldPeersList())
+                    .as("the old voters in the next leader's first entry")
+                    .hasSize(3);
         }
     }
 
     private boolean notesProposalOfSwap(byte[] request) {
+        AppendEntriesRequestProto append = appendIn(request);
+        if (append.getEntriesList().stream()
+                .noneMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0)) {
+            return false;
+        }
+        int sender =
+                RatisNames.server(RaftPeerId.valueOf(append.getServerRequest().getRequestorId()));
+        if (sender != LEAVER) {
+            proposer = sender;
+        }
+        return true;
+    }
+
+    /** An empty one for any other request. */
+    private static AppendEntriesRequestProto appendIn(byte[] request) {
         if (request.length < Messenger.HEADER
                 || request[0] != Arrays.binarySearch(Messenger.Kind.values(), Messenger.Kind.APPEND)
                 || Messenger.group(request) != SHARD) {
-            return false;
+            return AppendEntriesRequestProto.getDefaultInstance();
         }
         try {
-            var append = Messenger.parse(AppendEntriesRequestProto.parser(), request, Messenger.HEADER);
-            int sender = RatisNames.server(
-                    RaftPeerId.valueOf(append.getServerRequest().getRequestorId()));
-            boolean joint = append.getEntriesList().stream()
-                    .anyMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0);
-            if (joint && sender != LEAVER) {
-                proposer = sender;
-            }
-            return joint;
+            return Messenger.parse(AppendEntriesRequestProto.parser(), request, Messenger.HEADER);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
