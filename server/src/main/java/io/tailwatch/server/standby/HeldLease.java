@@ -68,7 +68,8 @@ record HeldLease(Follower.Parts parts) {
             return Optional.empty();
         }
         if (held.forced()) {
-            return Optional.of(takeoverBy(held.standby()));
+            return Optional.of(
+                    "this cluster has stopped after tick %d: %s".formatted(held.through(), takeoverBy(held.standby())));
         }
         Schedule schedule = parts.config().schedule();
         long now = parts.liveness().nowMillis();

@@ -152,7 +152,9 @@ class EnlistedStandbyTest {
                 .failsWithin(Duration.ZERO)
                 .withThrowableThat()
                 .withMessageContaining("has taken over");
-        assertThat(Sites.problems(owner)).containsOnly("standby 1 has taken over, so remove this cluster");
+        assertThat(Sites.problems(owner))
+                .containsOnly("this cluster has stopped after tick %d: standby 1 has taken over, so remove this cluster"
+                        .formatted(Sites.tenure(owner).grantedThrough()));
     }
 
     @Test
