@@ -184,6 +184,9 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [fault-testing](fault-testing.md) | How are the promises checked on real processes? | Record what clients see, and check it afterwards | Yes |
 | [promises-and-the-brief](promises-and-the-brief.md) | Where does the manual promise less than the brief, or disagree with itself? | Each of 38 places is fixed, corrected, or shown to be a limit | Yes |
 | [loosened-tests](loosened-tests.md) | Is each changed test as strict as before? | Yes, or it was wrong, but for one that the system fails | Yes |
+| [tests-under-pauses](tests-under-pauses.md) | Which tests fail when their process stands still? | Three did. Two are mended, and one seems to need many pauses in a row | Yes |
+| [leads-in-the-core](leads-in-the-core.md) | Are a waiting swap and a short lease bugs? | By reading, no new ones | Yes |
+| [leads-of-the-clients](leads-of-the-clients.md) | Which leads about clients and streams led to no change? | Each is listed with its reason | Yes |
 | [promise-check-3](promise-check-3.md) | Does 0.3.0 keep its promises under sick disks, wrong clocks and lost zones? | Nothing was lost or wrong. One hung disk cost eight ticks. | A record |
 | [simulator](simulator.md) | How are 2M vehicles driven on one core? | Along six forests of shortest paths | Yes |
 | [hard-traffic](hard-traffic.md) | Did the benchmark flatter the product? | Yes: a fixed order, small ids and no flicker | Yes |
@@ -616,7 +619,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [archive-silent-beside-a-replaced-site](bug-archive-silent-beside-a-replaced-site.md) | An archive raised no alarm beside a replaced site | Yes |
 | [incident-refused-a-watched-outage](bug-incident-refused-a-watched-outage.md) | `incident` refused an outage that the archive had watched | Yes |
 | [incident-refused-held-ticks](bug-incident-refused-held-ticks.md) | `incident` refused ticks that a successor had held | Yes |
-| [partial-incident-across-force](bug-partial-incident-across-force.md) | `incident --partial` refuses a ride across a forced switch | No |
+| [partial-incident-across-force](bug-partial-incident-across-force.md) | `incident --partial` refused a ride across a forced switch | Yes |
 | [minority-confirmed-its-own-time](bug-minority-confirmed-its-own-time.md) | Two wrong clocks of five confirmed each other | Yes |
 | [restart-adopted-a-wrong-time](bug-restart-adopted-a-wrong-time.md) | A server that restarted adopted the time that it had disputed | Yes |
 | [moved-audit-file-swallowed-lines](bug-moved-audit-file-swallowed-lines.md) | An audit file that was moved away swallowed later lines | Yes |
@@ -627,8 +630,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [backup-overlooked-a-force](bug-backup-overlooked-a-force.md) | A backup of a forced standby's folders lacked its own changes | Yes |
 | [stream-skipped-to-a-replacement](bug-stream-skipped-to-a-replacement.md) | A stream from before a ride's start skipped to its last replacement | Yes |
 | [replaced-machine-was-forgotten](bug-replaced-machine-was-forgotten.md) | After a rolling restart, a replaced machine that woke made a second majority again | Yes |
-| [leap-accepts-an-early-position](bug-leap-accepts-an-early-position.md) | A server whose clock has just leapt accepts an early position | No |
-| [kafka-slightly-slow-task-goes-to-the-end](bug-kafka-slightly-slow-task-goes-to-the-end.md) | A Kafka task that is a little too slow passes over whole ticks | No |
+| [leap-accepts-an-early-position](bug-leap-accepts-an-early-position.md) | A server whose clock had just leapt accepted an early position | Yes |
+| [kafka-slightly-slow-task-goes-to-the-end](bug-kafka-slightly-slow-task-goes-to-the-end.md) | A Kafka task that was a little too slow passed over whole ticks | Yes |
 | [held-changes-made-positions-late](bug-held-changes-made-positions-late.md) | Slow changes of queries made the Java client's positions late | Yes |
 | [map-took-a-proxys-404-for-the-end](bug-map-took-a-proxys-404-for-the-end.md) | The map took a proxy's 404 for the end of its query | Yes |
 | [kafka-ride-took-another-feeds-query](bug-kafka-ride-took-another-feeds-query.md) | A Kafka ride replaced or ended another feed's query | Yes |
@@ -640,6 +643,30 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [long-number-spoiled-its-batch](bug-long-number-spoiled-its-batch.md) | A number of over 1,000 digits spoiled its whole batch | Yes |
 | [moved-audit-folder-lost-lines](bug-moved-audit-folder-lost-lines.md) | Moving the audit folder lost each token's next lines | Yes |
 | [kafka-remade-state-topic-hid-names](bug-kafka-remade-state-topic-hid-names.md) | After the state topic was made again, results named devices by numbers | Yes |
-| [kafka-refused-start-cancels-an-end](bug-kafka-refused-start-cancels-an-end.md) | A refused Kafka start cancels another feed's end | No |
-| [refused-change-sends-positions-to-a-standby](bug-refused-change-sends-positions-to-a-standby.md) | A refused change sends the Java client's positions to a hung standby | No |
+| [kafka-refused-start-cancels-an-end](bug-kafka-refused-start-cancels-an-end.md) | A refused Kafka start cancelled another feed's end | Yes |
+| [refused-change-sends-positions-to-a-standby](bug-refused-change-sends-positions-to-a-standby.md) | A refused change sent the Java client's positions to a hung standby | Yes |
 | [replaying-replica-tied-with-a-newcomer](bug-replaying-replica-tied-with-a-newcomer.md) | A replica that was replaying could be elected before one that had only just started | Yes |
+| [archive-stopped-reading-folders](bug-archive-stopped-reading-folders.md) | Once one cluster's folder was gone, the archive read no other's tokens | Yes |
+| [archive-forgot-a-standbys-servers](bug-archive-forgot-a-standbys-servers.md) | The archive forgot a standby's new servers, and missed a forced switch | Yes |
+| [cut-off-holders-were-not-awaited](bug-cut-off-holders-were-not-awaited.md) | A resume did not wait for holders that were cut off just before a close | Yes |
+| [kafka-slow-task-stayed-late](bug-kafka-slow-task-stayed-late.md) | A Kafka task that was a little too slow saved nothing at all | Yes |
+| [allowed-skew-and-a-lost-zone](bug-allowed-skew-and-a-lost-zone.md) | Six servers with an allowed skew can stop when a zone dies | No |
+| [new-leader-skipped-the-joint-voters](bug-new-leader-skipped-the-joint-voters.md) | A leader that was elected during a swap gave its group two histories | Yes |
+| [polls-filled-the-audit-room](bug-polls-filled-the-audit-room.md) | A standby's polls could fill its room in the audit log | Yes |
+| [client-took-open-ticks-for-closed](bug-client-took-open-ticks-for-closed.md) | After a restore with longer ticks, the Java client took open ticks for closed | Yes |
+| [even-cluster-disputed-an-allowed-skew](bug-even-cluster-disputed-an-allowed-skew.md) | One of four servers refused work at an allowed skew | Yes |
+| [two-seeds-blamed-the-system](bug-two-seeds-blamed-the-system.md) | Two seeds failed through faults of the simulation | Yes |
+| [long-search-never-finishes](bug-long-search-never-finishes.md) | A search that needs more than a tick never finishes | No |
+| [crash-in-a-swap-left-no-leader](bug-crash-in-a-swap-left-no-leader.md) | One crash while a replica moved left its shard without a leader | Yes |
+| [kafka-any-429-was-no-room](bug-kafka-any-429-was-no-room.md) | A proxy's 429 made Kafka starts dead letters | Yes |
+| [kafka-order-across-partitions](bug-kafka-order-across-partitions.md) | A ride's later record was lost if it was in another partition | Yes |
+| [kafka-old-track-stopped-the-sink](bug-kafka-old-track-stopped-the-sink.md) | One device's old track stopped the Kafka sink | Yes |
+| [kafka-state-topic-with-defaults](bug-kafka-state-topic-with-defaults.md) | A deleted Kafka state topic came back without its settings | Yes |
+| [kafka-write-only-state-topic](bug-kafka-write-only-state-topic.md) | The Kafka positions sink failed if it could only write the state topic | Yes |
+| [kafka-refused-time-counted-later](bug-kafka-refused-time-counted-later.md) | A ride's record that was too far ahead counted when it came again | Yes |
+| [kafka-redelivery-after-an-end-over-http](bug-kafka-redelivery-after-an-end-over-http.md) | A redelivered start revived a ride that had been ended over HTTP | In part |
+| [old-site-forgot-the-force](bug-old-site-forgot-the-force.md) | An old site forgot that its standby had taken over, and could be released | Yes |
+| [half-enlisted-standby-was-forced](bug-half-enlisted-standby-was-forced.md) | A standby was forced though it lacked acknowledged queries | Yes |
+| [export-hung-at-a-replaced-site](bug-export-hung-at-a-replaced-site.md) | An export hung at a site that was replaced by force | Yes |
+| [backup-refused-a-returning-owner](bug-backup-refused-a-returning-owner.md) | `backup` refused an owner that had just returned | Yes |
+| [force-undoes-a-change-that-was-shown](bug-force-undoes-a-change-that-was-shown.md) | Force undoes an unacknowledged change that was shown, or keeps part of a batch | No |

@@ -45,6 +45,8 @@ A second such check read these against 9273aba3. None needed restoring.
 | `FakeCluster` of the gateway | As strict. A lease that runs out replaces the doubt as the trigger, with the same assertions. A shard that is away now fails every whole read. |
 | `MockCluster` | It gained switches, all off by default, and a `now_ms` in its replies. |
 
+A third read later changes to `EnlistedStandbyTest`, `SimulatedOther`, `SwitchSeedsTest`, `BackupCommandTest`, `ArchiveCommandTest`, `ArchiverFixture` and `KeepingEvidenceTest`. Each is as strict as before.
+
 ## Fixes, switched off
 
 | Fix | Without it |
