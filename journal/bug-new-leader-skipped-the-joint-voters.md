@@ -15,3 +15,4 @@ While a change added or dropped one voter, any two such majorities overlapped. S
 **Cost.** One more entry after such an election, and one more use of Ratis's internals.
 
 **Test.** `UnfinishedSwapTest` checks the next leader's first entry. The simulation cannot find this bug, as its changes of voters are atomic.
+`DeadVoterTest.aLeaderThatWasElectedDuringTheDropGivesTheSeatBack` had waited for this very fault: a drop that ended while all appends were lost. It now asserts the opposite there, and keeps its other checks.

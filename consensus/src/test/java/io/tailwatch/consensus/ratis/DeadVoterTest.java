@@ -274,12 +274,17 @@ class DeadVoterTest {
             Replica replica = cluster.get(leader).replica(SHARD);
             cluster.lose((_, request) ->
                     Messenger.group(request) == SHARD && Messenger.kind(request) == Messenger.Kind.APPEND);
+            long term = replica.info().getCurrentTerm();
             var _ = replica.setVoters(List.of(leader, stays));
             cluster.stop(dropped);
-            await("its election has ended the drop", () -> !replica.voters().contains(dropped));
+            await("its election", () -> replica.last().getTerm() > term);
+            assertThat(replica.voters())
+                    .as("while no other replica knows of the drop")
+                    .contains(dropped);
 
             cluster.lose((_, _) -> false);
             cluster.commit(SHARD, 1, 10);
+            await("the end of the drop", () -> !replica.voters().contains(dropped));
             cluster.start(dropped);
             awaitVoters(cluster, leader, SHARD, 0, 1, 2);
             cluster.awaitWhole(SHARD, dropped);
