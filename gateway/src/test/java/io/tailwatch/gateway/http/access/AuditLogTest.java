@@ -10,6 +10,7 @@ import io.tailwatch.gateway.http.TestGateway;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.log.leader.DiskWatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.DiskRoom;
 import java.io.IOException;
@@ -422,6 +423,20 @@ class AuditLogTest {
     void itTakesNothingOfADiskThatIsNearItsReserve(DiskRoom room) {
         assertThatThrownBy(() -> new AuditRoom(folder.resolve("audit"), () -> room).take(1))
                 .hasMessageContaining("kept for positions");
+    }
+
+    @Test
+    void aFullVolumeOfItsOwnTakesNoLineUntilItHasRoom() throws IOException {
+        Path audit = folder.resolve("audit");
+        var isFull = new AtomicBoolean(true);
+        var room = new AuditRoom(
+                audit,
+                () -> DiskRoom.ENOUGH,
+                path -> new DiskWatch.Disk(path.equals(audit) && isFull.get() ? 4096 : 1 << 30, 1 << 30));
+
+        assertThatThrownBy(() -> room.take(1)).hasMessageContaining("volume is full");
+        isFull.set(false);
+        room.take(1);
     }
 
     @Test
