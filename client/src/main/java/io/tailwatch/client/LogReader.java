@@ -34,10 +34,22 @@ public final class LogReader implements AutoCloseable {
     private final Set<URI> known = ConcurrentHashMap.newKeySet();
 
     public LogReader(ClientOptions options) {
+        this(options, new Http(options));
+    }
+
+    private LogReader(ClientOptions options, Http http) {
         this.options = options;
-        http = new Http(options);
+        this.http = http;
         current = options.servers().get(0);
         known.addAll(options.servers());
+    }
+
+    /**
+     * A reader of other servers that shares this one's token and trust, even if the CA file has gone or this one is
+     * closed. Close it too.
+     */
+    public LogReader withServers(List<URI> servers) {
+        return new LogReader(options.withServers(servers), http.withOwnConnections());
     }
 
     public void useToken(String token) {

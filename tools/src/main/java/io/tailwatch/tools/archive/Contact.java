@@ -27,7 +27,7 @@ final class Contact implements AutoCloseable {
     Contact(Lookout.Sighting first, Report report) {
         this.report = report;
         way = first.wayThere();
-        latest = new Found(new LogReader(way.options()), first.log());
+        latest = new Found(way.newReader(), first.log());
     }
 
     synchronized Found latest() {
@@ -39,7 +39,7 @@ final class Contact implements AutoCloseable {
         if (!seen.wayThere().equals(way)) {
             way = seen.wayThere();
             reader.close();
-            reader = new LogReader(way.options());
+            reader = way.newReader();
         }
         latest = new Found(reader, seen.log());
         times++;

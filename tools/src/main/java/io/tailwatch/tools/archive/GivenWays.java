@@ -1,8 +1,6 @@
 package io.tailwatch.tools.archive;
 
 import io.tailwatch.client.ClientException;
-import io.tailwatch.client.ClientOptions;
-import io.tailwatch.client.LogReader;
 import io.tailwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,13 +27,7 @@ final class GivenWays {
     void read(boolean mayLackSome) throws IOException {
         for (Archiver.Source source : sources) {
             try {
-                ClientOptions options = source.read();
-                Way way = Way.of(options);
-                if (!ways.containsValue(way)) {
-                    // It refuses a CA file that is half written.
-                    new LogReader(options).close();
-                }
-                ways.put(source, way);
+                ways.put(source, Way.of(source.read(), all()));
                 unreadable.remove(source);
             } catch (IOException | UncheckedIOException | BadInputException | ClientException failure) {
                 boolean isNews = unreadable.add(source);

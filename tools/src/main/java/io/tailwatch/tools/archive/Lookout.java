@@ -58,17 +58,19 @@ final class Lookout implements AutoCloseable {
             return !ways.contains(reader.getKey());
         });
         Round round = new Round(new ArrayList<>(), new LinkedHashMap<>());
-        List<Sighting> speakers =
-                last.stream().filter(seen -> ways.contains(seen.way())).toList();
-        ask(speakers.stream().map(seen -> question(seen.way(), seen.server())), round);
+        List<Question> speakers = last.stream()
+                .filter(seen -> ways.contains(seen.way()))
+                .map(seen -> question(seen.way(), seen.server()))
+                .toList();
+        ask(speakers.stream(), round);
         Set<URI> covered = new HashSet<>();
-        speakers.forEach(seen -> covered.add(seen.server()));
         round.sightings().forEach(seen -> covered.addAll(seen.found().log().servers()));
         ask(
                 ways.stream()
                         .flatMap(way -> serversOf(way)
                                 .filter(server -> !covered.contains(server))
-                                .map(server -> question(way, server))),
+                                .map(server -> question(way, server)))
+                        .filter(question -> !speakers.contains(question)),
                 round);
         Set<String> clusters = new HashSet<>();
         round.sightings()
@@ -90,7 +92,7 @@ final class Lookout implements AutoCloseable {
     }
 
     private Question question(Way way, URI server) {
-        return new Question(way, server, readers.computeIfAbsent(way, _ -> new LogReader(way.options())));
+        return new Question(way, server, readers.computeIfAbsent(way, Way::newReader));
     }
 
     private void ask(Stream<Question> questions, Round round) throws InterruptedException {

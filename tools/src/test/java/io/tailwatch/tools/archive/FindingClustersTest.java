@@ -3,12 +3,17 @@ package io.tailwatch.tools.archive;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.transport.tls.CertificateAuthority;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive keeps its way to each cluster while servers and folders come and go. */
 class FindingClustersTest extends ArchiverFixture {
@@ -62,6 +67,52 @@ class FindingClustersTest extends ArchiverFixture {
         closeAndAwait(first, 1, 80);
 
         assertRight(10, 80);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followsToNewAddressesWhileTheCaFileIsMissingOrHalfWritten(boolean isMissing) throws Exception {
+        var _ = CertificateAuthority.create(folder, "a");
+        Path authority = folder.resolve(CertificateAuthority.CERT_FILE);
+        start(List.of(() -> optionsOf(List.of(address)).withCredentials(authority, null)));
+        closeAndAwait(first, 1, 40);
+        if (isMissing) {
+            Files.delete(authority);
+        } else {
+            Files.writeString(authority, Files.readString(authority).substring(0, 100));
+        }
+        awaitSaying("goes on with what it has");
+
+        moveToALearntAddress();
+        closeAndAwait(first, 1, 60);
+        MockCluster next = successor(town, WINDOW, 100, 100);
+        atAddress = next;
+        closeAndAwait(next, 2, 140);
+
+        assertRight(10, 60);
+        assertRight(130, 140);
+    }
+
+    @Test
+    void triesAnotherFoldersTokenAtAServerThatRefusesTheOneInUse() throws Exception {
+        start(List.of(
+                () -> optionsOf(List.of(address)).withCredentials(null, "old"),
+                () -> optionsOf(List.of(address)).withCredentials(null, "new")));
+        closeAndAwait(first, 1, 40);
+        moveToALearntAddress();
+        first.awaitRound();
+
+        first.revokedToken = "old";
+        first.awaitRound();
+        closeAndAwait(first, 1, 60);
+
+        assertRight(10, 60);
+    }
+
+    private void moveToALearntAddress() throws Exception {
+        first.servers = List.of(serve(() -> first));
+        await(() -> Files.exists(archive.path().resolve("addresses.json")));
+        atAddress = null;
     }
 
     @Test

@@ -41,6 +41,7 @@ final class MockCluster {
     volatile long tickMs = 1000;
     volatile List<URI> servers = List.of();
     volatile boolean takesToken = true;
+    volatile String revokedToken = "";
     volatile boolean givesShards = true;
     volatile boolean listsQueries = true;
     volatile long forgottenThrough = -1;
@@ -105,8 +106,11 @@ final class MockCluster {
     /** @param isHere whether the address still leads to this cluster */
     void answer(HttpExchange exchange, BooleanSupplier isHere) throws IOException {
         String path = exchange.getRequestURI().getPath();
-        if (!takesToken || (!givesShards && path.startsWith("/v1/log/shards/"))) {
-            exchange.sendResponseHeaders(takesToken ? 503 : 401, -1);
+        boolean admits = takesToken
+                && !("Bearer " + revokedToken)
+                        .equals(exchange.getRequestHeaders().getFirst("Authorization"));
+        if (!admits || (!givesShards && path.startsWith("/v1/log/shards/"))) {
+            exchange.sendResponseHeaders(admits ? 503 : 401, -1);
             exchange.close();
             return;
         }
