@@ -670,3 +670,4 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [export-hung-at-a-replaced-site](bug-export-hung-at-a-replaced-site.md) | An export hung at a site that was replaced by force | Yes |
 | [backup-refused-a-returning-owner](bug-backup-refused-a-returning-owner.md) | `backup` refused an owner that had just returned | Yes |
 | [force-undoes-a-change-that-was-shown](bug-force-undoes-a-change-that-was-shown.md) | Force undoes an unacknowledged change that was shown, or keeps part of a batch | No |
+| [elected-leaver-blocks-elections](bug-elected-leaver-blocks-elections.md) | A leaver that is elected, and then cut off, can leave its group without a leader | In part |

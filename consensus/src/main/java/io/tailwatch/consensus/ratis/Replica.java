@@ -283,7 +283,15 @@ final class Replica implements Moves.Leader, AutoCloseable {
     Optional<Throwable> failure() {
         boolean running = info().isAlive() && log().isOpened();
         return Optional.ofNullable(machine.failure())
-                .or(() -> running ? Optional.empty() : Optional.of(new IOException("Ratis has closed it")));
+                .or(() -> running ? Optional.empty() : Optional.of(causeOfClosing()));
+    }
+
+    /** Ratis's timer closes a voter that an unfinished change drops, whose files the group may yet need. */
+    private IOException causeOfClosing() {
+        int self = RatisNames.server(server.getId());
+        return voters().contains(self) && !keepsVoter(self)
+                ? new Watchdog.StuckException("it is being dropped, and has no leader")
+                : new IOException("Ratis has closed it");
     }
 
     CompletableFuture<byte[]> propose(byte[] entry) {

@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -18,7 +20,11 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
+@Execution(ExecutionMode.CONCURRENT)
 class UnfinishedSwapTest {
     private static final int LEAVER = 2;
     private static final int JOINER = 3;
@@ -32,18 +38,7 @@ class UnfinishedSwapTest {
     @Test
     void aGroupGoesOnIfItsLeaderDiesWhenOnlyTheLeaverHasTheJointVoters() {
         try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
-            cluster.startAll();
-            cluster.commit(SHARD, 3, 8);
-            cluster.awaitWhole(SHARD, 0, 1, LEAVER);
-            cluster.lose((to, request) -> notesProposalOfSwap(request) && to != LEAVER);
-            cluster.all().forEach(server -> server.place(Set.of(LEAVER), Set.of()));
-            await("the joint voters at the leaver", () -> {
-                Replica replica = cluster.get(LEAVER).keeper(SHARD).replica();
-                return replica != null && !replica.keepsVoter(LEAVER);
-            });
-
-            long term = cluster.get(LEAVER).replica(SHARD).last().getTerm();
-            cluster.stop(proposer);
+            long term = killTheLeaderInASwap(cluster, () -> {});
             cluster.lose((_, request) -> {
                 appendIn(request).getEntriesList().stream()
                         .filter(LogEntryProto::hasConfigurationEntry)
@@ -66,6 +61,62 @@ class UnfinishedSwapTest {
                     .as("the old voters in the next leader's first entry")
                     .hasSize(3);
         }
+    }
+
+    @Test
+    void aLeaverThatCannotBeHeardForAWhileKeepsItsFilesAndThenWins() {
+        try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
+            var _ = killTheLeaderInASwap(cluster, () -> cluster.mute(LEAVER));
+            cluster.lose((_, _) -> false);
+            ReplicaKeeper keeper = cluster.get(LEAVER).keeper(SHARD);
+            Set<Replica> openings = new HashSet<>();
+            await("four closes by Ratis's timer", () -> {
+                assertThat(keeper.isDamaged()).isFalse();
+                Optional.ofNullable(keeper.replica()).ifPresent(openings::add);
+                return openings.size() > 4;
+            });
+
+            cluster.unmute(LEAVER);
+            cluster.commit(SHARD, 1, 8);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-elected-leaver-blocks-elections.md", withExceptions = AssertionError.class)
+    void aGroupGoesOnIfOnlyTheLeaverHasTheFinalVoters() {
+        try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
+            var _ = killTheLeaderInASwap(cluster, () -> {});
+            cluster.lose((_, request) -> appendIn(request).getEntriesList().stream()
+                    .map(LogEntryProto::getConfigurationEntry)
+                    .anyMatch(voters -> voters.getPeersCount() > 0 && voters.getOldPeersCount() == 0));
+            await("the end of its lead, with the final voters", () -> {
+                Replica replica = cluster.get(LEAVER).keeper(SHARD).replica();
+                return replica != null
+                        && !replica.voters().contains(LEAVER)
+                        && !replica.info().isLeader();
+            });
+
+            cluster.lose((_, _) -> false);
+            cluster.commit(SHARD, 1, 8);
+        }
+    }
+
+    /** Once only the leaver has the joint voters. Gives their term. */
+    private long killTheLeaderInASwap(TestCluster cluster, Runnable justBefore) {
+        cluster.startAll();
+        cluster.commit(SHARD, 3, 8);
+        cluster.awaitWhole(SHARD, 0, 1, LEAVER);
+        cluster.lose((to, request) -> notesProposalOfSwap(request) && to != LEAVER);
+        cluster.all().forEach(server -> server.place(Set.of(LEAVER), Set.of()));
+        await("the joint voters at the leaver", () -> {
+            Replica replica = cluster.get(LEAVER).keeper(SHARD).replica();
+            return replica != null && !replica.keepsVoter(LEAVER);
+        });
+
+        long term = cluster.get(LEAVER).replica(SHARD).last().getTerm();
+        justBefore.run();
+        cluster.stop(proposer);
+        return term;
     }
 
     private boolean notesProposalOfSwap(byte[] request) {
