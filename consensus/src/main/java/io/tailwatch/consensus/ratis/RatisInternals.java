@@ -98,6 +98,19 @@ final class RatisInternals {
         }
     }
 
+    static void forgetLeader(RaftServer.Division replica) throws IOException {
+        synchronized (replica) {
+            try {
+                if (replica.getInfo().isFollower()) {
+                    Object state = field(replica, "state");
+                    method(state, "setLeader", RaftPeerId.class, Object.class).invoke(state, null, "made up");
+                }
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("cannot forget the leader of " + replica, e);
+            }
+        }
+    }
+
     /** Ratis's own steps for a vote, but only in a term that is new to the replica. */
     static boolean grantVote(RaftServer.Division replica, RaftPeerId candidate, long term, BooleanSupplier logIsAhead)
             throws IOException {

@@ -222,6 +222,12 @@ final class Replica implements Moves.Leader, AutoCloseable {
                 .anyMatch(peer -> RatisNames.server(peer.getId()) == voter);
     }
 
+    /** Whether a change that is under way drops this replica. */
+    private boolean isLeaving() {
+        int self = RatisNames.server(server.getId());
+        return voters().contains(self) && !keepsVoter(self);
+    }
+
     /** A replica that may take itself for the sole voter opens with its elections paused, until this allows them. */
     void reviewElections(boolean allowed) throws IOException {
         if (electionsPaused) {
@@ -288,8 +294,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
 
     /** Ratis's timer closes a voter that an unfinished change drops, whose files the group may yet need. */
     private IOException causeOfClosing() {
-        int self = RatisNames.server(server.getId());
-        return voters().contains(self) && !keepsVoter(self)
+        return isLeaving()
                 ? new Watchdog.StuckException("it is being dropped, and has no leader")
                 : new IOException("Ratis has closed it");
     }
@@ -347,6 +352,10 @@ final class Replica implements Moves.Leader, AutoCloseable {
                     .setServerRequest(fromLeaderOr(candidate))
                     .setLeaderTerm(info().getCurrentTerm())
                     .build());
+            if (isLeaving()) {
+                // Only a Succession can have it stand, and none does while it takes the candidate for its leader.
+                RatisInternals.forgetLeader(division);
+            }
         }
     }
 

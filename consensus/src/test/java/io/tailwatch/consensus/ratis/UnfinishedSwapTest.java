@@ -10,10 +10,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -69,12 +69,17 @@ class UnfinishedSwapTest {
             var _ = killTheLeaderInASwap(cluster, () -> cluster.mute(LEAVER));
             cluster.lose((_, _) -> false);
             ReplicaKeeper keeper = cluster.get(LEAVER).keeper(SHARD);
-            Set<Replica> openings = new HashSet<>();
-            await("four closes by Ratis's timer", () -> {
-                assertThat(keeper.isDamaged()).isFalse();
-                Optional.ofNullable(keeper.replica()).ifPresent(openings::add);
-                return openings.size() > 4;
-            });
+            for (int round = 0; round < 4; round++) {
+                // As Ratis's timer does.
+                Replica closed = keeper.replica();
+                Optional.ofNullable(closed)
+                        .ifPresent(replica -> replica.division().close());
+                await("its reopening", () -> {
+                    assertThat(keeper.isDamaged()).isFalse();
+                    Replica open = keeper.replica();
+                    return open != null && !open.equals(closed);
+                });
+            }
 
             cluster.unmute(LEAVER);
             cluster.commit(SHARD, 1, 8);
@@ -86,9 +91,15 @@ class UnfinishedSwapTest {
     void aGroupGoesOnIfOnlyTheLeaverHasTheFinalVoters() {
         try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
             var _ = killTheLeaderInASwap(cluster, () -> {});
-            cluster.lose((_, request) -> appendIn(request).getEntriesList().stream()
-                    .map(LogEntryProto::getConfigurationEntry)
-                    .anyMatch(voters -> voters.getPeersCount() > 0 && voters.getOldPeersCount() == 0));
+            var isCut = new AtomicBoolean();
+            cluster.lose((_, request) -> {
+                if (appendIn(request).getEntriesList().stream()
+                        .map(LogEntryProto::getConfigurationEntry)
+                        .anyMatch(voters -> voters.getPeersCount() > 0 && voters.getOldPeersCount() == 0)) {
+                    isCut.set(true);
+                }
+                return isCut.get() && appendIn(request).hasServerRequest();
+            });
             await("the end of its lead, with the final voters", () -> {
                 Replica replica = cluster.get(LEAVER).keeper(SHARD).replica();
                 return replica != null
