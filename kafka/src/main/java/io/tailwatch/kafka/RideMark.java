@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param timestamp Kafka's. 0.5.0 stored none.
  * @param rank its time, or a little more to keep the order of {@link RideHistory}. Null until it is ranked, and from 0.5.0.
  * @param sink the one that read the record. 0.5.0 stored none.
- * @param refusedMillis present if the record was refused for this time. Its mark then stands in no order.
+ * @param refusedMillis the record's time, if this mark says that it was refused. Such a mark stands in no order.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record RideMark(
@@ -74,6 +74,7 @@ record RideMark(
     boolean refuses(RideMark other) {
         return refusedMillis != null
                 && refusedMillis == other.millis
+                && Objects.equals(timestamp, other.timestamp)
                 && sharesPartitionWith(other)
                 && offset == other.offset;
     }

@@ -155,8 +155,8 @@ final class RideQueries implements AutoCloseable {
         try {
             return put(ofRunning, wanted);
         } catch (ClientException e) {
-            if (hasEnded && e.status() == 429) {
-                // The end that this start superseded must not wait for room.
+            if (hasEnded && (e.status() == 429 || Outage.isBadRequest(e))) {
+                // The end that this start superseded must not wait for room, or be refused with it.
                 var unused = end(ofRunning);
             }
             throw e;

@@ -118,7 +118,10 @@ final class RidesIntake implements Intake {
             }
             prune(time.nowMillis());
         }
-        tally.report(IDLE_PERIOD);
+        // Else a crash could undo a refusal that has had its dead letter.
+        if (entriesStored) {
+            tally.report(IDLE_PERIOD);
+        }
         tally.logIfDue();
         int open = unranked.size() + due.size() + underWay.size() + tally.unreportedCount();
         flow.callAgainWithin(open > 0 || version != null ? BUSY_PERIOD : IDLE_PERIOD, open < MOST_OPEN);
@@ -206,6 +209,10 @@ final class RidesIntake implements Intake {
                 throw new BadInputException("its id has the same hash as another ride's; rename it");
             }
             checkTime(ride.mark(), nowMillis);
+            if (history.wasRefused(ride.mark())) {
+                throw new BadInputException("it was refused before, for a time over an hour ahead, another feed's id,"
+                        + " a lack of room or a bad query; only a new record counts");
+            }
             boolean isRepeat = history.isRepeat(ride.mark());
             store(history.rank(ride.mark()));
             unstored.add(new Change(ride, record, isRepeat, OptionalLong.empty()));
@@ -216,13 +223,18 @@ final class RidesIntake implements Intake {
 
     /** A time that is far ahead would hide the ride's later records. It would also do so when it is delivered again, and is near. */
     private void checkTime(RideMark mark, long nowMillis) {
-        if (!history.wasRefused(mark)) {
-            if (mark.millis() <= nowMillis + MOST_CLOCK_ERROR.toMillis()) {
-                return;
-            }
-            store(mark.refused(nowMillis));
+        if (mark.millis() > nowMillis + MOST_CLOCK_ERROR.toMillis()) {
+            storeRefusal(mark, nowMillis);
+            throw new BadInputException(
+                    "its time, " + Instant.ofEpochMilli(mark.millis()) + ", was over an hour ahead");
         }
-        throw new BadInputException("its time, " + Instant.ofEpochMilli(mark.millis()) + ", was over an hour ahead");
+    }
+
+    private void storeRefusal(RideMark mark, long nowMillis) {
+        if (!history.wasRefused(mark)) {
+            store(mark.refused(nowMillis));
+            entriesStored = false;
+        }
     }
 
     private void store(RideMark mark) {
@@ -289,19 +301,27 @@ final class RidesIntake implements Intake {
                 case ENDED -> tally.count("ended", 1);
                 case OVER -> tally.count("superseded", 1);
                 case EXPIRED -> refuseAsExpired(change.record);
-                case NO_ROOM -> awaitRoom(change);
+                case NO_ROOM -> awaitRoom(change, time.nowMillis());
                 case TAKEN -> awaitId(change, time.nowMillis());
                 case OVERTAKEN -> due.put(change.id(), change);
             }
         } catch (ExecutionException e) {
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             if (Outage.isBadRequest(cause)) {
-                tally.refuse(change.record, "invalid", String.valueOf(cause.getMessage()));
+                refuse(change, "invalid", String.valueOf(cause.getMessage()), time.nowMillis());
             } else {
                 due.put(change.id(), change);
                 outwait(e);
             }
         }
+    }
+
+    /** A start stays refused when it is delivered again, since no end may follow it. */
+    private void refuse(Change change, String reason, String detail, long nowMillis) {
+        if (!change.ride.mark().ends()) {
+            storeRefusal(change.ride.mark(), nowMillis);
+        }
+        tally.refuse(change.record, reason, detail);
     }
 
     private void refuseAsExpired(SinkRecord record) {
@@ -313,20 +333,19 @@ final class RidesIntake implements Intake {
         if (change.ride.mark().ends()
                 || nowMillis - since >= PATIENCE_FOR_ID.toMillis()
                 || awaitingId.size() >= MOST_AWAITING_ID) {
-            tally.refuse(change.record, "invalid", "a query of another feed has its id; rename it");
+            refuse(change, "invalid", "a query of another feed has its id; rename it", nowMillis);
         } else {
             awaitingId.put(
                     change.id(), new Change(change.ride, change.record, change.isRepeat, OptionalLong.of(since)));
         }
     }
 
-    private void awaitRoom(Change change) {
+    private void awaitRoom(Change change, long nowMillis) {
         roomLikelyNanos = System.nanoTime() + PAUSE_WITHOUT_ROOM.toNanos();
         if (withoutRoom.size() < MOST_WITHOUT_ROOM) {
             withoutRoom.put(change.id(), change);
         } else {
-            tally.refuse(
-                    change.record, "full", "the cluster has no room for its query, and too many starts wait for it");
+            refuse(change, "full", "the cluster has no room for its query, and too many starts wait for it", nowMillis);
         }
         lackOfRoom.note("the cluster has answered 429 to the starts of " + withoutRoom.size() + " rides or more");
     }

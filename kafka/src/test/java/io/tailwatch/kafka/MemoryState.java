@@ -15,6 +15,7 @@ final class MemoryState {
     final List<String> keys = new ArrayList<>();
     boolean down;
     boolean writeOnly;
+    int failedWrites;
 
     /** Whether entries are at hand for a reader that does not wait. */
     boolean prompt;
@@ -43,6 +44,7 @@ final class MemoryState {
                     unwritten.forEach(entry -> keys.add(new String(Json.write(entry), UTF_8)));
                     unwritten.clear();
                 }
+                failedWrites += unwritten.isEmpty() ? 0 : 1;
                 return unwritten.isEmpty();
             }
 

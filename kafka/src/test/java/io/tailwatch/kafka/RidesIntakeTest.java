@@ -71,6 +71,19 @@ class RidesIntakeTest {
         }
         worker.runUntil(() -> !worker.refusals.isEmpty());
         assertThat(worker.refusals.values()).containsExactly("full");
+
+        cluster.queries.setRoom(Integer.MAX_VALUE);
+        int refused =
+                Integer.parseInt(worker.refusals.keySet().iterator().next().replace("start", ""));
+        worker.refusals.clear();
+        worker.restart();
+        worker.offset(StubWorker.partition(0), refused);
+        worker.step(1);
+        while (worker.committed(0) <= refused) {
+            worker.step(0);
+        }
+        assertThat(cluster.queries.running()).doesNotContainKey((long) refused);
+        assertThat(worker.refusals).containsOnlyKeys("start" + refused);
     }
 
     @Test
@@ -148,6 +161,78 @@ class RidesIntakeTest {
         }
 
         write(1, "end", now - 2, "");
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
+    void aStartThatWasRefusedForItsIdStaysSoOnceThatIsFree() throws InterruptedException {
+        try (StubWorker other = sink("other", "other")) {
+            other.write(1, now, "start", "{'ride':1,'event':'start','rider':6}");
+            other.drain();
+            write(1, "start", now, "");
+            worker.drain();
+            other.write(1, now + 1, "end", "{'ride':1,'event':'end'}");
+            other.drain();
+        }
+        worker.resetOffsets();
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    private void refuseAStartOnce(String more) throws InterruptedException {
+        cluster.queries.setMostK(0);
+        write(1, "start", now, more);
+        worker.drain();
+        cluster.queries.setMostK(Query.MAX_K);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusedStartCountsOnlyIfItIsWrittenAgain(boolean stated) throws InterruptedException {
+        String time = stated ? ",'time':" + now : "";
+        refuseAStartOnce(time);
+        worker.resetOffsets();
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+
+        write(1, "start", now, time);
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
+    }
+
+    @Test
+    void alsoAtTheSameOffsetOfATopicThatIsMadeAnew() throws InterruptedException {
+        refuseAStartOnce(",'time':" + now);
+        worker.logs.values().forEach(List::clear);
+        worker.resetOffsets();
+        write(1, "start", now + 1, ",'time':" + now);
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
+    }
+
+    @Test
+    void aDeadLetterWaitsUntilItsRefusalIsStored() throws InterruptedException {
+        cluster.queries.setMostK(0);
+        write(1, "start", now, "");
+        worker.runUntil(() -> !state.keys.isEmpty());
+        state.down = true;
+        worker.runUntil(() -> state.failedWrites > 0 || !worker.refusals.isEmpty());
+        assertThat(worker.refusals).isEmpty();
+        assertThat(worker.committed(0)).isZero();
+
+        state.down = false;
+        worker.drain();
+        assertThat(worker.refusals).containsOnlyKeys("start1");
+    }
+
+    @Test
+    void anEndCountsThoughTheStartThatSupersedesItIsRefused() throws InterruptedException {
+        write(1, "start", now - 80_000, "");
+        worker.drain();
+        cluster.queries.setMostK(0);
+        write(1, "end", now, "");
+        write(1, "start", now, "");
         worker.drain();
         assertThat(cluster.queries.running()).isEmpty();
     }

@@ -17,11 +17,16 @@ final class StubQueries {
     private final Map<Long, StandingQuery> remembered = new HashMap<>();
     private long version = 1;
     private int room = Integer.MAX_VALUE;
+    private int mostK = Query.MAX_K;
     private int ends;
     private int looks;
 
     synchronized void setRoom(int queries) {
         room = queries;
+    }
+
+    synchronized void setMostK(int k) {
+        mostK = k;
     }
 
     synchronized Map<Long, StandingQuery> running() {
@@ -67,6 +72,9 @@ final class StubQueries {
                     : new Reply(200, WireQuery.shown(new StandingQuery(before.query(), before.firstTick(), tick)));
         }
         Query query = Json.read(body, WireQuery.class).toQuery();
+        if (query.k() > mostK) {
+            return refusal(400, "k is too large");
+        }
         if (before == null || !before.query().equals(query)) {
             if (before != null && before.addedVersion() != parameters.getOrDefault("added_version", -1L)) {
                 return refusal(409, "another query has the id");
