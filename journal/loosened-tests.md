@@ -45,6 +45,13 @@ A second such check read these against 9273aba3. None needed restoring.
 | `FakeCluster` of the gateway | As strict. A lease that runs out replaces the doubt as the trigger, with the same assertions. A shard that is away now fails every whole read. |
 | `MockCluster` | It gained switches, all off by default, and a `now_ms` in its replies. |
 
+These two were checked by a model that wrote neither change.
+
+| Test | Verdict |
+| --- | --- |
+| `RidesIntakeTest.aStartThatWasRefusedForThatSupersedesNothing` (134e662c) | It was wrong. With one sink, it required a dead letter for an end that was older than its feed's latest record and had no query to end. Its two successors have two feeds, and check the queries. All four of their cases fail if sinks heed each other's marks, and three if a start does not wait. Neither old nor new covered [redelivery](bug-kafka-refused-start-ran-later.md). |
+| `changesThatAServerHoldsLeaveConnectionsForPositions` (9b042175) | As strict in what it catches. It holds as many changes, and now goes through the public client. Its limit of 20 s became the class's 120 s, but the server never lets go, and with one router for both it times out. |
+
 ## Fixes, switched off
 
 | Fix | Without it |
