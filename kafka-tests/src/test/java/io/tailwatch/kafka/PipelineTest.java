@@ -256,6 +256,17 @@ final class PipelineTest {
     }
 
     @Test
+    void aTaskWithNothingToWriteNoticesThatTheStateTopicIsGone() throws Exception {
+        try (State state = stateIn("quiet", Map.of())) {
+            state.add(Entry.ofDevice("second"));
+            kafka.await("the second entry", () -> state.write(State.PATIENCE));
+            kafka.deleteTopic("quiet");
+            kafka.await("the loss", state::hasLostEntries);
+            assertThat(kafka.settingOf("quiet", "cleanup.policy")).isEqualTo("compact,delete");
+        }
+    }
+
+    @Test
     void aStateTopicThatComesBackWithTheBrokersDefaultsGetsItsSettings() throws Exception {
         try (State state = stateIn("bare", Map.of())) {
             kafka.await("the old topic", () -> state.catchUp(_ -> {}));

@@ -46,6 +46,11 @@ final class LastWrite {
         return lost;
     }
 
+    /** A topic that is gone gives no answer at all. */
+    boolean isLongUnanswered() {
+        return sought != null && System.nanoTime() - soughtNanos >= State.PATIENCE.toNanos();
+    }
+
     private boolean isMissing(RecordMetadata written, KafkaConsumer<byte[], byte[]> consumer) {
         try {
             List<ConsumerRecord<byte[], byte[]>> found =

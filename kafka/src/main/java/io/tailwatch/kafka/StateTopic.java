@@ -224,7 +224,7 @@ final class StateTopic implements State {
     public boolean hasLostEntries() {
         try {
             boolean lost = lastWrite.isLost(this::checker);
-            if (lost) {
+            if (lost || lastWrite.isLongUnanswered()) {
                 setUpAgain();
             }
             return lost;
