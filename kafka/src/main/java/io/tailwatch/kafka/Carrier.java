@@ -25,6 +25,7 @@ final class Carrier {
     private final Consumer<Position> refuseAsLate;
     private final Map<Long, Newest> newest = new HashMap<>();
     private final Map<Long, Position> held = new HashMap<>();
+    private final Map<Long, Long> lastFilledTick = new HashMap<>();
     private long tick = Long.MIN_VALUE;
     private long prunedAtMillis;
 
@@ -46,12 +47,14 @@ final class Carrier {
                 refuseAsLate.accept(position);
             } else {
                 send.accept(into, position);
+                lastFilledTick.put(position.vehicle(), into);
             }
         }
         held.clear();
         tick = open;
         if (nowMillis - prunedAtMillis > limitMillis) {
             newest.values().removeIf(one -> nowMillis - one.millis > limitMillis);
+            lastFilledTick.values().removeIf(filled -> filled < schedule.tickAt(nowMillis - limitMillis));
             prunedAtMillis = nowMillis;
         }
     }
@@ -72,6 +75,11 @@ final class Carrier {
                 refuseAsLate.accept(older);
             }
         }
+    }
+
+    /** Whether its tick may hold an earlier position of the device. The cluster then compares the two, and never says late. */
+    boolean mayHaveFilledTickOf(Position position, Schedule schedule) {
+        return schedule.tickAt(position.millis()) <= lastFilledTick.getOrDefault(position.vehicle(), Long.MIN_VALUE);
     }
 
     /** Is offered each that has come back late. False if it stays so. */

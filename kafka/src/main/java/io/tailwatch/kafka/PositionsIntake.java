@@ -147,7 +147,11 @@ final class PositionsIntake implements Intake {
         naming.letGo(oldestOfUse(schedule, now), arrears::owe);
         shipments.send(schedule, now);
         shipments.letGoOfPutOff(schedule, now, arrears);
-        shipments.settle(now, schedule.lastClosedAt(now), position -> carrier.takes(position, now));
+        shipments.settle(
+                now,
+                schedule.lastClosedAt(now),
+                (position, outcome) -> (outcome == Outcome.LATE || carrier.mayHaveFilledTickOf(position, schedule))
+                        && carrier.takes(position, now));
         shipments.giveUpOnTheFarFuture(schedule, now);
         shipments.letGo(schedule.lastClosedAt(now), arrears::owe);
         tally.report(LINGER.dividedBy(4));

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -134,9 +135,9 @@ final class Shipments {
     /**
      * Takes in the outcomes that have come. Throws if the cluster has refused the token, which settles nothing.
      *
-     * @param carries is offered each position that is late for its own tick, and says whether it takes it
+     * @param carries is offered each position that is late for its own tick, with its outcome, and says whether it takes it
      */
-    void settle(long nowMillis, long lastClosedTick, Predicate<Position> carries) {
+    void settle(long nowMillis, long lastClosedTick, BiPredicate<Position, Outcome> carries) {
         // A batch has positions of every shard, so one that has no leader would otherwise stop the task for all.
         boolean heard = sent.removeIf(batch -> batch.settle(nowMillis, carries) && setAside.add(batch));
         if (heard && inOutage) {
@@ -269,6 +270,7 @@ final class Shipments {
     private final class Sent {
         private final Kind kind;
         private final long firstSentMillis;
+        private final boolean wasClosed;
         private AtomicReference<@Nullable Receipt> soFar;
 
         /** The positions without a final outcome, and their indexes in a receipt. */
@@ -285,6 +287,7 @@ final class Shipments {
             this.kind = kind;
             open = positions;
             firstSentMillis = nowMillis;
+            wasClosed = kind.tick <= schedule.lastClosedAt(nowMillis);
             inDoubt = kind.inDoubt;
             isOddAndUnanswered = !kind.isOpen(schedule, nowMillis);
             sendOpen(nowMillis);
@@ -306,7 +309,7 @@ final class Shipments {
         }
 
         /** Returns whether any position has got its outcome. */
-        boolean settle(long nowMillis, Predicate<Position> carries) {
+        boolean settle(long nowMillis, BiPredicate<Position, Outcome> carries) {
             boolean done = last.isDone();
             try {
                 Receipt receipt = done ? last.join() : soFar.getAndSet(null);
@@ -331,15 +334,18 @@ final class Shipments {
             return false;
         }
 
-        private boolean hear(Receipt receipt, boolean done, Predicate<Position> carries) {
+        private boolean hear(Receipt receipt, boolean done, BiPredicate<Position, Outcome> carries) {
             List<Position> left = new ArrayList<>();
             int accepted = 0;
             for (int i = 0; i < open.size(); i++) {
                 Outcome outcome = receipt.outcome(indexes[i]);
+                if (missedItsOwnTick(outcome) && carries.test(open.get(i), outcome)) {
+                    continue;
+                }
                 if (outcome == Outcome.ACCEPTED) {
                     accepted++;
                 } else if (outcome != Outcome.UNAVAILABLE && outcome != Outcome.UNKNOWN) {
-                    hearRefusal(open.get(i), outcome, carries);
+                    hearRefusal(open.get(i), outcome);
                 } else if (done) {
                     // The client had no room or thread for it.
                     add(
@@ -358,12 +364,17 @@ final class Shipments {
             return any;
         }
 
-        private void hearRefusal(Position position, Outcome outcome, Predicate<Position> carries) {
+        private boolean missedItsOwnTick(Outcome outcome) {
+            boolean wasCompared = outcome == Outcome.CONFLICT || outcome == Outcome.ACCEPTED;
+            return kind.origin != Origin.CARRIED && (outcome == Outcome.LATE || (wasClosed && wasCompared));
+        }
+
+        private void hearRefusal(Position position, Outcome outcome) {
             if (inDoubt && (outcome == Outcome.EXPIRED || outcome == Outcome.EARLY)) {
                 refuse(position, Outcome.UNKNOWN);
             } else if (kind.origin == Origin.CARRIED) {
                 refuse(position, outcome == Outcome.CONFLICT ? Outcome.LATE : outcome);
-            } else if (outcome != Outcome.LATE || !carries.test(position)) {
+            } else {
                 refuse(position, outcome);
             }
         }

@@ -2,6 +2,7 @@ package io.tailwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.Outcome;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -46,6 +48,33 @@ class PositionsIntakeTest {
             write(worker, 1, OLDEST_OPEN);
             worker.drain();
             assertThat(cluster.saved).containsExactly(List.of(1L, OLDEST_OPEN));
+        }
+    }
+
+    /** The cluster answers so for a device that has moved, and for one that has not. */
+    @ParameterizedTest
+    @EnumSource(names = {"CONFLICT", "ACCEPTED"})
+    void aLatePositionIsCarriedThoughAnEarlierOneWasCarriedIntoItsTick(Outcome answer) throws InterruptedException {
+        cluster.clock = System::currentTimeMillis;
+        long first = cluster.schedule.tickAt(System.currentTimeMillis()) - 3;
+        cluster.ofASecondPosition = answer;
+        // So no pause of the test makes a carried position late.
+        cluster.lastClosedTick = millis -> first;
+        try (StubWorker worker = worker(Map.of(PositionsSink.CARRY_MS, "60000"))) {
+            write(worker, 1, first);
+            worker.drain();
+            long filled = cluster.saved.iterator().next().get(1);
+            cluster.lastClosedTick = millis -> filled;
+            cluster.clock = () -> System.currentTimeMillis() + 15_000;
+            // Other devices' ticks show when the task has learned that time.
+            for (long other = 2; cluster.saved.stream().allMatch(one -> one.get(1) < filled + 15); other++) {
+                write(worker, other, filled);
+                worker.drain();
+            }
+            write(worker, 1, filled);
+            worker.drain();
+            assertThat(worker.refusals).doesNotContainKey("1");
+            assertThat(cluster.saved).filteredOn(one -> one.get(0) == 1).hasSize(2);
         }
     }
 

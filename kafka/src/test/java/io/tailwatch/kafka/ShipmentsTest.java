@@ -97,9 +97,9 @@ class ShipmentsTest {
                     LongStream.generate(() -> 9)
                             .limit(Shipments.MOST_IN_AN_OUTAGE)
                             .toArray());
-            shipments.settle(0, 8, position -> false);
+            shipments.settle(0, 8, (position, outcome) -> false);
             assertThat(shipments.isFull()).isFalse();
-            shipments.settle(Shipments.OUTAGE_MILLIS, 9, position -> false);
+            shipments.settle(Shipments.OUTAGE_MILLIS, 9, (position, outcome) -> false);
             assertThat(shipments.isFull()).isTrue();
 
             shipments.add(8, new Position(Records.of("{}"), "2", 2, 8000, null, 3, 0), Origin.NEW);
@@ -188,7 +188,7 @@ class ShipmentsTest {
     private static void settleUntil(Shipments shipments, BooleanSupplier done) throws InterruptedException {
         while (!done.getAsBoolean()) {
             Thread.sleep(10);
-            shipments.settle(Shipments.OUTAGE_MILLIS, 9, position -> false);
+            shipments.settle(Shipments.OUTAGE_MILLIS, 9, (position, outcome) -> false);
         }
     }
 

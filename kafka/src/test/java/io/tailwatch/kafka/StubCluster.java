@@ -26,10 +26,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigDef;
+import org.jspecify.annotations.Nullable;
 
 /** Stands in for one server, and for a proxy before it. Thread-safe. */
 final class StubCluster implements AutoCloseable {
@@ -45,9 +47,13 @@ final class StubCluster implements AutoCloseable {
 
     volatile Schedule schedule;
     volatile LongSupplier clock = System::currentTimeMillis;
+    volatile LongUnaryOperator lastClosedTick;
     volatile boolean majority = true;
     volatile String role = "owning";
     volatile boolean partial;
+
+    /** The answer to a batch whose first vehicle has a position in that tick, if not the usual. */
+    volatile @Nullable Outcome ofASecondPosition;
 
     /** Gives the proxy's own status for a request's method, or 200 to pass it on. */
     volatile Function<String, Integer> proxy = method -> 200;
@@ -63,6 +69,7 @@ final class StubCluster implements AutoCloseable {
 
     StubCluster(long tickMillis, long closeDelayMillis) throws IOException {
         schedule = new Schedule(false, tickMillis, closeDelayMillis);
+        lastClosedTick = millis -> schedule.lastClosedAt(millis);
         server.setExecutor(threads);
         server.createContext("/", this::handle);
         server.start();
@@ -136,7 +143,10 @@ final class StubCluster implements AutoCloseable {
 
     private Reply save(PositionBatch batch) {
         Outcome outcome = outcomeOf(batch.tick(), clock.getAsLong());
-        if (outcome == Outcome.ACCEPTED) {
+        Outcome second = ofASecondPosition;
+        if (second != null && saved.contains(List.of(batch.vehicles()[0], batch.tick()))) {
+            outcome = second;
+        } else if (outcome == Outcome.ACCEPTED) {
             LongStream.of(batch.vehicles()).forEach(vehicle -> saved.add(List.of(vehicle, batch.tick())));
         }
         return new Reply(200, Map.of("outcomes", Byte.toString(outcome.code()).repeat(batch.size())));
@@ -146,7 +156,7 @@ final class StubCluster implements AutoCloseable {
         if (tick > schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD) {
             return Outcome.EARLY;
         }
-        long closed = schedule.lastClosedAt(now);
+        long closed = lastClosedTick.applyAsLong(now);
         return tick > closed ? Outcome.ACCEPTED : tick > closed - 225 ? Outcome.LATE : Outcome.EXPIRED;
     }
 
