@@ -52,6 +52,8 @@ These two were checked by a model that wrote neither change.
 | `RidesIntakeTest.aStartThatWasRefusedForThatSupersedesNothing` (134e662c) | It was wrong. With one sink, it required a dead letter for an end that was older than its feed's latest record and had no query to end. Its two successors have two feeds, and check the queries. All four of their cases fail if sinks heed each other's marks, and three if a start does not wait. Neither old nor new covered [redelivery](bug-kafka-refused-start-ran-later.md). |
 | `changesThatAServerHoldsLeaveConnectionsForPositions` (9b042175) | As strict in what it catches. It holds as many changes, and now goes through the public client. Its limit of 20 s became the class's 120 s, but the server never lets go, and with one router for both it times out. |
 
+A third read later changes to `EnlistedStandbyTest`, `SimulatedOther`, `SwitchSeedsTest`, `BackupCommandTest`, `ArchiveCommandTest`, `ArchiverFixture` and `KeepingEvidenceTest`. Each is as strict as before.
+
 ## Fixes, switched off
 
 | Fix | Without it |
