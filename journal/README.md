@@ -671,3 +671,10 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [backup-refused-a-returning-owner](bug-backup-refused-a-returning-owner.md) | `backup` refused an owner that had just returned | Yes |
 | [force-undoes-a-change-that-was-shown](bug-force-undoes-a-change-that-was-shown.md) | Force undoes an unacknowledged change that was shown, or keeps part of a batch | No |
 | [elected-leaver-blocks-elections](bug-elected-leaver-blocks-elections.md) | A leaver that is elected, and then cut off, can leave its group without a leader | In part |
+| [kafka-refused-start-ran-later](bug-kafka-refused-start-ran-later.md) | A refused Kafka start ran when it was delivered again | Yes |
+| [kafka-quiet-task-missed-a-deletion](bug-kafka-quiet-task-missed-a-deletion.md) | A quiet Kafka task did not notice that the state topic was deleted | Yes |
+| [kafka-carried-every-second-position](bug-kafka-carried-every-second-position.md) | `carry.late.ms` carried only every second position | Yes |
+| [archive-needed-a-removed-ca-file](bug-archive-needed-a-removed-ca-file.md) | Once a cluster's folder was gone, the archive exited at its next new address | Yes |
+| [archive-kept-to-a-refused-token](bug-archive-kept-to-a-refused-token.md) | The archive kept to a refused token, though another folder had a good one | Yes |
+| [audit-lines-lost-on-their-own-volume](bug-audit-lines-lost-on-their-own-volume.md) | On a volume of their own, audit lines did not wait for room | Yes |
+| [partial-incident-between-owners](bug-partial-incident-between-owners.md) | `incident --partial` refuses a range that begins between two owners | No |

@@ -13,6 +13,6 @@ Status: fixed.
 
 **Rejected.** Having the leaver vote for a shorter log. It may hold the only living copy of a committed entry.
 
-**Cost.** Two elections, and one more use of Ratis's internals. An election that Ratis's own timer begins still closes the leaver, which is then opened again.
+**Cost.** Two elections, and one more use of Ratis's internals. [A cut of the elected leaver](bug-elected-leaver-blocks-elections.md) took more fixes.
 
 **Test.** `UnfinishedSwapTest`.

@@ -53,6 +53,7 @@ These two were checked by a model that wrote neither change.
 | `changesThatAServerHoldsLeaveConnectionsForPositions` (9b042175) | As strict in what it catches. It holds as many changes, and now goes through the public client. Its limit of 20 s became the class's 120 s, but the server never lets go, and with one router for both it times out. |
 
 A third read later changes to `EnlistedStandbyTest`, `SimulatedOther`, `SwitchSeedsTest`, `BackupCommandTest`, `ArchiveCommandTest`, `ArchiverFixture` and `KeepingEvidenceTest`. Each is as strict as before.
+A fourth found `ReplicationTest` stricter, and `SimulatedGroup` and the simulation's `Injector` wrong before. It also found that `StandstillTest` now tolerates any lost lead, and that `SubscriptionTest` no longer repeats a 503 until it gives up.
 
 ## Fixes, switched off
 

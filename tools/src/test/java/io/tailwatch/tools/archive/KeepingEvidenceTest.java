@@ -2,6 +2,7 @@ package io.tailwatch.tools.archive;
 
 import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,6 +29,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive has every tick or says which it lacks, deletes none on one clock's word, and hides no doubt. */
 class KeepingEvidenceTest extends ArchiverFixture {
@@ -395,6 +397,16 @@ class KeepingEvidenceTest extends ArchiverFixture {
         loseTheFirstCluster(restored -> restored.queries = List.of(query(5, 10, null)));
 
         assertThatThrownBy(() -> partialResults(10, 110)).hasMessageContaining("stood in ticks %d to 69", end + 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-partial-incident-between-owners.md", withExceptions = AssertionError.class)
+    void aRangeThatBeginsBetweenTwoOwnersIsReadInPart() throws Exception {
+        loseTheFirstCluster(_ -> {});
+        List<Result> ofLongerRange = partialResults(10, 110).subList(40, 101);
+
+        assertThatCode(() -> partialResults(50, 110)).doesNotThrowAnyException();
+        assertThat(partialResults(50, 110)).hasToString(ofLongerRange.toString());
     }
 
     @Test
