@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,10 @@ public final class CsvTable implements AutoCloseable {
             Pattern.compile("^[\\p{Z}\\p{C}\"#]*+(ï»¿[\"#]*+)?|(?<![\\p{Z}\\p{C}\"])[\\p{Z}\\p{C}\"]++$");
 
     /** What R, and encodings other than Latin-1, make of a byte-order mark. */
-    private static final Pattern MANGLED_MARK = Pattern.compile("^([ï\uFFFD]\\.\\.|x\\.u\\.feff\\.|ôªø|\\?+)\"*");
+    private static final Pattern MANGLED_MARK = Pattern.compile("^([ï\uFFFD]\\.\\.|x\\.u\\.feff\\.|ôªø)\"*");
+
+    /** ASCII makes this of a mark, but of foreign letters too, so it counts only where a file's mark stands. */
+    private static final Pattern LOST_MARK = Pattern.compile("^\\?+\"*");
 
     private final Path file;
     private final char separator;
@@ -87,17 +91,20 @@ public final class CsvTable implements AutoCloseable {
         List<String> written = Objects.requireNonNull(row).getFields().stream()
                 .map(name -> AROUND_A_NAME.matcher(name).replaceAll("").toLowerCase(Locale.ROOT))
                 .toList();
-        names = withoutMangledMark(written);
+        names = IntStream.range(0, written.size())
+                .mapToObj(column -> withoutMangledMark(written, column))
+                .toList();
         headerLine = line;
         marks = Stream.generate(Marks::new).limit(names.size()).toList();
     }
 
     /** A script may have copied such a column to its right name, and then that one counts. */
-    private static List<String> withoutMangledMark(List<String> written) {
-        String plain = MANGLED_MARK.matcher(written.getFirst()).replaceFirst("");
-        return written.contains(plain)
-                ? written
-                : Stream.concat(Stream.of(plain), written.stream().skip(1)).toList();
+    private static String withoutMangledMark(List<String> written, int column) {
+        String plain = MANGLED_MARK.matcher(written.get(column)).replaceFirst("");
+        if (column == 0) {
+            plain = LOST_MARK.matcher(plain).replaceFirst("");
+        }
+        return written.contains(plain) ? written.get(column) : plain;
     }
 
     /** A line for Excel, such as {@code sep=;}. The header shows the separator too. */
