@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,9 +35,6 @@ public final class Archiver {
     public static final int DEFAULT_HOURS = 72;
 
     private static final Duration ROUND = Duration.ofSeconds(1);
-
-    /** A token or certificate is not accepted. */
-    private static final Set<Integer> SHUT_OUT = Set.of(401, 403, 495);
 
     /** How to reach a cluster that the user has named. Asked in every round, for a new token or server. */
     public interface Source {
@@ -196,7 +192,7 @@ public final class Archiver {
         long tickMs = followed.isEmpty()
                 ? Schedule.WALL.tickMillis()
                 : followed.getLast().contact.latest().log().tickMs();
-        if (refusal.isEmpty() || !SHUT_OUT.contains(refusal.get().status())) {
+        if (refusal.isEmpty() || !Lookout.shutsOut(refusal.get())) {
             admittedNanos = System.nanoTime();
         } else if (System.nanoTime() - admittedNanos
                 > Duration.ofMillis(Contact.MOST_UNREAD_TICKS * tickMs).toNanos()) {

@@ -32,6 +32,7 @@ final class Lookout implements AutoCloseable {
         }
     }
 
+    /** @param failures of the servers that answered in no way. One shuts the archive out only if it does so in every way */
     record Round(List<Sighting> sightings, Map<URI, ClientException> failures) {}
 
     private record Question(Way way, URI server, LogReader reader) implements Callable<Sighting> {
@@ -41,12 +42,19 @@ final class Lookout implements AutoCloseable {
         }
     }
 
+    private static final Set<Integer> SHUT_OUT = Set.of(401, 403, 495);
+
     private final ExecutorService threads;
     private final Map<Way, LogReader> readers = new HashMap<>();
     private List<Sighting> last = List.of();
 
     Lookout(ExecutorService threads) {
         this.threads = threads;
+    }
+
+    /** Whether a token or certificate is not accepted. */
+    static boolean shutsOut(ClientException failure) {
+        return SHUT_OUT.contains(failure.status());
     }
 
     /** A server that answered last time speaks for the others of its cluster, for as long as it goes on answering. */
@@ -72,6 +80,7 @@ final class Lookout implements AutoCloseable {
                                 .map(server -> question(way, server)))
                         .filter(question -> !speakers.contains(question)),
                 round);
+        round.sightings().forEach(seen -> round.failures().remove(seen.server()));
         Set<String> clusters = new HashSet<>();
         round.sightings()
                 .removeIf(seen -> !clusters.add(
@@ -103,7 +112,7 @@ final class Lookout implements AutoCloseable {
             if (answer.state() == Future.State.SUCCESS) {
                 round.sightings().add(answer.resultNow());
             } else if (answer.exceptionNow() instanceof ClientException failure) {
-                round.failures().put(asked.get(i).server(), failure);
+                round.failures().merge(asked.get(i).server(), failure, (one, other) -> shutsOut(one) ? other : one);
             } else {
                 throw new IllegalStateException(answer.exceptionNow());
             }

@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.wire.LogDescription;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,42 @@ class FindingClustersTest extends ArchiverFixture {
         closeAndAwait(first, 1, 60);
 
         assertRight(10, 60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void anOutageIsNoRefusalThoughOneFoldersTokenIsRevoked(String revoked) throws Exception {
+        first.tickMs = 1;
+        first.revokedToken = revoked;
+        start(List.of(
+                () -> optionsOf(List.of(address)).withCredentials(null, "a"),
+                () -> optionsOf(List.of(address)).withCredentials(null, "b")));
+        closeAndAwait(first, 1, 40);
+
+        first.hasMajority = false;
+        awaitSaying("answered 503");
+        first.hasMajority = true;
+        closeAndAwait(first, 1, 60);
+
+        assertRight(10, 60);
+        first.takesToken = false;
+        assertThatThrownBy(run::get).hasMessageContaining("401").hasMessageContaining("will soon leave");
+    }
+
+    @Test
+    void aServerThatAnswersOneFolderIsNotTakenToRefuseForAnothers() throws Exception {
+        first.revokedToken = "old";
+        List<Way> ways = List.of(
+                Way.of(optionsOf(List.of(address)).withCredentials(null, "old"), List.of()),
+                Way.of(optionsOf(List.of(address)).withCredentials(null, "new"), List.of()));
+
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+                var lookout = new Lookout(threads)) {
+            Lookout.Round round = lookout.look(ways);
+
+            assertThat(round.sightings()).hasSize(1);
+            assertThat(round.failures()).isEmpty();
+        }
     }
 
     private void moveToALearntAddress() throws Exception {

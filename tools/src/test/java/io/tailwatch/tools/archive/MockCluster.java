@@ -42,6 +42,7 @@ final class MockCluster {
     volatile List<URI> servers = List.of();
     volatile boolean takesToken = true;
     volatile String revokedToken = "";
+    volatile boolean hasMajority = true;
     volatile boolean givesShards = true;
     volatile boolean listsQueries = true;
     volatile long forgottenThrough = -1;
@@ -109,7 +110,7 @@ final class MockCluster {
         boolean admits = takesToken
                 && !("Bearer " + revokedToken)
                         .equals(exchange.getRequestHeaders().getFirst("Authorization"));
-        if (!admits || (!givesShards && path.startsWith("/v1/log/shards/"))) {
+        if (!admits || !hasMajority || (!givesShards && path.startsWith("/v1/log/shards/"))) {
             exchange.sendResponseHeaders(admits ? 503 : 401, -1);
             exchange.close();
             return;
