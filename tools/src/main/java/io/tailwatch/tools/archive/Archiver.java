@@ -84,9 +84,7 @@ public final class Archiver {
                 given.read(archive.first().exists());
                 Lookout.Round round = lookout.look(ways(whereabouts));
                 take(round, expiry);
-                for (Lookout.Sighting seen : round.sightings()) {
-                    whereabouts.note(seen);
-                }
+                whereabouts.note(round.sightings());
                 switch (failures.poll(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
                     case null -> {}
                     case IOException failure -> throw failure;

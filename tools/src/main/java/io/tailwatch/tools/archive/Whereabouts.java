@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import io.tailwatch.model.wire.LogDescription;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -37,14 +38,26 @@ final class Whereabouts {
         return places.stream().filter(place -> isGiven.test(place.given())).map(Place::learnt);
     }
 
-    void note(Lookout.Sighting seen) throws IOException {
+    void note(List<Lookout.Sighting> sightings) throws IOException {
+        List<String> standbys = sightings.stream()
+                .map(Lookout.Sighting::log)
+                .filter(log -> log.tenure().firstTick() == null)
+                .map(LogDescription::cluster)
+                .toList();
+        for (Lookout.Sighting seen : sightings) {
+            note(seen, standbys);
+        }
+    }
+
+    /** @param standbys those that have just answered, and so stay though their given address leads to another cluster */
+    private void note(Lookout.Sighting seen, List<String> standbys) throws IOException {
         String cluster = seen.log().cluster();
         List<URI> learnt =
                 seen.log().servers().stream().filter(isGiven.negate()).toList();
         Optional<Place> now = givenAddressOf(seen).map(given -> new Place(cluster, given, learnt));
         if (!learnt.isEmpty() && now.isPresent() && !places.contains(now.get())) {
             places.removeIf(old -> old.cluster().equals(cluster)
-                    || old.given().equals(now.get().given()));
+                    || (old.given().equals(now.get().given()) && !standbys.contains(old.cluster())));
             places.add(now.get());
             CheckedJson.write(file, FORMAT, new Stored(FORMAT, places));
         }

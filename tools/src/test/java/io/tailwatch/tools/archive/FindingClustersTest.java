@@ -53,6 +53,40 @@ class FindingClustersTest extends ArchiverFixture {
     }
 
     @Test
+    void findsAForcedStandbyWhoseGivenAddressAnotherStandbyHasTaken() throws Exception {
+        MockCluster standby = successor(town, WINDOW, 100, 100);
+        var owning = standby.tenure;
+        standby.tenure = new LogDescription.Tenure("following", null, null, null);
+        var atGiven = new AtomicReference<>(standby);
+        URI given = serve(atGiven::get);
+        standby.servers = List.of(serve(() -> standby));
+        start(given);
+        closeAndAwait(first, 1, 40);
+        standby.awaitRound();
+
+        MockCluster other = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
+        other.lineage = first.lineage;
+        other.tenure = standby.tenure;
+        other.servers = List.of(given, serve(() -> other));
+        atGiven.set(other);
+        first.awaitRound();
+        first.awaitRound();
+        stop();
+        assertThat(archive.path().resolve("addresses.json"))
+                .content()
+                .contains(
+                        other.servers.getLast().toString(),
+                        standby.servers.getFirst().toString());
+
+        atAddress = null;
+        standby.tenure = owning;
+        start(given);
+        closeAndAwait(standby, 2, 140);
+
+        assertRight(130, 140);
+    }
+
+    @Test
     void goesOnReadingOneFolderOnceAnotherIsGoneAlsoAfterARestart() throws Exception {
         var inNewFolder = new AtomicReference<>(address);
         List<Archiver.Source> folders = List.of(oldFolder(), () -> optionsOf(List.of(inNewFolder.get())));
