@@ -1,11 +1,15 @@
-# `incident --partial` refuses a range that begins between two owners
+# `incident --partial` refused a range that begins between two owners
 
-Status: open. Found by an independent check by a model that wrote none of the product.
+Status: fixed. Found by an independent check by a model that wrote none of the product.
 
-**How it shows.** After a forced switch, `--from` names a tick that neither cluster served. Both `--query` and `--rider` exit with 2, though an earlier `--from` gives the same ticks. No answer is wrong.
+**How it showed.** After a forced switch, `--from` named a tick that neither cluster served. Both `--query` and `--rider` exited with 2, though an earlier `--from` gave the same ticks. No answer was wrong.
 
-**Cause.** `Ride.legs` asks a missing tick of the history before it, but knows only those that served some of the asked ticks.
+**Cause.** `Ride.legs` asks a missing tick of the history before it, but knew only those that served some of the asked ticks.
 
-**Tried.** Adding the previous owner to those gave the same results as a longer range. It was not kept, since its test expected exact results seven ticks sooner than they came, and that was not traced.
+**Fix.** With `--partial` and no `--history`, the previous owner is added to those. The results equal those of a longer range. A range with no served tick at all is still refused, and the message names the missing ticks.
 
-**Test.** `KeepingEvidenceTest.aRangeThatBeginsBetweenTwoOwnersIsReadInPart`, expected to fail.
+**Wrong guess.** The first test expected exact results one window after the new owner's first tick. A result needs 2W - 1 ticks, since the oldest place in its window can be W - 1 ticks stale, so the product was right.
+
+**Cost.** One more read of a file of queries.
+
+**Tests.** `KeepingEvidenceTest.aRangeThatBeginsBetweenTwoOwnersIsReadInPart`. `aRideThatARestoreRevivedIsNotReadPastItsEnd` checks that such a range revives no ride.

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
 
@@ -41,6 +42,10 @@ record Ride(Query query, List<Leg> legs) {
             return history.origin();
         }
 
+        long firstTick() {
+            return Math.min(from, origin().firstTick());
+        }
+
         /** Format 4 did not note how far a cluster served beyond a forced switch, but its files show it. */
         long lastTick() {
             return ticks.isEmpty()
@@ -56,7 +61,7 @@ record Ride(Query query, List<Leg> legs) {
         if (serving.isEmpty()) {
             throw new BadInputException("%s is missing %s".formatted(archive.path(), asked));
         }
-        return new Ride(query, legs(archive, serving, asked, query.measure(), allowsGaps));
+        return new Ride(query, legs(archive, history, serving, asked, query.measure(), allowsGaps));
     }
 
     /** The one query that had the id. It keeps to the ticks in which that stood. */
@@ -103,7 +108,7 @@ record Ride(Query query, List<Leg> legs) {
                 ? earliestEnd
                 : Math.max(life.lastTick(), seen.span().last());
         Run ticks = new Run(Math.max(asked.first(), life.firstTick()), Math.min(asked.last(), end));
-        List<Leg> legs = legs(archive, serving, ticks, life.query().measure(), allowsGaps);
+        List<Leg> legs = legs(archive, history, serving, ticks, life.query().measure(), allowsGaps);
         TickRanges bridged = unknown(serving, legs).within(ticks.first(), Math.min(listedThrough, earliestEnd));
         TickRanges unseen =
                 TickRanges.of(ticks.first(), ticks.last()).without(seen).without(bridged);
@@ -169,7 +174,7 @@ record Ride(Query query, List<Leg> legs) {
         boolean isInDoubt = false;
         for (History history : lineage.histories()) {
             Origin origin = history.origin();
-            Served served = Served.read(history, id, asked, Math.max(origin.servedFrom(), origin.firstTick()));
+            Served served = Served.read(history, id, asked, servedFrom(origin));
             boolean leadsUp = asked.first() < origin.servedFrom() && origin.firstTick() < origin.servedFrom();
             for (Run both :
                     origin.contested().within(asked.first(), asked.last()).runs()) {
@@ -236,10 +241,15 @@ record Ride(Query query, List<Leg> legs) {
     }
 
     /** A tick that no history has is asked of the one before, which then says what it lacks. */
-    private static List<Leg> legs(Archive archive, List<Served> serving, Run ticks, Measure measure, boolean allowsGaps)
+    private static List<Leg> legs(
+            Archive archive, OptionalInt only, List<Served> known, Run ticks, Measure measure, boolean allowsGaps)
             throws IOException {
         List<Leg> legs = new ArrayList<>();
         Lineage lineage = Lineage.of(archive);
+        List<Served> serving = new ArrayList<>(known);
+        if (allowsGaps && only.isEmpty()) {
+            ownerBefore(lineage, known.getFirst(), ticks.first()).ifPresent(serving::addFirst);
+        }
         long first = ticks.first();
         for (int i = 0; i < serving.size() && first <= ticks.last(); i++) {
             Served served = serving.get(i);
@@ -250,8 +260,7 @@ record Ride(Query query, List<Leg> legs) {
             }
             Run leg = new Run(first, last);
             List<Run> others = TickRanges.of(first, last)
-                    .without(TickRanges.of(
-                            Math.min(served.from(), served.origin().firstTick()), served.lastTick()))
+                    .without(TickRanges.of(served.firstTick(), served.lastTick()))
                     .runs();
             if (!others.isEmpty()) {
                 throw new BadInputException("%s is missing %s, which history %d did not serve"
@@ -262,6 +271,22 @@ record Ride(Query query, List<Leg> legs) {
             first = last + 1;
         }
         return legs;
+    }
+
+    /** Whose leg a tick between two owners would be in, had the asked ticks begun earlier. */
+    private static Optional<Served> ownerBefore(Lineage lineage, Served next, long tick) throws IOException {
+        if (tick < next.firstTick()) {
+            for (History earlier : lineage.before(next.history())) {
+                if (servedFrom(earlier.origin()) <= tick) {
+                    return Optional.of(Served.read(earlier, NO_ID, new Run(tick, tick), tick));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static long servedFrom(Origin origin) {
+        return Math.max(origin.servedFrom(), origin.firstTick());
     }
 
     private static BadInputException noQuery(Archive archive, List<Served> serving, long id, Run asked) {

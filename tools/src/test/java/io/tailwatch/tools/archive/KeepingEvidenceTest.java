@@ -2,11 +2,11 @@ package io.tailwatch.tools.archive;
 
 import static io.tailwatch.tools.archive.Town.query;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ShardTick.Mark;
 import io.tailwatch.model.Status;
@@ -29,7 +29,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive has every tick or says which it lacks, deletes none on one clock's word, and hides no doubt. */
 class KeepingEvidenceTest extends ArchiverFixture {
@@ -397,16 +396,24 @@ class KeepingEvidenceTest extends ArchiverFixture {
         loseTheFirstCluster(restored -> restored.queries = List.of(query(5, 10, null)));
 
         assertThatThrownBy(() -> partialResults(10, 110)).hasMessageContaining("stood in ticks %d to 69", end + 1);
+        assertThatThrownBy(() -> partialResults(60, 110)).hasMessageContaining("stood in ticks 60 to 69");
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bug-partial-incident-between-owners.md", withExceptions = AssertionError.class)
-    void aRangeThatBeginsBetweenTwoOwnersIsReadInPart() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {41, 50, 69})
+    void aRangeThatBeginsBetweenTwoOwnersIsReadInPart(int from) throws Exception {
         loseTheFirstCluster(_ -> {});
-        List<Result> ofLongerRange = partialResults(10, 110).subList(40, 101);
+        List<Result> ofLongerRange = partialResults(10, 110).subList(from - 10, 101);
+        Query supposed = new Query(7, 5, 3, "app", List.of(0L), 0, Query.FOREVER);
 
-        assertThatCode(() -> partialResults(50, 110)).doesNotThrowAnyException();
-        assertThat(partialResults(50, 110)).hasToString(ofLongerRange.toString());
+        assertThat(partialResults(from, 110)).hasToString(ofLongerRange.toString());
+        assertThat(new Incident(archive, OptionalInt.empty(), List.of(town.folder()), supposed, from, 110, true)
+                        .results())
+                .hasToString(ofLongerRange.toString());
+        assertThat(ofLongerRange)
+                .allMatch(result -> (result.status() == Status.EXACT)
+                        == (supposed.measure().oldestNeededBy(result.tick(), WINDOW) >= 70));
+        assertRefused(from, 110, "is missing");
     }
 
     @Test
