@@ -93,6 +93,7 @@ public final class DiskRecord {
     private volatile boolean copied;
     private final Map<Integer, Long> seen = new ConcurrentHashMap<>();
     private final Map<Integer, Mark> marks = new ConcurrentHashMap<>();
+    private volatile Map<Integer, Mark> savedMarks = Map.of();
     private volatile @Nullable Map<Integer, Long> founding;
     private volatile @Nullable String foundingId;
     private volatile long counter;
@@ -200,6 +201,12 @@ public final class DiskRecord {
         return marks.getOrDefault(group, Mark.LOST);
     }
 
+    /** Whether that replica is in no doubt, and would be in none after a crash. Never waits. */
+    public boolean outlastsACrash(int group) {
+        return mark(group).doubt() == Doubt.NONE
+                && savedMarks.getOrDefault(group, Mark.LOST).doubt() == Doubt.NONE;
+    }
+
     /** Every group that this disk has a mark for, or has seen on another. */
     public Set<Integer> groups() {
         return Stream.concat(Stream.of(marks), seenIn.values().stream())
@@ -223,9 +230,12 @@ public final class DiskRecord {
     }
 
     public void setMark(int group, Mark mark) {
-        marks.put(group, mark);
         if (mark.doubt() == Doubt.NONE) {
             copied = false;
+        }
+        Mark before = marks.put(group, mark);
+        if (mark.doubt() == Doubt.NONE && before != null && before.doubt() != Doubt.NONE) {
+            onUrgent.run();
         }
     }
 
@@ -291,7 +301,7 @@ public final class DiskRecord {
     }
 
     private void write(long newCounter) throws IOException {
-
+        Map<Integer, Mark> written = Map.copyOf(marks);
         Path temporary = DurableFiles.draft(file);
         Files.deleteIfExists(temporary);
         Files.createFile(temporary);
@@ -307,7 +317,7 @@ public final class DiskRecord {
                 newCounter,
                 seen,
                 seenIn,
-                marks,
+                written,
                 restarts,
                 brokenAtMillis.get(),
                 bareVotes);
@@ -315,6 +325,7 @@ public final class DiskRecord {
         // A file system without creation times reports the modification time instead.
         Files.setLastModifiedTime(temporary, born);
         DurableFiles.publish(temporary, file);
+        savedMarks = written;
         counter = newCounter;
     }
 

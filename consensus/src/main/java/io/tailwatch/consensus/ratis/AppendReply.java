@@ -8,7 +8,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 /**
  * Ratis's reply to an append, with what a leader must know before it leans on the follower.
  *
- * @param usable the last index applied, or -1 while the follower may not vote
+ * @param usable the last index applied, or -1 while the follower may not vote, or could vouch for no other after a crash
  */
 record AppendReply(long usable, AppendEntriesReplyProto proto) {
     /** Sent instead by a server that has no replica to append to. */

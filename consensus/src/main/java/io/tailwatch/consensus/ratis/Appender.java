@@ -104,7 +104,6 @@ final class Appender extends LogAppenderBase {
     @Override
     public void start() {
         if (isJoining()) {
-            getFollower().setAttemptedToInstallSnapshot();
             getFollower().setNextIndex(getRaftLog().getNextIndex());
         }
         running = true;
@@ -212,8 +211,17 @@ final class Appender extends LogAppenderBase {
                 return wanted == next ? retry() : CompletableFuture.completedFuture(0);
             }
             toldCommitted = Math.min(committed, previous.getIndex() + batch.size());
-            matched(previous.getIndex() + batch.size());
+            long matched = previous.getIndex() + batch.size();
+            // One that has every entry and stays unusable cannot write its ledger, and is given up in the end.
+            if (!isJoining() || reply.usable() >= 0 || matched < committed) {
+                progressAt = LocalServer.millis();
+                getFollower().updateLastRpcResponseTime();
+            }
+            matched(matched);
             noteProgress(reply.usable());
+            if (isJoining() && reply.usable() >= 0) {
+                allowVote();
+            }
             int sent = batch.stream().mapToInt(LogEntryProto::getSerializedSize).sum();
             return CompletableFuture.completedFuture(isJoining() ? sent / MOVE_BYTES_PER_MILLI : 0);
         });
@@ -284,10 +292,16 @@ final class Appender extends LogAppenderBase {
 
     private void matched(long index) {
         probing = false;
-        progressAt = LocalServer.millis();
-        getFollower().updateLastRpcResponseTime();
         getFollower().increaseNextIndex(index + 1);
         if (getFollower().updateMatchIndex(index)) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
+    }
+
+    /** Ratis gives a joiner no vote without this flag. Any sooner, a crash would cost the group a witness. */
+    private void allowVote() {
+        if (!getFollower().hasAttemptedToInstallSnapshot()) {
+            getFollower().setAttemptedToInstallSnapshot();
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
     }

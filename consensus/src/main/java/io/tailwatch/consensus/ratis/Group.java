@@ -234,7 +234,7 @@ final class Group {
             } else if (replica == null || replica.failure().isPresent()) {
                 reply = kind == Messenger.Kind.APPEND && keeper.isEmpty() ? AppendReply.NEEDS_SNAPSHOT : reply;
             } else if (kind == Messenger.Kind.APPEND) {
-                return keeper.gate().append(replica, request);
+                return append(replica, request);
             } else if (kind == Messenger.Kind.VOTE) {
                 reply = keeper.gate().vote(replica, request);
             } else if (kind == Messenger.Kind.CAMPAIGN) {
@@ -246,6 +246,12 @@ final class Group {
             failures.note(e);
         }
         return CompletableFuture.completedFuture(reply);
+    }
+
+    /** A replica in doubt is judged between two writes, which on a busy disk its turn to be tended may never be. */
+    private CompletableFuture<byte[]> append(Replica replica, byte[] request) throws IOException {
+        CompletableFuture<byte[]> reply = keeper.gate().append(replica, request);
+        return keeper.isVouchedFor() ? reply : reply.whenComplete((_, _) -> attempt(keeper::noteProgress));
     }
 
     /** False only once the group is closed. */

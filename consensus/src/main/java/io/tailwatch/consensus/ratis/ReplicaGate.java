@@ -30,6 +30,7 @@ final class ReplicaGate {
     private static final int LEADER_SILENT_MILLIS = 1_000;
 
     private final LocalServer local;
+    private final int group;
     private final ReplicaFolder folder;
     private final Takeover takeover;
     private final Predicate<List<TermIndex>> undone;
@@ -40,10 +41,12 @@ final class ReplicaGate {
     private volatile CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
 
     /** {@code undone} is asked before a leader's entries replace any here, and true refuses them. */
-    ReplicaGate(LocalServer local, ReplicaFolder folder, Takeover takeover, Predicate<List<TermIndex>> undone) {
+    ReplicaGate(
+            LocalServer local, int group, ReplicaFolder folder, Takeover takeover, Predicate<List<TermIndex>> undone) {
         this.takeover = takeover;
         this.undone = undone;
         this.local = local;
+        this.group = group;
         this.folder = folder;
     }
 
@@ -222,7 +225,8 @@ final class ReplicaGate {
                 return Messenger.REFUSED;
             }
             written.complete(null);
-            return new AppendReply(caughtUp(replica) ? replica.info().getLastAppliedIndex() : -1, reply).encode();
+            boolean usable = caughtUp(replica) && local.diskRecord().outlastsACrash(group);
+            return new AppendReply(usable ? replica.info().getLastAppliedIndex() : -1, reply).encode();
         });
     }
 

@@ -4,14 +4,18 @@ import static io.tailwatch.consensus.ratis.TestCluster.SHARD;
 import static io.tailwatch.consensus.ratis.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.consensus.disk.RatisNames;
+import io.tailwatch.consensus.proof.Doubt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -110,6 +114,44 @@ class UnfinishedSwapTest {
             cluster.lose((_, _) -> false);
             cluster.commit(SHARD, 1, 8);
         }
+    }
+
+    /** Or a crash of all would leave the group one witness short, as if a disk had been lost. */
+    @Test
+    void aJoinerGetsItsVoteOnlyOnceItsLedgerSaysThatItHasCaughtUp() throws IOException {
+        try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 3, 8);
+            cluster.awaitWhole(SHARD, 0, 1, LEAVER);
+            var atItsVote = new CompletableFuture<byte[]>();
+            cluster.lose((_, request) -> {
+                if (notesProposalOfSwap(request)) {
+                    atItsVote.complete(ledgerOf(cluster, JOINER));
+                }
+                return false;
+            });
+            cluster.all().forEach(server -> server.place(Set.of(LEAVER), Set.of()));
+            await("the joint voters", atItsVote::isDone);
+
+            assertThat(doubtIn(atItsVote.join(), cluster, JOINER)).isNotEqualTo(Doubt.LOST);
+        }
+    }
+
+    private static byte[] ledgerOf(TestCluster cluster, int server) {
+        try {
+            return Files.readAllBytes(cluster.disk(server).resolve("ledger"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** It is read as a copy, so it is never without doubt. */
+    private Doubt doubtIn(byte[] ledger, TestCluster cluster, int server) throws IOException {
+        Path copy = Files.createDirectory(folder.resolve("copy"));
+        Files.write(copy.resolve("ledger"), ledger);
+        return new DiskRecord(copy, cluster.config.clusterId(), server)
+                .mark(SHARD)
+                .doubt();
     }
 
     /** Once only the leaver has the joint voters. Gives their term. */
