@@ -224,6 +224,10 @@ public final class Switchover {
                     ? forcing.allow(source)
                     : CompletableFuture.completedFuture(report(Stage.STARTING, "it has not copied the queries yet"));
         }
+        if (order.onlyFollow() && source.strands(parts.config().clusterId()).isPresent()) {
+            return CompletableFuture.completedFuture(
+                    report(Stage.STARTING, "its cluster may have no more ticks to give"));
+        }
         if (!status.whole() || order.onlyFollow()) {
             return CompletableFuture.completedFuture(report(
                     Stage.FOLLOWING,

@@ -5,9 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Switch.Stage;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
+import io.tailwatch.simulation.cluster.SimulatedServer;
 import org.junit.jupiter.api.Test;
 
 class SecondStandbyTest {
+    @Test
+    void aStrandedStandbyIsNotSaidToFollowWhileItsCopiesAreFresh() {
+        var sites = new Sites(0, 3, Schedule.WALL);
+        SimulatedCluster second = sites.clusters.get(2);
+        sites.await(second, tenure -> tenure.copy() != null && tenure.copy().through() > tenure.knownFrom());
+        sites.carryOut(sites.clusters.get(1), Wish.SWITCH, Stage.DONE);
+        sites.await(
+                "the handover",
+                () -> Sites.problems(second).stream().allMatch(problem -> problem.contains("stranded")));
+        second.servers().forEach(server -> server.stop(true));
+        second.servers().forEach(SimulatedServer::start);
+
+        for (int i = 0; i < 100; i++, sites.world.run(100)) {
+            var report = sites.ended(Sites.order(second, Wish.ONLY_FOLLOW));
+            assertThat(report.isCompletedExceptionally() ? null : report.join().stage())
+                    .isNotEqualTo(Stage.FOLLOWING);
+        }
+
+        assertThat(sites.carryOut(second, Wish.ONLY_FOLLOW, Stage.STUCK).detail())
+                .contains("stranded");
+    }
+
     @Test
     void itTakesNothingFromItsClusterWhileThatIsAStandbyItself() {
         var sites = new Sites(0, 3, Schedule.WALL);
