@@ -243,8 +243,11 @@ final class Transition {
 
     private void force(Command.Force order) {
         if (tenure().mayForce(order.firstTick())) {
+            RecentChanges listed = changes;
             change(tenure().keepingCopies());
             takeOver(new Command.TakeOver(order.firstTick(), order.firstTick(), order.pastVersion(), 0, true));
+            // Some ends show nowhere else, and PlainChanges needs them.
+            changes = listed.copying(List.of(), changes.forgotten());
         }
     }
 
