@@ -20,6 +20,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
@@ -36,6 +37,8 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -53,6 +56,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters of one server in this JVM. The old one has closed ticks 100 to 104 on the manual clock. */
 @Timeout(120)
@@ -178,6 +182,27 @@ class BackupCommandTest {
                 .contains("1 standing query");
         assertThat(Files.readString(folder.resolve("second"))).contains("\"lineage\":\"" + oldId);
         assertThat(Run.of(folder, restoring("second", "")).err()).contains("not restored from this backup");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-resume-after-a-restore.md", withExceptions = AssertionError.class)
+    void aResumeNeverPassesToTheRiderThatARestoreRevives() throws Exception {
+        client.replaceQuery(ride, Query.of(7, 9, 3));
+        play(105, 106);
+        stop();
+        Run.succeeding(folder, restoring("backup", ""));
+        start("new");
+        awaitReady();
+
+        HttpRequest resume = HttpRequest.newBuilder(client.servers().getFirst().resolve("/v1/queries/7/results"))
+                .header("Authorization", "Bearer " + oldOptions.token())
+                .header("Last-Event-ID", "106")
+                .build();
+        try (HttpClient http = oldOptions.newHttpClient()) {
+            var reply = http.send(resume, BodyHandlers.ofInputStream());
+            reply.body().close();
+            assertThat(reply.headers().allValues(ApiNames.RIDER_HEADER)).doesNotContain("5");
+        }
     }
 
     @Test
