@@ -35,8 +35,7 @@ public final class QuerySnapshot {
 
     /** No query has been changed after this version. */
     public long lastChange() {
-        RecentChanges.Change newest = state.changes().byAge().lastIn(_ -> 0);
-        return Math.max(state.changes().forgotten(), newest == null ? 0 : newest.version());
+        return Math.max(state.changes().forgotten(), state.changes().newestListed());
     }
 
     public long fixedThrough() {

@@ -6,7 +6,9 @@ import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -319,6 +321,34 @@ final class QueryTable {
             next.ids += Integer.signum(row.lives().size()) - Integer.signum(before.size());
         }
         return next;
+    }
+
+    /**
+     * Drops the lives that one later version added together. A lone one stays: it may be a replacement, whose id must
+     * not be left with no query. This passes over all queries.
+     */
+    QueryTable withoutBatchesAfter(long version) {
+        Map<Long, List<Long>> idsByVersion = new HashMap<>();
+        byId.forEachIn(_ -> 0, query -> {
+            if (query.addedVersion() > version) {
+                idsByVersion
+                        .computeIfAbsent(query.addedVersion(), _ -> new ArrayList<>())
+                        .add(query.id());
+            }
+        });
+        idsByVersion.values().removeIf(batch -> batch.size() == 1);
+        List<CopiedRows.OfId> rows = idsByVersion.values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .map(id -> new CopiedRows.OfId(
+                        id,
+                        lives(id).stream()
+                                .filter(life -> !idsByVersion.containsKey(life.addedVersion()))
+                                .map(StoredQuery::life)
+                                .toList()))
+                .toList();
+        return replacing(rows, forgottenThrough);
     }
 
     List<StoredQuery> startingFrom(long tick) {

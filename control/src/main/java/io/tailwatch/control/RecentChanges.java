@@ -71,6 +71,12 @@ record RecentChanges(SortedTree<Change> byKey, SortedTree<Change> byAge, int siz
         return byKey.lastIn(change -> Long.compare(change.key(), key));
     }
 
+    /** Its version, or 0. */
+    long newestListed() {
+        Change newest = byAge.lastIn(_ -> 0);
+        return newest == null ? 0 : newest.version();
+    }
+
     boolean changedSince(long key, long version) {
         Change known = of(key);
         return forgotten > version || (known != null && known.version() > version);

@@ -244,6 +244,10 @@ final class Transition {
     private void force(Command.Force order) {
         if (tenure().mayForce(order.firstTick())) {
             RecentChanges listed = changes;
+            if (takesOverAt(order.firstTick()) && copied.whole() >= 0 && copied.begun() > copied.whole()) {
+                // No change beyond the whole copy was acknowledged. A file lists its changes only after all its lives.
+                queries = queries.withoutBatchesAfter(Math.max(copied.whole(), listed.newestListed()));
+            }
             change(tenure().keepingCopies());
             takeOver(new Command.TakeOver(order.firstTick(), order.firstTick(), order.pastVersion(), 0, true));
             // Some ends show nowhere else, and PlainChanges needs them.
@@ -252,8 +256,12 @@ final class Transition {
     }
 
     /** An order for a tick that is fixed is from an earlier time that this cluster followed. */
+    private boolean takesOverAt(long firstTick) {
+        return tenure().role() == Tenure.Role.FOLLOWING && firstTick > clusterState.fixedThrough();
+    }
+
     private void takeOver(Command.TakeOver order) {
-        if (tenure().role() != Tenure.Role.FOLLOWING || order.firstTick() <= clusterState.fixedThrough()) {
+        if (!takesOverAt(order.firstTick())) {
             return;
         }
         version = Math.max(version + Math.max(0, order.lead() - lead), order.pastVersion() + 1);

@@ -7,6 +7,7 @@ import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
 import java.io.ByteArrayInputStream;
@@ -14,8 +15,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an enlisted standby makes of its copies when it is forced. */
 class ForcedQueriesTest {
@@ -77,5 +82,99 @@ class ForcedQueriesTest {
         assertThat(standby.state.changes().changedSince(3, before))
                 .as("of an id that may not have been copied")
                 .isTrue();
+    }
+
+    private void addBatch(long firstId, int size) {
+        Query[] batch = LongStream.range(firstId, firstId + size)
+                .mapToObj(id -> Query.of(id, id, 5))
+                .toArray(Query[]::new);
+        assertThat(old.add(10, batch).refusal()).isNull();
+    }
+
+    private void copyChanges(int mostCommands) throws IOException {
+        copy(new QuerySnapshot(standby.state).copiedThrough(), mostCommands);
+    }
+
+    private long heldOf(long firstId, int size) {
+        return LongStream.range(firstId, firstId + size)
+                .filter(id -> !standby.lives(id).isEmpty())
+                .count();
+    }
+
+    /** The first command has no rows, and each later one a thousand: first the lives, and then the changes. */
+    @ParameterizedTest
+    @CsvSource({"1,0,0", "2,0,0", "3,0,0", "4,0,0", "7,1500,2500", "99,1500,2500"})
+    void forceLeavesAllOrNoneOfEachBatchAndAllThatWasCopiedWhole(int commands, long ofFirst, long ofSecond)
+            throws IOException {
+        addBatch(100_000, 1200);
+        copyAll();
+        addBatch(0, 1500);
+        addBatch(1500, 2500);
+        copyChanges(commands);
+
+        force();
+
+        assertThat(List.of(heldOf(0, 1500), heldOf(1500, 2500), heldOf(100_000, 1200)))
+                .containsExactly(ofFirst, ofSecond, 1200L);
+        assertThat(standby.state.queries().ids()).isEqualTo(1200 + ofFirst + ofSecond);
+        assertThat(standby.restored().at(FORCED_AT))
+                .isEqualTo(standby.at(FORCED_AT))
+                .hasSize(standby.state.queries().ids());
+    }
+
+    @Test
+    void aHalfDoneCopyOfAllQueriesLosesOnlyItsNewBatch() throws IOException {
+        addBatch(0, 1200);
+        copyAll();
+        addBatch(1200, 1500);
+        copy(OptionalLong.empty(), 2);
+
+        force();
+
+        assertThat(List.of(heldOf(0, 1200), heldOf(1200, 1500))).containsExactly(1200L, 0L);
+    }
+
+    @Test
+    void aReplacementAndAnEndInAHalfDoneCopyStay() throws IOException {
+        addBatch(0, 2);
+        copyAll();
+        Query replacement = Query.of(0, 7, 1);
+        old.apply(new Command.ReplaceQuery(
+                old.lives(0).getFirst().addedVersion(), (Command.AddQueries) old.adding(12, replacement)));
+        old.end(12, 1);
+        StandingQuery ended = old.lives(1).getFirst();
+        addBatch(1, 1500);
+        copyChanges(2);
+
+        force();
+
+        assertThat(standby.at(FORCED_AT)).containsExactly(replacement);
+        assertThat(standby.lives(1)).containsExactly(ended);
+    }
+
+    @Test
+    void aRepeatedForceLeavesTheNewOwnersBatches() throws IOException {
+        addBatch(0, 1500);
+        copyChanges(2);
+        force();
+        standby.add(FORCED_AT, Query.of(1, 1, 1), Query.of(2, 2, 1));
+
+        force();
+
+        assertThat(heldOf(0, 1500)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-force-undoes-a-change-that-was-shown.md",
+            withExceptions = AssertionError.class)
+    void forceLeavesNothingOfABatchWhoseCopyStoppedAfterOneQuery() throws IOException {
+        addBatch(0, 999);
+        addBatch(999, 2);
+        copyChanges(2);
+
+        force();
+
+        assertThat(heldOf(999, 2)).isIn(0L, 2L);
     }
 }

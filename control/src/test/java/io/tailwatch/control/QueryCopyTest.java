@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueryCopyTest {
     private static final long NOW = 1_800_000_000_000L;
@@ -87,9 +86,6 @@ class QueryCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bug-force-undoes-a-change-that-was-shown.md",
-            withExceptions = AssertionError.class)
     void forceLeavesAllOrNoneOfABatch() throws IOException {
         next.state = ControlState.founding(new ClusterConfig(
                 2,
@@ -103,6 +99,7 @@ class QueryCopyTest {
         next.apply(new Command.AllowForce("next"));
         long number = next.state.clusterState().tenure().enlistment().number();
         next.apply(new Command.Grant(new Enlistment("next", List.of(), number, 40, true), false));
+        copyAll();
         addMany(10, 0, 1500);
         copy(file(OptionalLong.empty()), 2);
 
