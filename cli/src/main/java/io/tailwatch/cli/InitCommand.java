@@ -9,10 +9,12 @@ import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.Predecessor;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Origin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -86,6 +88,7 @@ final class InitCommand implements Callable<Integer> {
             create(folder, settings, members, predecessor);
         } else if (predecessor != null && folder.config().members().equals(members)) {
             predecessor.requireSucceededBy(folder);
+            requireWrittenFor(predecessor.origin(), folder.config().origin());
             settings.requireAgreement(folder.config(), out);
             System.out.println(out + " has been written before, and is left as it is.");
         } else {
@@ -104,6 +107,17 @@ final class InitCommand implements Callable<Integer> {
                     Restorer.FILE, out);
         }
         return 0;
+    }
+
+    /** On empty disks, the folder of any other cluster of the line would found a second owner, or follow one that is gone. */
+    private void requireWrittenFor(Origin wanted, @Nullable Origin written) {
+        if (written == null
+                || !written.predecessor().equals(wanted.predecessor())
+                || !Objects.equals(written.backupVersion(), wanted.backupVersion())) {
+            throw new BadInputException(("%s was not written to follow cluster %s: name a new folder. If its servers"
+                            + " have handed over and still have their data, run switch --only-follow instead")
+                    .formatted(out, wanted.predecessor()));
+        }
     }
 
     private void create(

@@ -270,6 +270,19 @@ class SwitchCommandTest {
     }
 
     @Test
+    void onlyAFolderThatWasWrittenToFollowThatClusterPassesForARepeat() {
+        String first = init("first", "--window 4");
+        String second = init("second", "--standby-of @/first");
+        Run.succeeding(folder, first);
+        Run.succeeding(folder, second);
+        Run.succeeding(folder, init("third", "--standby-of @/second"));
+
+        assertThat(Run.succeeding(folder, second)).contains("written before");
+        assertRefused(first + " --standby-of @/second", "was not written to follow");
+        assertRefused(second.replace("@/first", "@/third"), "was not written to follow");
+    }
+
+    @Test
     void aStandbyNeedsItsOwnersAuthority() throws IOException {
         Run.succeeding(folder, init("old", "--window 4"));
         Files.delete(folder.resolve("old/ca.key"));
