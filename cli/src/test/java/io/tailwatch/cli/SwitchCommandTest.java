@@ -270,6 +270,26 @@ class SwitchCommandTest {
     }
 
     @Test
+    void aStandbyThatNeverReachedItsOwnerReplacesNoBackup() throws Exception {
+        RoadGraph graph = CityGenerator.generate(300, 1);
+        Server old = start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+        connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(7, 4711, 1));
+        Run.succeeding(folder, "backup --cluster @/old --out @/saved");
+        Run.succeeding(folder, init("new", "--standby-of @/old"));
+        GraphFolder.write(graph, folder.resolve("new-graph"));
+        old.close();
+        Server standby = start("new");
+        try (var log = new LogReader(Credentials.clientOptions(cluster("new")))) {
+            assertThat(log.describe().tenure().firstTick()).isNull();
+        }
+        standby.close();
+
+        assertRefused("backup --data @/new-data --out @/saved", "has never had a tick or a query");
+
+        assertThat(Files.readString(folder.resolve("saved"))).contains("\"rider\":4711");
+    }
+
+    @Test
     void onlyAFolderThatWasWrittenToFollowThatClusterPassesForARepeat() {
         String first = init("first", "--window 4");
         String second = init("second", "--standby-of @/first");

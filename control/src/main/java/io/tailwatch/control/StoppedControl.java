@@ -39,6 +39,13 @@ public final class StoppedControl {
         return new QuerySnapshot(state);
     }
 
+    /** Such a log may be a founder's, or that of a successor which was given nothing. */
+    public boolean isBlank() {
+        return state.clusterState().fixedThrough() < 0
+                && state.queries().ids() == 0
+                && state.copied().whole() < 0;
+    }
+
     public String lineage() {
         return state.copied().lineage().isEmpty()
                 ? log.cluster()

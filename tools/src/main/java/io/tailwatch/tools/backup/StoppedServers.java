@@ -139,6 +139,10 @@ public final class StoppedServers {
     private QueryFileReader replay(Found found) throws IOException {
         StoppedControl control = StoppedControl.replay(found.log());
         QuerySnapshot queries = control.queries();
+        if (control.isBlank()) {
+            throw new BadInputException(found.data() + " has never had a tick or a query, as in a restore or a standby"
+                    + " that was given none: use other folders, or an earlier backup");
+        }
         Tenure.Role role = queries.tenure().role();
         if (role == Tenure.Role.FOLLOWING && queries.copiedThrough().isEmpty()) {
             throw new BadInputException(
