@@ -47,7 +47,7 @@ final class AddServerCommand implements Callable<Integer> {
                 // Two at once would take the same id, and the refused one would delete the other's keys.
                 var _ = turn.lock()) {
             // Writes nothing for a cluster that cannot be reached.
-            JsonNode status = client.status();
+            JsonNode status = cluster.requireOwnStatus(client);
             boolean zoned = !status.at("/servers/0/zone").asText().isEmpty();
             if (zoned != (zone != null)) {
                 throw new BadInputException(

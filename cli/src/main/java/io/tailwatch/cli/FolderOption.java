@@ -1,7 +1,10 @@
 package io.tailwatch.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +31,18 @@ final class FolderOption {
             Roster.update(folder);
         }
         return folder;
+    }
+
+    /** A restore may have given the folder's hosts and keys to a new cluster, whose servers have other ids. */
+    JsonNode requireOwnStatus(TailwatchClient client) throws IOException, InterruptedException {
+        JsonNode status = client.status();
+        String answering = status.path("cluster_id").asText();
+        String own = folder().config().clusterId();
+        if (!answering.equals(own)) {
+            throw new BadInputException("cluster %s answers at the addresses in %s, which is the folder of cluster %s"
+                    .formatted(answering, path, own));
+        }
+        return status;
     }
 
     ClientOptions clientOptions() throws IOException {

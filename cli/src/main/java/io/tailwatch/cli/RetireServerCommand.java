@@ -45,6 +45,7 @@ final class RetireServerCommand implements Callable<Integer> {
         ClientOptions options = cluster.clientOptions()
                 .withServers(others.stream().map(folder::url).toList());
         try (TailwatchClient client = new TailwatchClient(options)) {
+            cluster.requireOwnStatus(client);
             if (beginRetiring(client)) {
                 Progress.note(
                         "Waiting for server " + id + " to hand over. It is safe to interrupt this and run it again.");

@@ -37,6 +37,7 @@ final class SetZonesCommand implements Callable<Integer> {
         List<Member> members = inZones(folder.members(), names);
         Zones zones = Zones.of(members);
         try (TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
+            cluster.requireOwnStatus(client);
             client.setZones(zones.names());
             new FoundingRecord(folder.path(), folder.config().clusterId()).write();
             if (zones.leaveAMajority(zones.names().keySet())) {

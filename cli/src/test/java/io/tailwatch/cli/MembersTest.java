@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -127,6 +129,28 @@ class MembersTest {
 
         Run.succeeding(folder, "add-server --cluster @/c --host " + host(3));
         assertThat(key).exists();
+    }
+
+    /** A restore with {@code --keys-from} on the same hosts leaves such a folder. */
+    @Test
+    void theFolderOfAnotherClusterWithTheSameKeysChangesNoServer() throws IOException, InterruptedException {
+        ClusterFolder cluster = startThree();
+        Path old = Files.createDirectory(folder.resolve("old"));
+        try (Stream<Path> files = Files.list(cluster.path())) {
+            for (Path file : files.toList()) {
+                Files.copy(file, old.resolve(file.getFileName()));
+            }
+        }
+        Files.writeString(
+                old.resolve("config.json"),
+                Files.readString(cluster.configFile()).replace(cluster.config().clusterId(), "an-earlier-one"));
+
+        for (String command :
+                List.of("add-server --host " + host(3), "retire-server --id 2", "set-zones --zones a,b,c")) {
+            Run refused = Run.of(folder, command + " --cluster @/old");
+            assertThat(refused.exitCode()).as(command).isEqualTo(2);
+            assertThat(refused.err()).contains(cluster.config().clusterId(), "an-earlier-one");
+        }
     }
 
     @Test

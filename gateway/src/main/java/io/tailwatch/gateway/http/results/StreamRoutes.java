@@ -45,6 +45,7 @@ public final class StreamRoutes {
     private static final long MAX_KEEP_ALIVE_MILLIS = 300_000;
     private static final int SHORT_BACKLOG_TICKS = 10;
     private static final Duration FURTHEST_AHEAD = Duration.ofDays(3653);
+    private static final Duration OLDEST_RESUME = Duration.ofDays(365);
 
     private final GatewayParts parts;
     private final QueryRoutes queries;
@@ -124,8 +125,21 @@ public final class StreamRoutes {
 
     public void ofFeed(RoutingContext request) {
         Subject feed = new Subject.Feed(QueryJson.feedName(request.pathParam("feed")));
+        LastEventId.of(request.request()).ifPresent(last -> requireOfThisClock(last.tick()));
         // Without a wall clock, which tick is next depends on closes that other servers may have acknowledged.
         open(request, Format.FEED_EVENTS, parts.config().schedule().manual(), () -> feed);
+    }
+
+    /** A feed has an event for every tick, so one from before a restore with shorter ticks would be hours behind. */
+    private void requireOfThisClock(long tick) {
+        Schedule schedule = parts.config().schedule();
+        long now = parts.liveness().nowMillis();
+        if (!schedule.manual() && tick < schedule.tickAt(now - OLDEST_RESUME.toMillis())) {
+            throw new Refusal(
+                    400,
+                    "tick %d is over a year before the current one, %d; is it from a cluster with longer ticks?"
+                            .formatted(tick, schedule.tickAt(now)));
+        }
     }
 
     private void open(RoutingContext context, Format textFormat, boolean sync, Supplier<Subject> subject) {

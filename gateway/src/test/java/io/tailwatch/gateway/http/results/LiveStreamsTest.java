@@ -107,6 +107,12 @@ class LiveStreamsTest {
     }
 
     @Test
+    void aFeedIsNotResumedAfterATickOfAClusterWithLongerTicks() {
+        cluster.now = WALL.closeMillis(1_800_000_000);
+        api.get("/v1/feeds/a/results", "Last-Event-ID", "900000000").assertRefused(400, "longer ticks");
+    }
+
+    @Test
     void lastEventIdWinsOverFrom() throws IOException {
         assertThat(api.stream("/v1/queries/7/results?from=950", "Last-Event-ID", "997")
                         .next()
