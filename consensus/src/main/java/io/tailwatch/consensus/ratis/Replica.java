@@ -352,18 +352,26 @@ final class Replica implements Moves.Leader, AutoCloseable {
                     .setServerRequest(fromLeaderOr(candidate))
                     .setLeaderTerm(info().getCurrentTerm())
                     .build());
-            if (isLeaving()) {
+            if (isLeaving() || candidate.equals(server.getId())) {
                 // Only a Succession can have it stand, and none does while it takes the candidate for its leader.
                 RatisInternals.forgetLeader(division);
             }
         }
     }
 
+    /** For its own election. One that opens during a change that adds or drops it may never be asked for a vote. */
+    void wake() throws IOException {
+        wakeFor(server.getId());
+    }
+
     /** Moves on to a later term, by a request for its vote that it cannot grant. */
     void raiseTerm(long term) throws IOException {
+        // Ratis ignores the term of a candidate that is being dropped.
+        RaftPeerId candidate = isLeaving()
+                ? division.getRaftConf().getCurrentPeers().iterator().next().getId()
+                : server.getId();
         server.requestVote(RequestVoteRequestProto.newBuilder()
-                .setServerRequest(fromLeaderOr(server.getId())
-                        .setRequestorId(server.getId().toByteString()))
+                .setServerRequest(fromLeaderOr(candidate).setRequestorId(candidate.toByteString()))
                 .setCandidateTerm(term)
                 .build());
     }

@@ -75,6 +75,7 @@ final class Succession {
                 && keeper.gate().mayStand(replica)) {
             try {
                 keeper.gate().noteHeard();
+                replica.wake();
                 // A voter whose term has leapt would refuse a lower one without a word.
                 long highest = statuses.values().stream()
                         .mapToLong(ReplicaStatus::term)

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.consensus.disk.RatisNames;
 import io.tailwatch.consensus.proof.Doubt;
+import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
@@ -87,6 +90,27 @@ class UnfinishedSwapTest {
 
             cluster.unmute(LEAVER);
             cluster.commit(SHARD, 1, 8);
+        }
+    }
+
+    /** Its fence is then its own log, and admits no candidate that could wake it. If all restart, the term leaps too. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaverThatRestartsWithTheOnlyJointVotersStands(boolean allRestart) throws IOException {
+        try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
+            var _ = killTheLeaderInASwap(cluster, () -> cluster.mute(LEAVER));
+            int[] restarted = allRestart ? new int[] {1 - proposer, LEAVER, JOINER} : new int[] {LEAVER};
+            cluster.stop(restarted);
+            DurableFiles.deleteTree(cluster.disk(proposer));
+            cluster.lose((_, _) -> false);
+            cluster.unmute(LEAVER);
+            cluster.start(restarted);
+            cluster.start(proposer);
+
+            cluster.commit(SHARD, 1, 8);
+            await(
+                    "all entries at the joiner",
+                    () -> cluster.tally(JOINER, SHARD).count() == 4);
         }
     }
 
