@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.wire.LogDescription;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,40 @@ class FindingClustersTest extends ArchiverFixture {
         stop();
 
         atGiven.set(null);
+        atAddress = null;
+        standby.tenure = owning;
+        start(given);
+        closeAndAwait(standby, 2, 140);
+
+        assertRight(130, 140);
+    }
+
+    @Test
+    void findsAForcedStandbyWhoseGivenAddressAnotherStandbyHasTaken() throws Exception {
+        MockCluster standby = successor(town, WINDOW, 100, 100);
+        var owning = standby.tenure;
+        standby.tenure = new LogDescription.Tenure("following", null, null, null);
+        var atGiven = new AtomicReference<>(standby);
+        URI given = serve(atGiven::get);
+        standby.servers = List.of(serve(() -> standby));
+        start(given);
+        closeAndAwait(first, 1, 40);
+        standby.awaitRound();
+
+        MockCluster other = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
+        other.lineage = first.lineage;
+        other.tenure = standby.tenure;
+        other.servers = List.of(given, serve(() -> other));
+        atGiven.set(other);
+        first.awaitRound();
+        first.awaitRound();
+        stop();
+        assertThat(archive.path().resolve("addresses.json"))
+                .content()
+                .contains(
+                        other.servers.getLast().toString(),
+                        standby.servers.getFirst().toString());
+
         atAddress = null;
         standby.tenure = owning;
         start(given);
@@ -107,6 +143,42 @@ class FindingClustersTest extends ArchiverFixture {
         closeAndAwait(first, 1, 60);
 
         assertRight(10, 60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void anOutageIsNoRefusalThoughOneFoldersTokenIsRevoked(String revoked) throws Exception {
+        first.tickMs = 1;
+        first.revokedToken = revoked;
+        start(List.of(
+                () -> optionsOf(List.of(address)).withCredentials(null, "a"),
+                () -> optionsOf(List.of(address)).withCredentials(null, "b")));
+        closeAndAwait(first, 1, 40);
+
+        first.hasMajority = false;
+        awaitSaying("answered 503");
+        first.hasMajority = true;
+        closeAndAwait(first, 1, 60);
+
+        assertRight(10, 60);
+        first.takesToken = false;
+        assertThatThrownBy(run::get).hasMessageContaining("401").hasMessageContaining("will soon leave");
+    }
+
+    @Test
+    void aServerThatAnswersOneFolderIsNotTakenToRefuseForAnothers() throws Exception {
+        first.revokedToken = "old";
+        List<Way> ways = List.of(
+                Way.of(optionsOf(List.of(address)).withCredentials(null, "old"), List.of()),
+                Way.of(optionsOf(List.of(address)).withCredentials(null, "new"), List.of()));
+
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+                var lookout = new Lookout(threads)) {
+            Lookout.Round round = lookout.look(ways);
+
+            assertThat(round.sightings()).hasSize(1);
+            assertThat(round.failures()).isEmpty();
+        }
     }
 
     private void moveToALearntAddress() throws Exception {
