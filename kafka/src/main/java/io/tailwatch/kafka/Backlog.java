@@ -1,9 +1,9 @@
 package io.tailwatch.kafka;
 
-import io.tailwatch.model.Outcome;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +28,16 @@ final class Backlog {
 
     private final Ends ends;
     private final Arrears arrears;
-    private final Tally tally;
+    private final LongSupplier timelySurplus;
     private final Map<TopicPartition, Long> chasedSinceNanos = new HashMap<>();
     private final Map<TopicPartition, Landing> landings = new HashMap<>();
     private @Nullable Long strainedUntilNanos;
 
-    Backlog(Ends ends, Arrears arrears, Tally tally) {
+    /** @param timelySurplus as {@link Shipments#timelySurplus} gives it */
+    Backlog(Ends ends, Arrears arrears, LongSupplier timelySurplus) {
         this.ends = ends;
         this.arrears = arrears;
-        this.tally = tally;
+        this.timelySurplus = timelySurplus;
     }
 
     /**
@@ -60,7 +61,7 @@ final class Backlog {
         }
         // Each leap is to the tick that closes next, so a slow task would be late for every tick.
         // But one that reads most records, and saves most of those, would lose more at the end.
-        long surplus = tally.of("saved") - tally.of("carried") - tally.of(Outcome.LATE.reason());
+        long surplus = timelySurplus.getAsLong();
         Landing landing = landings.getOrDefault(partition, new Landing(from, surplus));
         boolean readsTooFew = ticks <= LONGEST_CHASE_TICKS && to - from > from - landing.offset;
         boolean tooSlow = ticks > 0 && (readsTooFew || surplus < landing.surplus);

@@ -61,7 +61,7 @@ final class PositionsIntake implements Intake {
         shipments = all;
         carrier = new Carrier(carryMillis, position -> all.refuse(position, Outcome.LATE));
         arrears = new Arrears(context::offset, tally);
-        backlog = new Backlog(ends, arrears, tally);
+        backlog = new Backlog(ends, arrears, all::timelySurplus);
         if (settings.getBoolean(PositionsSink.SKIP_BACKLOG)) {
             ends.follow(brokers);
         }

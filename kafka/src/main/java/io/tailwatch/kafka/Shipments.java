@@ -81,6 +81,7 @@ final class Shipments {
     private int putOffCount;
     private long silentSinceMillis = Long.MAX_VALUE;
     private boolean inOutage;
+    private long timelySurplus;
 
     Shipments(TailwatchClient client, Tally tally) {
         this.client = client;
@@ -241,6 +242,11 @@ final class Shipments {
         tally.refuse(position.record(), outcome.reason(), detail);
     }
 
+    /** By how many the new positions that were saved outnumber those that the task was too slow for. */
+    long timelySurplus() {
+        return timelySurplus;
+    }
+
     boolean isFull() {
         return size() >= MOST_UNDER_WAY || (inOutage && sizeOf(sent) >= MOST_IN_AN_OUTAGE);
     }
@@ -313,7 +319,7 @@ final class Shipments {
             boolean done = last.isDone();
             try {
                 Receipt receipt = done ? last.join() : soFar.getAndSet(null);
-                return receipt != null && hear(receipt, done, carries);
+                return receipt != null && hear(receipt, done, nowMillis, carries);
             } catch (CompletionException e) {
                 return hearFailure(Objects.requireNonNullElse(e.getCause(), e), nowMillis);
             }
@@ -334,12 +340,15 @@ final class Shipments {
             return false;
         }
 
-        private boolean hear(Receipt receipt, boolean done, BiPredicate<Position, Outcome> carries) {
+        private boolean hear(Receipt receipt, boolean done, long nowMillis, BiPredicate<Position, Outcome> carries) {
             List<Position> left = new ArrayList<>();
             int accepted = 0;
+            int late = 0;
             for (int i = 0; i < open.size(); i++) {
                 Outcome outcome = receipt.outcome(indexes[i]);
-                if (missedItsOwnTick(outcome) && carries.test(open.get(i), outcome)) {
+                boolean isCarried = missedItsOwnTick(outcome) && carries.test(open.get(i), outcome);
+                late += isCarried || outcome == Outcome.LATE ? 1 : 0;
+                if (isCarried) {
                     continue;
                 }
                 if (outcome == Outcome.ACCEPTED) {
@@ -357,11 +366,19 @@ final class Shipments {
                 }
             }
             tally.count(kind.origin == Origin.CARRIED ? "carried" : "saved", accepted);
+            if (showsTheTasksPace(nowMillis)) {
+                timelySurplus += accepted - late;
+            }
             boolean any = left.size() < open.size();
             isOddAndUnanswered &= !any;
             open = left;
             indexes = Arrays.copyOf(indexes, left.size());
             return any;
+        }
+
+        /** Arrears are late however fast the task is, and so is what it sent in time into an outage. */
+        private boolean showsTheTasksPace(long nowMillis) {
+            return kind.origin == Origin.NEW && (wasClosed || nowMillis - firstSentMillis < OUTAGE_MILLIS);
         }
 
         private boolean missedItsOwnTick(Outcome outcome) {

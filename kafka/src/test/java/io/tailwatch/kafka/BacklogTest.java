@@ -24,7 +24,8 @@ class BacklogTest {
     private long next;
     private final Arrears arrears = new Arrears((partition, offset) -> next = offset, tally);
     private final Ends ends = new Ends();
-    private final Backlog backlog = new Backlog(ends, arrears, tally);
+    private long timelySurplus;
+    private final Backlog backlog = new Backlog(ends, arrears, () -> timelySurplus);
 
     BacklogTest() {
         ends.watch(List.of(PARTITION));
@@ -99,7 +100,7 @@ class BacklogTest {
         for (int second = 1; second < 200; second++) {
             for (int read = 0; read < perSecond && next < 10_000L * second; read++) {
                 boolean isLate = next < 10_000L * (second - 2);
-                tally.count(isLate ? "late" : "saved", 1);
+                timelySurplus += isLate ? -1 : 1;
                 lastSaving = isLate ? lastSaving : second;
                 readAt(second, 0);
             }

@@ -23,6 +23,8 @@ import java.util.stream.LongStream;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShipmentsTest {
     @Test
@@ -126,6 +128,39 @@ class ShipmentsTest {
                 shipments.send(Schedule.WALL, 0);
                 settleUntil(shipments, () -> shipments.unsettled().findAny().isEmpty());
                 assertThat(List.of(tally.of("unknown"), tally.of("expired"))).containsOnly(1L);
+            }
+        }
+    }
+
+    /** The cluster's oldest open tick is 10. */
+    @ParameterizedTest
+    @Timeout(120)
+    @CsvSource({
+        "NEW, 10, false, 0, 1",
+        "NEW, 9, true, 0, -1",
+        "NEW, 9, true, 3000, -1",
+        "NEW, 9, false, 0, -1",
+        "NEW, 9, false, 3000, 0",
+        "PASSED_OVER, 9, true, 0, 0",
+        "OWED, 9, true, 0, 0"
+    })
+    void neitherArrearsNorAnOutageMakeATaskLookSlow(
+            Origin origin, long tick, boolean isSentAfterItsClose, long answerMillis, long surplus) throws Exception {
+        try (StubCluster cluster = new StubCluster(1000, 500)) {
+            cluster.lastClosedTick = millis -> 9;
+            Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
+            try (TailwatchClient client = settings.newClient();
+                    Tally tally = new Tally(settings, null)) {
+                Shipments shipments = new Shipments(client, tally);
+                long sentMillis = cluster.schedule.closeMillis(tick) + (isSentAfterItsClose ? 1 : -1);
+                shipments.add(tick, new Position(Records.of("{}"), "1", 1, 1000 * tick, null, 3, 0), origin);
+                shipments.send(cluster.schedule, sentMillis);
+                while (shipments.unsettled().findAny().isPresent()) {
+                    Thread.sleep(10);
+                    shipments.settle(sentMillis + answerMillis, 9, (position, outcome) -> false);
+                }
+                assertThat(tally.of(tick > 9 ? "saved" : "late")).isOne();
+                assertThat(shipments.timelySurplus()).isEqualTo(surplus);
             }
         }
     }
