@@ -244,12 +244,16 @@ final class PipelineTest {
         }
     }
 
-    private static State stateIn(String topic, Map<String, String> more) throws Exception {
+    private static State unusedStateIn(String topic, Map<String, String> more) {
         Map<String, String> given = new HashMap<>(more);
         given.put(Settings.SERVERS, client.servers().getFirst().toString());
         given.put(Settings.BROKERS, kafka.address);
         given.put(Settings.STATE_TOPIC, topic);
-        State state = new StateTopic(new Settings(Settings.definition(), given));
+        return new StateTopic(new Settings(Settings.definition(), given));
+    }
+
+    private static State stateIn(String topic, Map<String, String> more) throws Exception {
+        State state = unusedStateIn(topic, more);
         state.add(Entry.ofDevice("first"));
         kafka.await("the first entry", () -> state.write(State.PATIENCE));
         return state;
@@ -263,6 +267,19 @@ final class PipelineTest {
             kafka.deleteTopic("quiet");
             kafka.await("the loss", state::hasLostEntries);
             assertThat(kafka.settingOf("quiet", "cleanup.policy")).isEqualTo("compact,delete");
+        }
+    }
+
+    @Test
+    void soDoesOneThatHasOnlyRead() throws Exception {
+        try (State writer = stateIn("read", Map.of())) {
+            writer.add(Entry.ofDevice("second"));
+            kafka.await("the second entry", () -> writer.write(State.PATIENCE));
+        }
+        try (State reader = unusedStateIn("read", Map.of())) {
+            kafka.await("the entries", () -> reader.catchUp(_ -> {}));
+            kafka.deleteTopic("read");
+            kafka.await("the loss", reader::hasLostEntries);
         }
     }
 

@@ -11,13 +11,18 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a task's last entry back now and then, since a broker that loses power may lose what it has confirmed. Not thread-safe. */
+/**
+ * Reads a task's last entry back now and then, since a broker that loses power may lose what it has confirmed. Until the task
+ * writes one, the last that it has read stands in. Not thread-safe.
+ */
 final class LastWrite {
     private static final Duration PERIOD = Duration.ofSeconds(5);
 
+    private record Place(long offset, long timestamp) {}
+
     private final TopicPartition partition;
-    private @Nullable RecordMetadata last;
-    private @Nullable RecordMetadata sought;
+    private @Nullable Place last;
+    private @Nullable Place sought;
     private long soughtNanos = System.nanoTime();
     private boolean wentBack;
 
@@ -27,7 +32,14 @@ final class LastWrite {
 
     void note(RecordMetadata written) {
         wentBack |= last != null && written.offset() <= last.offset();
-        last = written;
+        last = new Place(written.offset(), written.timestamp());
+    }
+
+    /** It replaces no entry that is watched, whose loss it would hide. No write may be under way, as that could lie before it. */
+    void noteRead(ConsumerRecord<?, ?> read) {
+        if (last == null) {
+            last = new Place(read.offset(), read.timestamp());
+        }
     }
 
     /** True once for each loss. It never waits. Compaction may cause a false alarm. */
@@ -51,7 +63,7 @@ final class LastWrite {
         return sought != null && System.nanoTime() - soughtNanos >= State.PATIENCE.toNanos();
     }
 
-    private boolean isMissing(RecordMetadata written, KafkaConsumer<byte[], byte[]> consumer) {
+    private boolean isMissing(Place written, KafkaConsumer<byte[], byte[]> consumer) {
         try {
             List<ConsumerRecord<byte[], byte[]>> found =
                     consumer.poll(Duration.ZERO).records(partition);

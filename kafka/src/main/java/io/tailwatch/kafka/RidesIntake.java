@@ -87,6 +87,10 @@ final class RidesIntake implements Intake {
     private long idsTriedNanos = System.nanoTime();
     private long prunedAtMillis;
     private boolean entriesStored = true;
+
+    /** The first round waits for no record, since a task can write lost marks again only if it has read them. */
+    private boolean hasReadMarks;
+
     private boolean broken;
 
     RidesIntake(Settings settings, SinkTaskContext context, State state) {
@@ -135,7 +139,7 @@ final class RidesIntake implements Intake {
                 awaitingId.clear();
                 idsTriedNanos = System.nanoTime();
             }
-            boolean hasWork = !unranked.isEmpty() || !due.isEmpty() || mayHaveRoom();
+            boolean hasWork = !hasReadMarks || !unranked.isEmpty() || !due.isEmpty() || mayHaveRoom();
             if (hasWork && System.nanoTime() - nextRoundNanos >= 0) {
                 version = queries.version();
             }
@@ -180,6 +184,7 @@ final class RidesIntake implements Intake {
         if (!caughtUp) {
             return false;
         }
+        hasReadMarks = true;
         unranked.forEach(record -> rank(record, nowMillis));
         unranked.clear();
         if (!state.write(State.PATIENCE)) {

@@ -16,7 +16,7 @@ interface State extends AutoCloseable {
     /** Whether all that was added is stored. */
     boolean write(Duration patience) throws InterruptedException;
 
-    /** True once whenever entries that this task had stored may be gone. It never waits. */
+    /** True once whenever entries that this task had stored or read may be gone. It never waits. */
     boolean hasLostEntries();
 
     /** Gives the entries that are at hand, so that catching up takes less. It never waits. */

@@ -253,12 +253,19 @@ final class StateTopic implements State {
                 open.seekToBeginning(List.of(partition));
                 setUpAgain();
             }
+            ConsumerRecord<byte[], byte[]> lastRead = null;
             while (open.position(partition, PATIENCE) < end) {
                 if (System.nanoTime() - untilNanos >= 0) {
                     outage.note("it has not been read to its end, offset " + end);
                     return false;
                 }
-                open.poll(PAUSE).forEach(record -> reader.accept(read(record)));
+                for (ConsumerRecord<byte[], byte[]> record : open.poll(PAUSE)) {
+                    reader.accept(read(record));
+                    lastRead = record;
+                }
+            }
+            if (lastRead != null && sent.isEmpty() && unsent.isEmpty()) {
+                lastWrite.noteRead(lastRead);
             }
             return true;
         });

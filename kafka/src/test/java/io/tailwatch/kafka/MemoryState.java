@@ -16,6 +16,7 @@ final class MemoryState {
     boolean down;
     boolean writeOnly;
     int failedWrites;
+    int catchUps;
 
     /** Whether entries are at hand for a reader that does not wait. */
     boolean prompt;
@@ -67,6 +68,7 @@ final class MemoryState {
                 if (writeOnly) {
                     throw new ConnectException(new TopicAuthorizationException("no right to read"));
                 }
+                catchUps++;
                 while (!down && next < keys.size()) {
                     reader.accept(Json.read(keys.get(next++).getBytes(UTF_8), Entry.class));
                 }

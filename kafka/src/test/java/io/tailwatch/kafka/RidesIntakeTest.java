@@ -125,6 +125,34 @@ class RidesIntakeTest {
     }
 
     @Test
+    void alsoByATaskThatHasHadNoRecordSinceItsStart() throws InterruptedException {
+        write(1, "end", now, ",'time':" + now);
+        worker.drain();
+        worker.restart();
+        int catchUps = state.catchUps;
+        worker.runUntil(() -> state.catchUps > catchUps);
+        state.loseAll();
+        worker.runUntil(() -> !state.keys.isEmpty());
+
+        worker.restart();
+        write(1, "start", now, ",'time':" + (now - 5000));
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-idle-task-had-no-marks.md", withExceptions = AssertionError.class)
+    void alsoIfTheyWereLostWhileNoTaskRan() throws InterruptedException {
+        write(1, "end", now, ",'time':" + now);
+        worker.drain();
+        worker.restart();
+        state.keys.clear();
+        write(1, "start", now, ",'time':" + (now - 5000));
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
     void aRideNeitherReplacesNorEndsAnotherFeedsQuery() throws InterruptedException {
         var unused = cluster.queries.answer(
                 "PUT", 1, Map.of("unchanged_since", 1L), Json.write(WireQuery.stated(Query.of(1, 77, 3))), now / 1000);
