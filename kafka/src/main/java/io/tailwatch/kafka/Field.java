@@ -10,6 +10,8 @@ import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
@@ -183,5 +185,28 @@ final class Field {
             time /= 1000;
         }
         return (long) time;
+    }
+
+    /** What {@link #unixMillis} cuts off. */
+    long nanosPastMillis(Source source) {
+        long millis = unixMillis(source);
+        Object value = required(source);
+        double time = numberIfAny(source);
+        if (Double.isNaN(time)) {
+            Instant instant = value instanceof Date date
+                    ? date.toInstant()
+                    : IsoTimes.parse(value.toString()).orElseThrow();
+            return instant.get(ChronoField.NANO_OF_SECOND) % 1_000_000;
+        }
+        // A double holds Unix time only to 256 ns.
+        BigDecimal exact =
+                value.toString().matches("\\d{1,20}") ? new BigDecimal(value.toString()) : BigDecimal.valueOf(time);
+        int digits = 9;
+        for (double least = LEAST_MILLIS; time >= least; least *= 1000) {
+            digits -= 3;
+        }
+        return exact.movePointRight(digits)
+                .subtract(BigDecimal.valueOf(millis).movePointRight(6))
+                .longValue();
     }
 }

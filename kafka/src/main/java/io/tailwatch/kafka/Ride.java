@@ -54,7 +54,8 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
                     record.timestamp(),
                     null,
                     RideMark.Sink.of(settings),
-                    null);
+                    null,
+                    stated ? time.nanosPastMillis(source) : null);
             if (ends) {
                 return new Ride(mark, 0, 0, Measure.SAME_TICK, List.of());
             }

@@ -1,5 +1,6 @@
 package io.tailwatch.kafka;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param rank its time, or a little more to keep the order of {@link RideHistory}. Null until it is ranked, and from 0.5.0.
  * @param sink the one that read the record. 0.5.0 stored none.
  * @param refusedMillis the record's time, if this mark says that it was refused. Such a mark stands in no order.
+ * @param nanos of a stated time, past its {@code millis}. It is not stored, but the ranks keep the order that it gave.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record RideMark(
@@ -26,7 +28,8 @@ record RideMark(
         @Nullable Long timestamp,
         @Nullable Long rank,
         @Nullable Sink sink,
-        @Nullable Long refusedMillis) {
+        @Nullable Long refusedMillis,
+        @JsonIgnore @Nullable Long nanos) {
     record Sink(String connector, String feed) {
         static Sink of(Settings settings) {
             return new Sink(settings.connector(), settings.getString(Settings.FEED));
@@ -62,13 +65,13 @@ record RideMark(
 
     RideMark ranked(long rankMillis) {
         return new RideMark(
-                id, ends, millis, stated, topic, partition, offset, timestamp, rankMillis, sink, refusedMillis);
+                id, ends, millis, stated, topic, partition, offset, timestamp, rankMillis, sink, refusedMillis, nanos);
     }
 
     /** It is dated 1970, so that it hides no later record from 0.5.0. Its rank only says how long it is kept. */
     RideMark refused(long nowMillis) {
         long keptFrom = Math.min(millis, nowMillis + StateTopic.RETENTION.toMillis());
-        return new RideMark(id, ends, 0, stated, topic, partition, offset, timestamp, keptFrom, sink, millis);
+        return new RideMark(id, ends, 0, stated, topic, partition, offset, timestamp, keptFrom, sink, millis, null);
     }
 
     boolean refuses(RideMark other) {
@@ -89,11 +92,24 @@ record RideMark(
     }
 
     boolean statesALaterTimeThan(RideMark other) {
-        return stated && (millis > other.millis || (millis == other.millis && ends));
+        int order = compareTimeWith(other);
+        return stated && (order > 0 || (order == 0 && ends));
+    }
+
+    private int compareTimeWith(RideMark other) {
+        return millis != other.millis || nanos == null || other.nanos == null
+                ? Long.compare(millis, other.millis)
+                : nanos.compareTo(other.nanos);
+    }
+
+    /** Of two marks of one record. A task reads its own back without their {@code nanos}. */
+    boolean replaces(RideMark copy) {
+        return rankMillis() > copy.rankMillis()
+                || (rankMillis() == copy.rankMillis() && (nanos != null || copy.nanos == null));
     }
 
     boolean saysTheSameAs(RideMark other) {
-        return ends == other.ends && stated == other.stated && millis == other.millis;
+        return ends == other.ends && stated == other.stated && compareTimeWith(other) == 0;
     }
 
     /** An offset alone does not tell, since a topic may be made anew. */

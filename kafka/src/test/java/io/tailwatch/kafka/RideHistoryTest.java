@@ -11,11 +11,11 @@ class RideHistoryTest {
     private static final RideMark.Sink SINK = new RideMark.Sink("rides", "kafka");
 
     private static RideMark timed(boolean ends, long millis, long offset) {
-        return new RideMark("r", ends, millis, true, "t", 0, offset, 1000 + offset, null, SINK, null);
+        return new RideMark("r", ends, millis, true, "t", 0, offset, 1000 + offset, null, SINK, null, null);
     }
 
     private static RideMark untimed(boolean ends, long timestamp, long offset) {
-        return new RideMark("r", ends, timestamp, false, "t", 0, offset, timestamp, null, SINK, null);
+        return new RideMark("r", ends, timestamp, false, "t", 0, offset, timestamp, null, SINK, null, null);
     }
 
     private static RideMark latestOf(RideMark... delivered) {
@@ -59,7 +59,7 @@ class RideHistoryTest {
     void aBatchOfWhichAnEarlierReleaseMarkedOnlyTheLastEndsAlikeWhenItComesAgain() {
         for (boolean ends : new boolean[] {false, true}) {
             RideHistory history = new RideHistory(SINK);
-            history.note(new RideMark("r", ends, 1000, true, "t", 0, 1, null, null, null, null));
+            history.note(new RideMark("r", ends, 1000, true, "t", 0, 1, null, null, null, null, null));
             history.note(history.rank(untimed(!ends, 1001, 0)));
             RideMark last = timed(ends, 1000, 1);
             history.note(history.rank(last));
@@ -69,13 +69,14 @@ class RideHistoryTest {
 
     @Test
     void acrossTopicsAnEndFollowsAStartOfTheSameTime() {
-        RideMark start = new RideMark("r", false, 10, false, "starts", 0, 9, 10L, null, SINK, null);
-        RideMark end = new RideMark("r", true, 10, false, "ends", 0, 1, 10L, null, SINK, null);
+        RideMark start = new RideMark("r", false, 10, false, "starts", 0, 9, 10L, null, SINK, null, null);
+        RideMark end = new RideMark("r", true, 10, false, "ends", 0, 1, 10L, null, SINK, null, null);
         assertThat(List.of(latestOf(start, end), latestOf(end, start))).containsOnly(end);
     }
 
     private static RideMark in(int partition, boolean ends, long millis, long timestamp) {
-        return new RideMark("r", ends, millis, millis != timestamp, "t", partition, 0, timestamp, null, SINK, null);
+        return new RideMark(
+                "r", ends, millis, millis != timestamp, "t", partition, 0, timestamp, null, SINK, null, null);
     }
 
     private static void assertOrderHoweverRead(RideMark first, RideMark second) {
@@ -172,6 +173,17 @@ class RideHistoryTest {
     private static RideMark kind(int code, long offset) {
         long millis = 10L + code / 8;
         return new RideMark(
-                "r", (code & 1) > 0, millis, (code & 2) > 0, "t", (code & 4) / 4, offset, millis, null, SINK, null);
+                "r",
+                (code & 1) > 0,
+                millis,
+                (code & 2) > 0,
+                "t",
+                (code & 4) / 4,
+                offset,
+                millis,
+                null,
+                SINK,
+                null,
+                null);
     }
 }

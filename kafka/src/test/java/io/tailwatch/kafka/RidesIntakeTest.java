@@ -9,6 +9,8 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,7 +91,7 @@ class RidesIntakeTest {
     @Test
     void aProxysRateLimitIsNoLackOfRoom() {
         cluster.proxy = method -> 429;
-        RideMark mark = new RideMark("1", false, now, true, "topic", 0, 0, now, now, null, null);
+        RideMark mark = new RideMark("1", false, now, true, "topic", 0, 0, now, now, null, null, null);
         Ride ride = new Ride(mark, 5, 1, Measure.SAME_TICK, List.of());
         var time = new ClusterTime.Reading(cluster.schedule, 0, 0, now, System.nanoTime());
         try (RideQueries queries = new RideQueries(settings)) {
@@ -376,6 +378,59 @@ class RidesIntakeTest {
         write(1, "end", now, "");
         write(1, "start", now, "");
         worker.runUntil(() -> cluster.queries.running().isEmpty());
+    }
+
+    /** A time so many nanoseconds after a whole second. */
+    private String timeAs(String form, int nanos) {
+        Instant time = Instant.ofEpochSecond(now / 1000, nanos);
+        return ",'time':"
+                + switch (form) {
+                    case "iso" -> "'" + time + "'";
+                    case "s" -> "%d.%09d".formatted(time.getEpochSecond(), nanos);
+                    case "us" -> ChronoUnit.MICROS.between(Instant.EPOCH, time);
+                    default -> ChronoUnit.NANOS.between(Instant.EPOCH, time);
+                };
+    }
+
+    @ParameterizedTest
+    @CsvSource({"iso,1", "s,1000", "us,1000", "ns,1"})
+    void timesWithinOneMillisecondKeepTheirOrder(String form, int stepNanos) throws InterruptedException {
+        String earlier = timeAs(form, 200_000);
+        String later = timeAs(form, 200_000 + stepNanos);
+        write(1, "end", now, earlier);
+        write(2, "start", now, later);
+        write(3, "end", now, later);
+        write(4, "start", now, earlier);
+        write(5, "end", now, earlier);
+        worker.drain();
+        write(1, "start", now, later);
+        write(2, "end", now, earlier);
+        write(3, "start", now, earlier);
+        write(4, "end", now, later);
+        write(5, "start", now, earlier);
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L, 2L);
+
+        worker.restart();
+        write(1, "end", now, earlier);
+        write(4, "start", now, earlier);
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L, 2L);
+
+        worker.resetOffsets();
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L, 2L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-start-in-the-ends-millisecond.md", withExceptions = AssertionError.class)
+    void alsoIfTheTaskRestartsBetweenThem() throws InterruptedException {
+        write(1, "end", now, timeAs("us", 200_000));
+        worker.drain();
+        worker.restart();
+        write(1, "start", now, timeAs("us", 500_000));
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
     }
 
     @ParameterizedTest
