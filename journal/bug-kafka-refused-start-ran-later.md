@@ -10,7 +10,7 @@ Status: fixed before any release. Found by an independent check by a model that 
 An end that such a start had superseded was made after a 429, but not after a 400. It is now.
 
 **Left as it is.** A refused end is tried again, since it can only end its own feed's query. An expired start may count once `ride.max.hours` is raised.
-By reading, a start that is refused for a clash of 62-bit hashes may count once the other name is forgotten. A mark would make its ride a holder of the id.
+A start that is refused for a clash of 62-bit hashes [may count once the other name is forgotten](bug-kafka-hash-refusal-undone.md). A mark would make its ride a holder of the id.
 
 **Cost.** One state entry for each refused start. A reset of the offsets no longer retries it, so it must be written again. Its second dead letter is `invalid`, and does not say which refusal it had.
 

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -227,6 +228,18 @@ final class Kafka implements AutoCloseable {
                 .stream()
                 .mapToLong(OffsetAndMetadata::offset)
                 .sum();
+    }
+
+    /** Of a source's task. */
+    TransactionDescription transactionOf(String connector) throws Exception {
+        String id = "workers-" + connector + "-0";
+        return admin.describeTransactions(List.of(id)).description(id).get();
+    }
+
+    boolean hasFailed(String connector) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(rest + "/connectors/" + connector + "/status"))
+                .build();
+        return http.send(request, HttpResponse.BodyHandlers.ofString()).body().contains("\"FAILED\"");
     }
 
     Topic read(String topic) throws Exception {

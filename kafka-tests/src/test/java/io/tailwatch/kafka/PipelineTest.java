@@ -15,6 +15,7 @@ import io.tailwatch.tools.standby.Switching;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.management.ObjectName;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.junit.jupiter.api.AfterAll;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One fleet goes through a real broker, worker and cluster. The tests share them, so the one that kills them is last. */
 @Timeout(300)
@@ -343,6 +346,35 @@ final class PipelineTest {
             state.add(Entry.ofDevice("second"));
             kafka.await("the second entry", () -> state.write(State.PATIENCE));
             assertThat(waited.call()).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void theExamplesSourceHasTheLongestTransactionsThatBrokersAllowByDefault() throws Exception {
+        assertThat(kafka.transactionOf("results").transactionTimeoutMs())
+                .isEqualTo(Duration.ofMinutes(15).toMillis());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-transaction-expired.md", withExceptions = AssertionError.class)
+    void aSourceOutwaitsAnOutageOfItsTopicThatIsLongerThanATransaction() throws Exception {
+        try (Topic before = kafka.read("away")) {
+            kafka.connect(
+                    "results",
+                    client.servers(),
+                    Map.of(
+                            "name", "away",
+                            "tailwatch.results.topic", "away",
+                            "producer.override.transaction.timeout.ms", "3000"));
+            kafka.await("a result", () -> !before.soFar().isEmpty() || kafka.hasFailed("away"));
+            kafka.deleteTopic("away");
+            kafka.await("the abort", () -> kafka.transactionOf("away").state() == TransactionState.COMPLETE_ABORT);
+            try (Topic after = kafka.read("away")) {
+                kafka.await("the return", () -> !after.soFar().isEmpty() || kafka.hasFailed("away"));
+            }
+            assertThat(kafka.hasFailed("away")).as("the task has failed").isFalse();
+        } finally {
+            kafka.order("DELETE", "/connectors/away", "");
         }
     }
 

@@ -365,6 +365,22 @@ class RidesIntakeTest {
         assertThat(cluster.queries.running()).containsOnlyKeys(2L);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {",'k':101", ",'measure':'trial'", ",'time':'soon'", ",'time':9000000000", ",'time':1000000000"})
+    void aRefusedStartLeavesTheValidOneOfItsBatchAlsoWhenBothComeAgain(String flaw) throws InterruptedException {
+        write(1, "start", now, ",'k':3");
+        write(1, "start", now + 1, flaw);
+        worker.drain();
+        StandingQuery valid = query(1);
+        assertThat(valid.query().k()).isEqualTo(3);
+        assertThat(worker.refusals).hasSize(1);
+
+        worker.resetOffsets();
+        worker.drain();
+        assertThat(cluster.queries.running()).containsValue(valid);
+    }
+
     @Test
     void anEndThatTheNextStartSupersedesStillCounts() throws InterruptedException {
         write(1, "start", now - 80_000, "");
@@ -493,6 +509,30 @@ class RidesIntakeTest {
         worker.drain();
         assertThat(worker.refusals).isEqualTo(Map.of("start", "invalid", "end", "invalid"));
         assertThat(query(Ids.of(NamingTest.ONE)).query().rider()).isEqualTo(5);
+    }
+
+    private void redeliverAStartWithAnothersHash(boolean holderIsKept) throws InterruptedException {
+        worker.write(1, now, "holder", "{'ride':'%s','event':'end'}".formatted(NamingTest.ONE));
+        worker.drain();
+        worker.write(0, now, "start", "{'ride':'%s','event':'start','rider':6}".formatted(NamingTest.OTHER));
+        worker.drain();
+        state.keys.removeIf(key -> !holderIsKept && key.contains(NamingTest.ONE));
+        worker.committed.remove(StubWorker.partition(0));
+        worker.restart();
+        worker.drain();
+    }
+
+    @Test
+    void itStaysRefusedWhenItIsDeliveredAgain() throws InterruptedException {
+        redeliverAStartWithAnothersHash(true);
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-hash-refusal-undone.md", withExceptions = AssertionError.class)
+    void alsoOnceTheOtherRidesMarksHaveExpired() throws InterruptedException {
+        redeliverAStartWithAnothersHash(false);
+        assertThat(cluster.queries.running()).isEmpty();
     }
 
     @Test

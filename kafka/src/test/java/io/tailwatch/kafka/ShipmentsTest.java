@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShipmentsTest {
     @Test
@@ -193,6 +194,30 @@ class ShipmentsTest {
                         .filter(record -> arrears.pass(record, now) == Arrears.Kind.PASSED_OVER)
                         .count();
                 assertThat(readAgain + shipments.unsettled().count()).isEqualTo(track.size());
+            }
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    @ExpectedToFail(value = "journal/bug-kafka-many-wrong-clocks.md", withExceptions = AssertionError.class)
+    void aTaskKeepsUpWithManyDevicesWhoseClocksAreEachWrongInTheirOwnWay() throws Exception {
+        try (StubCluster cluster = new StubCluster(1000, 500)) {
+            Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
+            try (TailwatchClient client = settings.newClient();
+                    Tally tally = new Tally(settings, null)) {
+                Shipments shipments = new Shipments(client, tally);
+                int devices = 100;
+                for (int round = 0; round < 5; round++) {
+                    for (int device = 0; device < devices; device++) {
+                        long tick = 1000L * device + round;
+                        shipments.add(
+                                tick, new Position(Records.of("{}"), "", device, 1000 * tick, null, 3, 0), Origin.NEW);
+                    }
+                    shipments.send(cluster.schedule, cluster.clock.getAsLong());
+                    settleUntil(shipments, () -> shipments.size() == 0);
+                }
+                assertThat(shipments.unsettled().count()).isLessThanOrEqualTo(devices);
             }
         }
     }
