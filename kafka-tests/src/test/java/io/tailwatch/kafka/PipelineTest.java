@@ -527,6 +527,40 @@ final class PipelineTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-kafka-dead-letter-topic-away.md", withExceptions = AssertionError.class)
+    void positionsGoOnWhileADeadLetterCannotBeWritten() throws Exception {
+        kafka.createTopic("stuck", 1);
+        try (HalfCluster halved = new HalfCluster()) {
+            halved.elect();
+            kafka.connect(
+                    "positions",
+                    List.of(halved.url()),
+                    Map.of("name", "stuck", "topics", "stuck", "errors.deadletterqueue.topic.name", "stuck-refused"));
+            awaitCommit("stuck", kafka.write("stuck", "{}"));
+            kafka.deleteTopic("stuck-refused");
+            try {
+                kafka.write("stuck", "{}");
+                // A commit is due between any two of them.
+                for (int sent = 1; sent <= 5; sent++) {
+                    Thread.sleep(1500);
+                    kafka.write(
+                            "stuck",
+                            "{'device':%d,'time':%d,'edge':3,'offset_m':1}"
+                                    .formatted(2 * sent, System.currentTimeMillis()));
+                    for (int look = 0; look < 100 && halved.answered() < sent; look++) {
+                        Thread.sleep(100);
+                    }
+                    assertThat(halved.answered()).as("positions sent").isEqualTo(sent);
+                }
+            } finally {
+                kafka.createTopic("stuck-refused", 1);
+            }
+        } finally {
+            kafka.order("DELETE", "/connectors/stuck", "");
+        }
+    }
+
+    @Test
     void aRepeatedOrChangedStartSkipsNoTick() throws Exception {
         endRide("never started", "");
         awaitCommit("rides", startRide("twice", ",'k':1"));
