@@ -15,6 +15,7 @@ import io.tailwatch.tools.standby.Switching;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.management.ObjectName;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.junit.jupiter.api.AfterAll;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One fleet goes through a real broker, worker and cluster. The tests share them, so the one that kills them is last. */
 @Timeout(300)
@@ -244,12 +247,16 @@ final class PipelineTest {
         }
     }
 
-    private static State stateIn(String topic, Map<String, String> more) throws Exception {
+    private static State unusedStateIn(String topic, Map<String, String> more) {
         Map<String, String> given = new HashMap<>(more);
         given.put(Settings.SERVERS, client.servers().getFirst().toString());
         given.put(Settings.BROKERS, kafka.address);
         given.put(Settings.STATE_TOPIC, topic);
-        State state = new StateTopic(new Settings(Settings.definition(), given));
+        return new StateTopic(new Settings(Settings.definition(), given));
+    }
+
+    private static State stateIn(String topic, Map<String, String> more) throws Exception {
+        State state = unusedStateIn(topic, more);
         state.add(Entry.ofDevice("first"));
         kafka.await("the first entry", () -> state.write(State.PATIENCE));
         return state;
@@ -263,6 +270,19 @@ final class PipelineTest {
             kafka.deleteTopic("quiet");
             kafka.await("the loss", state::hasLostEntries);
             assertThat(kafka.settingOf("quiet", "cleanup.policy")).isEqualTo("compact,delete");
+        }
+    }
+
+    @Test
+    void soDoesOneThatHasOnlyRead() throws Exception {
+        try (State writer = stateIn("read", Map.of())) {
+            writer.add(Entry.ofDevice("second"));
+            kafka.await("the second entry", () -> writer.write(State.PATIENCE));
+        }
+        try (State reader = unusedStateIn("read", Map.of())) {
+            kafka.await("the entries", () -> reader.catchUp(_ -> {}));
+            kafka.deleteTopic("read");
+            kafka.await("the loss", reader::hasLostEntries);
         }
     }
 
@@ -326,6 +346,35 @@ final class PipelineTest {
             state.add(Entry.ofDevice("second"));
             kafka.await("the second entry", () -> state.write(State.PATIENCE));
             assertThat(waited.call()).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void theExamplesSourceHasTheLongestTransactionsThatBrokersAllowByDefault() throws Exception {
+        assertThat(kafka.transactionOf("results").transactionTimeoutMs())
+                .isEqualTo(Duration.ofMinutes(15).toMillis());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-transaction-expired.md", withExceptions = AssertionError.class)
+    void aSourceOutwaitsAnOutageOfItsTopicThatIsLongerThanATransaction() throws Exception {
+        try (Topic before = kafka.read("away")) {
+            kafka.connect(
+                    "results",
+                    client.servers(),
+                    Map.of(
+                            "name", "away",
+                            "tailwatch.results.topic", "away",
+                            "producer.override.transaction.timeout.ms", "3000"));
+            kafka.await("a result", () -> !before.soFar().isEmpty() || kafka.hasFailed("away"));
+            kafka.deleteTopic("away");
+            kafka.await("the abort", () -> kafka.transactionOf("away").state() == TransactionState.COMPLETE_ABORT);
+            try (Topic after = kafka.read("away")) {
+                kafka.await("the return", () -> !after.soFar().isEmpty() || kafka.hasFailed("away"));
+            }
+            assertThat(kafka.hasFailed("away")).as("the task has failed").isFalse();
+        } finally {
+            kafka.order("DELETE", "/connectors/away", "");
         }
     }
 
@@ -474,6 +523,40 @@ final class PipelineTest {
             }
         } finally {
             kafka.order("DELETE", "/connectors/halved", "");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-dead-letter-topic-away.md", withExceptions = AssertionError.class)
+    void positionsGoOnWhileADeadLetterCannotBeWritten() throws Exception {
+        kafka.createTopic("stuck", 1);
+        try (HalfCluster halved = new HalfCluster()) {
+            halved.elect();
+            kafka.connect(
+                    "positions",
+                    List.of(halved.url()),
+                    Map.of("name", "stuck", "topics", "stuck", "errors.deadletterqueue.topic.name", "stuck-refused"));
+            awaitCommit("stuck", kafka.write("stuck", "{}"));
+            kafka.deleteTopic("stuck-refused");
+            try {
+                kafka.write("stuck", "{}");
+                // A commit is due between any two of them.
+                for (int sent = 1; sent <= 5; sent++) {
+                    Thread.sleep(1500);
+                    kafka.write(
+                            "stuck",
+                            "{'device':%d,'time':%d,'edge':3,'offset_m':1}"
+                                    .formatted(2 * sent, System.currentTimeMillis()));
+                    for (int look = 0; look < 100 && halved.answered() < sent; look++) {
+                        Thread.sleep(100);
+                    }
+                    assertThat(halved.answered()).as("positions sent").isEqualTo(sent);
+                }
+            } finally {
+                kafka.createTopic("stuck-refused", 1);
+            }
+        } finally {
+            kafka.order("DELETE", "/connectors/stuck", "");
         }
     }
 

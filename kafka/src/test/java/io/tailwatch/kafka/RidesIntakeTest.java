@@ -9,6 +9,8 @@ import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,7 +91,7 @@ class RidesIntakeTest {
     @Test
     void aProxysRateLimitIsNoLackOfRoom() {
         cluster.proxy = method -> 429;
-        RideMark mark = new RideMark("1", false, now, true, "topic", 0, 0, now, now, null, null);
+        RideMark mark = new RideMark("1", false, now, true, "topic", 0, 0, now, now, null, null, null);
         Ride ride = new Ride(mark, 5, 1, Measure.SAME_TICK, List.of());
         var time = new ClusterTime.Reading(cluster.schedule, 0, 0, now, System.nanoTime());
         try (RideQueries queries = new RideQueries(settings)) {
@@ -122,6 +124,34 @@ class RidesIntakeTest {
         write(2, "end", now, "");
         worker.drain();
         assertThat(marks).isNotEmpty().isSubsetOf(state.keys);
+    }
+
+    @Test
+    void alsoByATaskThatHasHadNoRecordSinceItsStart() throws InterruptedException {
+        write(1, "end", now, ",'time':" + now);
+        worker.drain();
+        worker.restart();
+        int catchUps = state.catchUps;
+        worker.runUntil(() -> state.catchUps > catchUps);
+        state.loseAll();
+        worker.runUntil(() -> !state.keys.isEmpty());
+
+        worker.restart();
+        write(1, "start", now, ",'time':" + (now - 5000));
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-idle-task-had-no-marks.md", withExceptions = AssertionError.class)
+    void alsoIfTheyWereLostWhileNoTaskRan() throws InterruptedException {
+        write(1, "end", now, ",'time':" + now);
+        worker.drain();
+        worker.restart();
+        state.keys.clear();
+        write(1, "start", now, ",'time':" + (now - 5000));
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
     }
 
     @Test
@@ -335,6 +365,22 @@ class RidesIntakeTest {
         assertThat(cluster.queries.running()).containsOnlyKeys(2L);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {",'k':101", ",'measure':'trial'", ",'time':'soon'", ",'time':9000000000", ",'time':1000000000"})
+    void aRefusedStartLeavesTheValidOneOfItsBatchAlsoWhenBothComeAgain(String flaw) throws InterruptedException {
+        write(1, "start", now, ",'k':3");
+        write(1, "start", now + 1, flaw);
+        worker.drain();
+        StandingQuery valid = query(1);
+        assertThat(valid.query().k()).isEqualTo(3);
+        assertThat(worker.refusals).hasSize(1);
+
+        worker.resetOffsets();
+        worker.drain();
+        assertThat(cluster.queries.running()).containsValue(valid);
+    }
+
     @Test
     void anEndThatTheNextStartSupersedesStillCounts() throws InterruptedException {
         write(1, "start", now - 80_000, "");
@@ -348,6 +394,59 @@ class RidesIntakeTest {
         write(1, "end", now, "");
         write(1, "start", now, "");
         worker.runUntil(() -> cluster.queries.running().isEmpty());
+    }
+
+    /** A time so many nanoseconds after a whole second. */
+    private String timeAs(String form, int nanos) {
+        Instant time = Instant.ofEpochSecond(now / 1000, nanos);
+        return ",'time':"
+                + switch (form) {
+                    case "iso" -> "'" + time + "'";
+                    case "s" -> "%d.%09d".formatted(time.getEpochSecond(), nanos);
+                    case "us" -> ChronoUnit.MICROS.between(Instant.EPOCH, time);
+                    default -> ChronoUnit.NANOS.between(Instant.EPOCH, time);
+                };
+    }
+
+    @ParameterizedTest
+    @CsvSource({"iso,1", "s,1000", "us,1000", "ns,1"})
+    void timesWithinOneMillisecondKeepTheirOrder(String form, int stepNanos) throws InterruptedException {
+        String earlier = timeAs(form, 200_000);
+        String later = timeAs(form, 200_000 + stepNanos);
+        write(1, "end", now, earlier);
+        write(2, "start", now, later);
+        write(3, "end", now, later);
+        write(4, "start", now, earlier);
+        write(5, "end", now, earlier);
+        worker.drain();
+        write(1, "start", now, later);
+        write(2, "end", now, earlier);
+        write(3, "start", now, earlier);
+        write(4, "end", now, later);
+        write(5, "start", now, earlier);
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L, 2L);
+
+        worker.restart();
+        write(1, "end", now, earlier);
+        write(4, "start", now, earlier);
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L, 2L);
+
+        worker.resetOffsets();
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L, 2L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-start-in-the-ends-millisecond.md", withExceptions = AssertionError.class)
+    void alsoIfTheTaskRestartsBetweenThem() throws InterruptedException {
+        write(1, "end", now, timeAs("us", 200_000));
+        worker.drain();
+        worker.restart();
+        write(1, "start", now, timeAs("us", 500_000));
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
     }
 
     @ParameterizedTest
@@ -410,6 +509,30 @@ class RidesIntakeTest {
         worker.drain();
         assertThat(worker.refusals).isEqualTo(Map.of("start", "invalid", "end", "invalid"));
         assertThat(query(Ids.of(NamingTest.ONE)).query().rider()).isEqualTo(5);
+    }
+
+    private void redeliverAStartWithAnothersHash(boolean holderIsKept) throws InterruptedException {
+        worker.write(1, now, "holder", "{'ride':'%s','event':'end'}".formatted(NamingTest.ONE));
+        worker.drain();
+        worker.write(0, now, "start", "{'ride':'%s','event':'start','rider':6}".formatted(NamingTest.OTHER));
+        worker.drain();
+        state.keys.removeIf(key -> !holderIsKept && key.contains(NamingTest.ONE));
+        worker.committed.remove(StubWorker.partition(0));
+        worker.restart();
+        worker.drain();
+    }
+
+    @Test
+    void itStaysRefusedWhenItIsDeliveredAgain() throws InterruptedException {
+        redeliverAStartWithAnothersHash(true);
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-hash-refusal-undone.md", withExceptions = AssertionError.class)
+    void alsoOnceTheOtherRidesMarksHaveExpired() throws InterruptedException {
+        redeliverAStartWithAnothersHash(false);
+        assertThat(cluster.queries.running()).isEmpty();
     }
 
     @Test

@@ -23,6 +23,9 @@ import java.util.stream.LongStream;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShipmentsTest {
     @Test
@@ -130,6 +133,39 @@ class ShipmentsTest {
         }
     }
 
+    /** The cluster's oldest open tick is 10. */
+    @ParameterizedTest
+    @Timeout(120)
+    @CsvSource({
+        "NEW, 10, false, 0, 1",
+        "NEW, 9, true, 0, -1",
+        "NEW, 9, true, 3000, -1",
+        "NEW, 9, false, 0, -1",
+        "NEW, 9, false, 3000, 0",
+        "PASSED_OVER, 9, true, 0, 0",
+        "OWED, 9, true, 0, 0"
+    })
+    void neitherArrearsNorAnOutageMakeATaskLookSlow(
+            Origin origin, long tick, boolean isSentAfterItsClose, long answerMillis, long surplus) throws Exception {
+        try (StubCluster cluster = new StubCluster(1000, 500)) {
+            cluster.lastClosedTick = millis -> 9;
+            Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
+            try (TailwatchClient client = settings.newClient();
+                    Tally tally = new Tally(settings, null)) {
+                Shipments shipments = new Shipments(client, tally);
+                long sentMillis = cluster.schedule.closeMillis(tick) + (isSentAfterItsClose ? 1 : -1);
+                shipments.add(tick, new Position(Records.of("{}"), "1", 1, 1000 * tick, null, 3, 0), origin);
+                shipments.send(cluster.schedule, sentMillis);
+                while (shipments.unsettled().findAny().isPresent()) {
+                    Thread.sleep(10);
+                    shipments.settle(sentMillis + answerMillis, 9, (position, outcome) -> false);
+                }
+                assertThat(tally.of(tick > 9 ? "saved" : "late")).isOne();
+                assertThat(shipments.timelySurplus()).isEqualTo(surplus);
+            }
+        }
+    }
+
     @Test
     void oneDevicesOldTrackTakesNoRoomFromThePresentAndStaysOwed() throws IOException {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
@@ -158,6 +194,30 @@ class ShipmentsTest {
                         .filter(record -> arrears.pass(record, now) == Arrears.Kind.PASSED_OVER)
                         .count();
                 assertThat(readAgain + shipments.unsettled().count()).isEqualTo(track.size());
+            }
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    @ExpectedToFail(value = "journal/bug-kafka-many-wrong-clocks.md", withExceptions = AssertionError.class)
+    void aTaskKeepsUpWithManyDevicesWhoseClocksAreEachWrongInTheirOwnWay() throws Exception {
+        try (StubCluster cluster = new StubCluster(1000, 500)) {
+            Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
+            try (TailwatchClient client = settings.newClient();
+                    Tally tally = new Tally(settings, null)) {
+                Shipments shipments = new Shipments(client, tally);
+                int devices = 100;
+                for (int round = 0; round < 5; round++) {
+                    for (int device = 0; device < devices; device++) {
+                        long tick = 1000L * device + round;
+                        shipments.add(
+                                tick, new Position(Records.of("{}"), "", device, 1000 * tick, null, 3, 0), Origin.NEW);
+                    }
+                    shipments.send(cluster.schedule, cluster.clock.getAsLong());
+                    settleUntil(shipments, () -> shipments.size() == 0);
+                }
+                assertThat(shipments.unsettled().count()).isLessThanOrEqualTo(devices);
             }
         }
     }
