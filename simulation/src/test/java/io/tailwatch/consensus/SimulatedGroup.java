@@ -250,6 +250,10 @@ final class SimulatedGroup {
         stuckAtMillis = now;
         if (leader() >= 0) {
             sendSnapshots();
+            // A leader that cannot commit still notices which followers have fallen silent.
+            if (reign.server.jvm.isAwake()) {
+                claim();
+            }
         }
         if (reign != null) {
             doubt(reign);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.simulation.clients.Crew;
+import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.faults.Fault;
 import io.tailwatch.simulation.faults.Injector;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -79,6 +80,27 @@ class WaitingMajorityTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-majority-waits-after-a-power-cut.md", withExceptions = AssertionError.class)
+    void orIfOneHasRunThroughout() {
+        assertThat(holds(3, (crew, injector) -> {
+                    restartOneFollowerAsTheOtherDies(crew, injector);
+                    crew.world.run(45_000);
+                    return works(crew, Groups.CONTROL);
+                }))
+                .isTrue();
+    }
+
+    /** It comes back while the leader, which can commit nothing, has yet to step down. */
+    @Test
+    void theOneThatRestartedIsNotReadyMeanwhile() {
+        assertThat(holds(3, (crew, injector) -> {
+                    SimulatedServer restarted = restartOneFollowerAsTheOtherDies(crew, injector);
+                    return crew.world.runUntil(() -> restarted.running().core().ready(), 4000);
+                }))
+                .isFalse();
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/bug-renewal-strands-saved-positions.md", withExceptions = AssertionError.class)
     void aShardsPositionsCanBeReadAfterAPowerCutThatOneOfFiveDoesNotSurvive() {
         assertThat(holds(5, (crew, injector) -> {
@@ -118,6 +140,26 @@ class WaitingMajorityTest {
                 .forEach(server ->
                         injector.inject(Fault.POWER_CUT, server, server.host.id == away ? UNTIL_CURED : 1000));
         crew.world.run(60_000);
+    }
+
+    private static SimulatedServer restartOneFollowerAsTheOtherDies(Crew crew, Injector injector) {
+        int leader = giveAllLeadsToOne(crew, injector);
+        SimulatedServer restarted = crew.cluster.server((leader + 1) % 3);
+        injector.inject(Fault.POWER_CUT, restarted, 800);
+        crew.world.run(500);
+        injector.inject(Fault.POWER_CUT, crew.cluster.server((leader + 2) % 3), UNTIL_CURED);
+        crew.world.run(300);
+        restarted.start();
+        return restarted;
+    }
+
+    private static int giveAllLeadsToOne(Crew crew, Injector injector) {
+        var consensus = crew.cluster.consensus;
+        while (consensus.leaderOf(Groups.CONTROL) != consensus.leaderOf(SHARD)) {
+            injector.inject(Fault.CRASH, crew.cluster.server(consensus.leaderOf(Groups.CONTROL)), 1000);
+            crew.world.run(20_000);
+        }
+        return consensus.leaderOf(SHARD);
     }
 
     private static boolean works(Crew crew, int group) {
