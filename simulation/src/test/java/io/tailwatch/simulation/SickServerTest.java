@@ -261,6 +261,58 @@ class SickServerTest {
                 .allMatch(sent -> Replies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED);
     }
 
+    /** A real server's first tick with riders took up to 20 times the usual CPU. */
+    @Test
+    @ExpectedToFail(value = "journal/bug-rolling-restart-costs-ticks.md", withExceptions = AssertionError.class)
+    void aRestartCostsNoTickThoughItsCodeIsColdWhenItGetsARegion() {
+        for (int seed = 1; seed <= 10; seed++) {
+            assertThat(ticksLostToAColdRestart(seed)).isEmpty();
+        }
+    }
+
+    private Set<Long> ticksLostToAColdRestart(int seed) {
+        int load = 40;
+        return ticksLost(seed, 5, (crew, injector) -> {
+            crew.world.run(12_000);
+            injector.overload(load, 30_000);
+            SimulatedServer server = crew.cluster.server(0);
+            SimulatedServer.Running before = server.running();
+            harmed.add(server.host.id);
+            injector.inject(Fault.STOP, server, 1);
+            crew.world.runUntil(() -> !before.jvm().isAlive(), 17_000);
+            crew.world.runUntil(
+                    () -> server.running() != null && server.running().core().isHome(), 20_000);
+            server.host.overload = 20 * load;
+            crew.world.run(2000);
+            server.host.overload = load;
+            crew.world.run(30_000);
+        });
+    }
+
+    /** The limit is the fault test's. */
+    @Test
+    @ExpectedToFail(value = "journal/bug-rolling-restart-costs-ticks.md", withExceptions = AssertionError.class)
+    void aLostZoneCostsABusyClusterTwoTicksAtMost() {
+        for (int seed = 1; seed <= 30; seed++) {
+            assertThat(ticksLostWhenBusy(seed, true))
+                    .hasSizeLessThanOrEqualTo(ticksLostWhenBusy(seed, false).size() + 2);
+        }
+    }
+
+    private Set<Long> ticksLostWhenBusy(int seed, boolean losesAZone) {
+        return ticksLost(seed, 9, (crew, injector) -> {
+            crew.world.run(12_000);
+            injector.overload(80, 40_000);
+            crew.world.run(10_000);
+            SimulatedServer target = crew.cluster.server(0);
+            crew.cluster.zoneOf(target).forEach(server -> harmed.add(server.host.id));
+            if (losesAZone) {
+                injector.inject(Fault.ZONE_POWER_CUT, target, 30_000);
+            }
+            crew.world.run(30_000);
+        });
+    }
+
     @Test
     void aStoppingServerWaitsForTheReturnOfAReplicaWithoutWhichItsShardWouldStop() {
         Simulation.pass(new Scenario(1, 7, 3, 12, false, 20, (crew, injector) -> {

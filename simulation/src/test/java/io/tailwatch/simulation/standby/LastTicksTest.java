@@ -50,6 +50,17 @@ class LastTicksTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-successor-lacks-earlier-ticks.md", withExceptions = AssertionError.class)
+    void oneOfTheTwoTakesPositionsThroughALongCut() {
+        cutAtTheHandover(60_000);
+        sites.world.run(30_000);
+
+        assertThat(sites.clusters)
+                .anyMatch(cluster ->
+                        sites.ended(Sites.send(cluster, sites.tick() + 1)).join());
+    }
+
+    @Test
     void itWaitsForAShardThatIsAway() {
         long back = sites.schedule.closeMillis(first) + 40_000;
         sites.links(successor, old)
