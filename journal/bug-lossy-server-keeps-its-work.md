@@ -13,7 +13,7 @@ A silence does not count if either end has lately stood still or had no core to 
 
 With 15% of its packets dropped each way, one of five real servers was named and drained after 19 s.
 
-**What is left.** A rolling restart or a lost zone can still cost [more than three stale ticks](../docs/performance.md#what-faults-cost). Loss goes unnoticed while servers are saturated, or pause for over 120 ms every ten seconds.
-The fault test allows a rolling restart no stale tick. With five servers on four cores it once failed with two, just after all had restarted. That was not traced.
+**What is left.** Loss goes unnoticed while servers are saturated, or pause for over 120 ms every ten seconds.
+A rolling restart or a lost zone [can still cost stale ticks](bug-rolling-restart-costs-ticks.md).
 
 **Tests.** `SickServerTest.aServerThatKeepsLosingPacketsSoonCostsNoMoreTicks` and `noServerIsBlamedWhenAllLosePacketsOrMostKeepStalling`. `alsoIfItKeepsPausingForAMoment` is expected to fail.

@@ -17,4 +17,4 @@ In a cut of 22 s on real servers nothing was given up and no stream skipped a ti
 **Still open.** A successor has only what it copied and computed. A repeated position from before its copies begin is `expired`. Resumed results before T are `incomplete` with another graph or window, or from before the standby was whole.
 Neither is a loss or a wrong answer, and relaying them from the old cluster has not been tried.
 
-**Test.** `SwitchSeedsTest.aCutBetweenTheSitesAtTheHandoverLosesNoTick` and `LastTicksTest`. `OwnershipApiTest.aPositionFromBeforeTheCopiesStillGetsAFinalAnswer` is expected to fail.
+**Test.** `SwitchSeedsTest.aCutBetweenTheSitesAtTheHandoverLosesNoTick` and `LastTicksTest`. `OwnershipApiTest.aPositionFromBeforeTheCopiesStillGetsAFinalAnswer` and `LastTicksTest.oneOfTheTwoTakesPositionsThroughALongCut` are expected to fail. The resumed results have no such test.
