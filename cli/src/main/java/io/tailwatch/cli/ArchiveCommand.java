@@ -44,7 +44,7 @@ final class ArchiveCommand implements Callable<Integer> {
             throw new BadInputException("--keep-hours must be over 0 and at most 1,000,000, not " + keepHours);
         }
         new Archiver(
-                        connect.eachCluster(Right.EXPORT).stream()
+                        connect.eachClusterAndSecret(Right.EXPORT).stream()
                                 .<Archiver.Source>map(
                                         source -> () -> source.read().withGiveUpAfter(GIVE_UP_AFTER))
                                 .toList(),

@@ -59,7 +59,7 @@ final class ConnectOptions {
     }
 
     /** One for each folder, or else just one. They ask no server. */
-    List<Archiver.Source> eachCluster(Right... needed) {
+    private List<Archiver.Source> eachCluster(Right... needed) {
         if (folders.isEmpty()) {
             URI local = URI.create("http://127.0.0.1:" + ClusterSettings.DEFAULT_PORT);
             return List.of(() ->
@@ -68,6 +68,19 @@ final class ConnectOptions {
         return folders.stream()
                 .<Archiver.Source>map(folder -> () -> optionsOf(new ClusterFolder(folder), needed))
                 .toList();
+    }
+
+    /** Also with each folder's secret from before a rotation, since its servers may not have the new one yet. */
+    List<Archiver.Source> eachClusterAndSecret(Right... needed) {
+        List<Archiver.Source> sources = new ArrayList<>(eachCluster(needed));
+        for (Path folder : givenToken() == null ? folders : List.<Path>of()) {
+            sources.add(() -> {
+                var cluster = new ClusterFolder(folder);
+                ClientOptions newest = optionsOf(cluster, needed);
+                return newest.withCredentials(newest.caCert(), Credentials.secretBefore(cluster, newest.token()));
+            });
+        }
+        return sources;
     }
 
     private @Nullable String givenToken() {

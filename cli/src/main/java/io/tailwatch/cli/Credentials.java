@@ -119,4 +119,18 @@ final class Credentials {
                         .formatted(folder.tokensFile(), rights.isEmpty() ? "" : " with " + rights)))
                 .secret();
     }
+
+    /** The secret that this one has replaced, if the folder still has that. Otherwise this one. */
+    static @Nullable String secretBefore(ClusterFolder folder, @Nullable String secret) {
+        if (!Files.exists(folder.tokensFile())) {
+            return secret;
+        }
+        List<Tokens.Token> tokens = Tokens.read(folder.tokensFile()).tokens();
+        return tokens.stream()
+                .filter(token -> token.secret().equals(secret))
+                .flatMap(token -> tokens.stream().filter(old -> old.name().equals(token.name() + TokenCommand.OLD)))
+                .map(Tokens.Token::secret)
+                .findFirst()
+                .orElse(secret);
+    }
 }

@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
             "  tailwatch token remove --cluster marrow --name desk.old"
         })
 final class TokenCommand {
-    private static final String OLD = ".old";
+    static final String OLD = ".old";
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,49}");
 
     @Command(

@@ -8,6 +8,7 @@ import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.PositionExport;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
@@ -40,6 +41,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
 
 /** With servers in this JVM. */
 @Timeout(240)
@@ -96,6 +99,52 @@ class ArchiveCommandTest {
         }
         assertThat(client.send(batch.build()).join().count(Outcome.ACCEPTED)).isEqualTo(batch.size());
         client.closeTick(tick);
+    }
+
+    /** The folder "operator" is a copy of the server's, in which the token has been rotated. */
+    private void rotateWithoutTellingTheServer() throws IOException {
+        start("a", "g", "--clock manual --window 4 --shards 2");
+        Path copy = Files.createDirectory(folder.resolve("operator"));
+        for (String name : List.of("config.json", "ca.pem", "tokens.json")) {
+            Files.copy(folder.resolve("a").resolve(name), copy.resolve(name));
+        }
+        var _ = Run.of(folder, "token rotate --cluster @/operator --name all");
+        assertThat(optionsOf("operator").token()).isNotEqualTo(optionsOf("a").token());
+    }
+
+    @Test
+    void anArchiveKeepsToTheOldSecretUntilTheServersHaveARotatedOne() throws Exception {
+        rotateWithoutTellingTheServer();
+        TailwatchClient client = connect(optionsOf("a"));
+        client.addQuery(new Query(8, 4, 3, "long", List.of(), 0, Query.FOREVER));
+        for (long tick = 0; tick < 10; tick++) {
+            play(client, tick);
+        }
+        ConnectOptions named = CommandLine.populateCommand(
+                new ConnectOptions(), "--cluster", folder.resolve("operator").toString());
+        var archiver = new Archiver(
+                named.eachClusterAndSecret(Right.EXPORT), new Archive(folder.resolve("archive")), null, _ -> {});
+        FutureTask<Void> run = new FutureTask<>(() -> {
+            archiver.run();
+            return null;
+        });
+        Thread thread = Thread.startVirtualThread(run);
+        started.add(() -> {
+            thread.interrupt();
+            thread.join();
+        });
+
+        awaitIncident(run, "--query 8 --from 0 --until 8");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-rotation-shut-out-the-archive.md", withExceptions = AssertionError.class)
+    void aBackupWorksBeforeTheServersHaveARotatedSecret() throws IOException {
+        rotateWithoutTellingTheServer();
+
+        Run backup = Run.of(folder, "backup --cluster @/operator --out @/saved");
+
+        assertThat(backup.exitCode()).as(backup.toString()).isZero();
     }
 
     @Test

@@ -5,18 +5,17 @@ import io.tailwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The way to each cluster that the user has named, as it was when it could last be read. */
 final class GivenWays {
     private final List<Archiver.Source> sources;
     private final Report report;
     private final Map<Archiver.Source, Way> ways = new LinkedHashMap<>();
-    private final Set<Archiver.Source> unreadable = new HashSet<>();
+    private final Map<Archiver.Source, String> unreadable = new HashMap<>();
 
     GivenWays(List<Archiver.Source> sources, Report report) {
         this.sources = sources;
@@ -30,14 +29,16 @@ final class GivenWays {
                 ways.put(source, Way.of(source.read(), all()));
                 unreadable.remove(source);
             } catch (IOException | UncheckedIOException | BadInputException | ClientException failure) {
-                boolean isNews = unreadable.add(source);
-                boolean hasNone = ways.isEmpty() && unreadable.containsAll(sources);
+                // Two sources may read one folder.
+                String cause = String.valueOf(failure.getMessage());
+                boolean isNews = !unreadable.containsKey(source) && !unreadable.containsValue(cause);
+                unreadable.put(source, cause);
+                boolean hasNone = ways.isEmpty() && unreadable.keySet().containsAll(sources);
                 if (hasNone || (!mayLackSome && !ways.containsKey(source))) {
                     throw failure;
                 }
                 if (isNews) {
-                    report.say(
-                            "Cannot read a cluster's settings, and goes on with what it has: " + failure.getMessage());
+                    report.say("Cannot read a cluster's settings, and goes on with what it has: " + cause);
                 }
             }
         }
