@@ -30,7 +30,7 @@ final class RideHistory {
         // Two feeds' sinks may read one topic.
         Predicate<RideMark> isCopy =
                 other -> other.isOfTheSameRecordAs(ranked) && sink.heeds(other) == sink.heeds(ranked);
-        marks.removeIf(other -> isCopy.test(other) && ranked.replaces(other));
+        marks.removeIf(other -> isCopy.test(other) && other.rankMillis() <= ranked.rankMillis());
         if (marks.stream().noneMatch(isCopy)) {
             marks.add(ranked);
         }

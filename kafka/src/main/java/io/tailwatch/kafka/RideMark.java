@@ -1,6 +1,5 @@
 package io.tailwatch.kafka;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
 import java.util.Objects;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param rank its time, or a little more to keep the order of {@link RideHistory}. Null until it is ranked, and from 0.5.0.
  * @param sink the one that read the record. 0.5.0 stored none.
  * @param refusedMillis the record's time, if this mark says that it was refused. Such a mark stands in no order.
- * @param nanos of a stated time, past its {@code millis}. It is not stored, but the ranks keep the order that it gave.
+ * @param nanos of a stated time, past its {@code millis}. 0.5.0 stored none.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record RideMark(
@@ -29,7 +28,7 @@ record RideMark(
         @Nullable Long rank,
         @Nullable Sink sink,
         @Nullable Long refusedMillis,
-        @JsonIgnore @Nullable Long nanos) {
+        @Nullable Long nanos) {
     record Sink(String connector, String feed) {
         static Sink of(Settings settings) {
             return new Sink(settings.connector(), settings.getString(Settings.FEED));
@@ -100,12 +99,6 @@ record RideMark(
         return millis != other.millis || nanos == null || other.nanos == null
                 ? Long.compare(millis, other.millis)
                 : nanos.compareTo(other.nanos);
-    }
-
-    /** Of two marks of one record. A task reads its own back without their {@code nanos}. */
-    boolean replaces(RideMark copy) {
-        return rankMillis() > copy.rankMillis()
-                || (rankMillis() == copy.rankMillis() && (nanos != null || copy.nanos == null));
     }
 
     boolean saysTheSameAs(RideMark other) {

@@ -439,7 +439,6 @@ class RidesIntakeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-kafka-start-in-the-ends-millisecond.md", withExceptions = AssertionError.class)
     void alsoIfTheTaskRestartsBetweenThem() throws InterruptedException {
         write(1, "end", now, timeAs("us", 200_000));
         worker.drain();
