@@ -185,7 +185,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [promises-and-the-brief](promises-and-the-brief.md) | Where does the manual promise less than the brief, or disagree with itself? | Each of 38 places is fixed, corrected, or shown to be a limit | Yes |
 | [loosened-tests](loosened-tests.md) | Is each changed test as strict as before? | Yes, or it was wrong, but for one that the system fails | Yes |
 | [tests-under-pauses](tests-under-pauses.md) | Which tests fail when their process stands still? | Three did. Two are mended, and one seems to need many pauses in a row | Yes |
-| [leads-in-the-core](leads-in-the-core.md) | Are a waiting swap and a short lease bugs? | By reading, no new ones | Yes |
+| [leads-in-the-core](leads-in-the-core.md) | Are a waiting swap, a short lease, an uncommitted joint list and a crash just after a founding bugs? | By reading and a few runs, no new ones | Yes |
 | [leads-of-the-clients](leads-of-the-clients.md) | Which leads about clients and streams led to no change? | Each is listed with its reason | Yes |
 | [promise-check-3](promise-check-3.md) | Does 0.3.0 keep its promises under sick disks, wrong clocks and lost zones? | Nothing was lost or wrong. One hung disk cost eight ticks. | A record |
 | [simulator](simulator.md) | How are 2M vehicles driven on one core? | Along six forests of shortest paths | Yes |
@@ -669,7 +669,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [half-enlisted-standby-was-forced](bug-half-enlisted-standby-was-forced.md) | A standby was forced though it lacked acknowledged queries | Yes |
 | [export-hung-at-a-replaced-site](bug-export-hung-at-a-replaced-site.md) | An export hung at a site that was replaced by force | Yes |
 | [backup-refused-a-returning-owner](bug-backup-refused-a-returning-owner.md) | `backup` refused an owner that had just returned | Yes |
-| [force-undoes-a-change-that-was-shown](bug-force-undoes-a-change-that-was-shown.md) | Force undoes an unacknowledged change that was shown, or keeps part of a batch | No |
+| [force-undoes-a-change-that-was-shown](bug-force-undoes-a-change-that-was-shown.md) | Force undoes an unacknowledged change that was shown, or keeps part of a batch | In part |
 | [resume-after-a-restore](bug-resume-after-a-restore.md) | After a restore, a resume with no version passes to the id's previous rider | No |
 | [feed-resumed-decades-back](bug-feed-resumed-decades-back.md) | After a restore with shorter ticks, a resumed feed was empty for hours | Yes |
 | [old-folder-changed-a-restored-cluster](bug-old-folder-changed-a-restored-cluster.md) | An old folder could change the servers of a restored cluster | Yes |
@@ -680,4 +680,22 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [archive-needed-a-removed-ca-file](bug-archive-needed-a-removed-ca-file.md) | Once a cluster's folder was gone, the archive exited at its next new address | Yes |
 | [archive-kept-to-a-refused-token](bug-archive-kept-to-a-refused-token.md) | The archive kept to a refused token, though another folder had a good one | Yes |
 | [audit-lines-lost-on-their-own-volume](bug-audit-lines-lost-on-their-own-volume.md) | On a volume of their own, audit lines did not wait for room | Yes |
-| [partial-incident-between-owners](bug-partial-incident-between-owners.md) | `incident --partial` refuses a range that begins between two owners | No |
+| [partial-incident-between-owners](bug-partial-incident-between-owners.md) | `incident --partial` refused a range that begins between two owners | Yes |
+| [joiner-voted-before-its-ledger-was-saved](bug-joiner-voted-before-its-ledger-was-saved.md) | A new replica got its vote before its ledger said that it had caught up | Yes |
+| [restarted-leaver-never-stood](bug-restarted-leaver-never-stood.md) | A leaver that restarted with the only joint voters never stood | Yes |
+| [kafka-second-outage-lost-open-ticks](bug-kafka-second-outage-lost-open-ticks.md) | After a second outage, a fast Kafka task passed over every open tick | Yes |
+| [kafka-idle-task-had-no-marks](bug-kafka-idle-task-had-no-marks.md) | A restarted, idle Kafka rides task could not refill a deleted state topic | In part |
+| [kafka-start-in-the-ends-millisecond](bug-kafka-start-in-the-ends-millisecond.md) | A Kafka start that followed its id's end by under a millisecond was dropped | Yes |
+| [kafka-transaction-expired](bug-kafka-transaction-expired.md) | With exactly-once support, an outage of the results topic failed the Kafka source | In part |
+| [kafka-dead-letter-topic-away](bug-kafka-dead-letter-topic-away.md) | While the dead-letter topic is away, one refused record stops a Kafka sink | No |
+| [kafka-many-wrong-clocks](bug-kafka-many-wrong-clocks.md) | Many devices with wrong clocks hold a Kafka task's offsets back without end | No |
+| [kafka-hash-refusal-undone](bug-kafka-hash-refusal-undone.md) | A Kafka start that was refused for its id's hash can run when it is delivered again | No |
+| [archive-took-an-outage-for-a-refusal](bug-archive-took-an-outage-for-a-refusal.md) | The archive exited in an outage, for an old folder's revoked token | Yes |
+| [archive-dropped-a-standby-for-its-address](bug-archive-dropped-a-standby-for-its-address.md) | The archive dropped a standby whose given address another cluster had taken | Yes |
+| [stranded-standby-was-said-to-follow](bug-stranded-standby-was-said-to-follow.md) | `switch --only-follow` reported success for a stranded standby | Yes |
+| [force-forgot-recent-ends](bug-force-forgot-recent-ends.md) | A forced standby forgot recent ends, and took a delayed copy for a new change | Yes |
+| [init-took-an-owners-folder-for-a-standby](bug-init-took-an-owners-folder-for-a-standby.md) | `init --standby-of` took an old owner's folder for a standby's | Yes |
+| [backup-of-an-unfed-successor-was-empty](bug-backup-of-an-unfed-successor-was-empty.md) | `backup --data` of a successor that was given nothing replaced a good backup with an empty one | Yes |
+| [rotation-shut-out-the-archive](bug-rotation-shut-out-the-archive.md) | Rotating `all` shut the archive out until the servers had the file | In part |
+| [seed-820834-waited-for-a-third-voter](bug-seed-820834-waited-for-a-third-voter.md) | In one seed streams waited for a third voter, while a restarted server said that it was ready | The model's fault is; the wait is open |
+| [rolling-restart-costs-ticks](bug-rolling-restart-costs-ticks.md) | A rolling restart or a lost zone costs stale ticks | No |
