@@ -671,6 +671,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [backup-refused-a-returning-owner](bug-backup-refused-a-returning-owner.md) | `backup` refused an owner that had just returned | Yes |
 | [force-undoes-a-change-that-was-shown](bug-force-undoes-a-change-that-was-shown.md) | Force undoes an unacknowledged change that was shown, or keeps part of a batch | In part |
 | [resume-after-a-restore](bug-resume-after-a-restore.md) | After a restore, a resume with no version passes to the id's previous rider | No |
+| [opening-id-reached-the-next-rider](bug-opening-id-reached-the-next-rider.md) | A late resume from a stream's opening id reached the id's next rider | Yes |
 | [feed-resumed-decades-back](bug-feed-resumed-decades-back.md) | After a restore with shorter ticks, a resumed feed was empty for hours | Yes |
 | [old-folder-changed-a-restored-cluster](bug-old-folder-changed-a-restored-cluster.md) | An old folder could change the servers of a restored cluster | Yes |
 | [elected-leaver-blocks-elections](bug-elected-leaver-blocks-elections.md) | A leaver that is elected, and then cut off, can leave its group without a leader | In part |

@@ -14,6 +14,8 @@ A tick of which nobody has any part is given up 700 ms into the silence.
 
 Holding the stream open for those 3 s was rejected, since a subscriber could not tell that from a dead server.
 
+A later check saw the same after about 3 s in which two of five servers were cut off from two others, in two runs of three. That both copies were on them is likely, but was not traced.
+
 **Cost.** When two machines die together without closing their ports, such a subscriber's later ticks come up to 3 s late.
 
 **Tests.** `HealingCutTest.aResumeOutwaitsAShortStallOfBothHolders` and `aTickThatWasSearchedIsPutOffForSomeSecondsOfAStall`. `andForALongerOne` is expected to fail: no wait is long enough for every stall, and each holds up the present when the holders are dead.

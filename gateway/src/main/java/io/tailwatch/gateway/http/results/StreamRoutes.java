@@ -89,16 +89,7 @@ public final class StreamRoutes {
         boolean certain = from.isPresent()
                 && from.getAsLong() <= parts.book().fixedThrough()
                 && named.candidates(parts.book()).stream().anyMatch(life -> life.covers(from.getAsLong()));
-        open(
-                request,
-                Format.QUERY_EVENTS,
-                !certain,
-                () -> single(
-                        named,
-                        from,
-                        LastEventId.of(request.request())
-                                .filter(LastEventId::wasRead)
-                                .isPresent()));
+        open(request, Format.QUERY_EVENTS, !certain, () -> single(named, from, LastEventId.of(request.request())));
     }
 
     private void ofGrant(RoutingContext request, NamedQuery named, QueryTokens.Grant grant) {
@@ -114,13 +105,15 @@ public final class StreamRoutes {
         });
     }
 
-    private Subject single(NamedQuery named, OptionalLong from, boolean resumes) {
+    private Subject single(NamedQuery named, OptionalLong from, Optional<LastEventId> last) {
         QueryBook book = parts.book();
         if (from.isEmpty()) {
             return Subject.Single.of(named.only(book));
         }
+        long tick = from.getAsLong();
         return Subject.Single.of(
-                resumes ? named.after(book, from.getAsLong() - 1) : named.from(book, from.getAsLong()));
+                last.map(id -> id.wasRead() ? named.after(book, id.tick()) : named.promisedAt(book, tick))
+                        .orElseGet(() -> named.from(book, tick)));
     }
 
     public void ofFeed(RoutingContext request) {

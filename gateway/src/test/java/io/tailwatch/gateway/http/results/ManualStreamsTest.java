@@ -235,6 +235,7 @@ class ManualStreamsTest {
         close(500);
         api.send("PUT", "/v1/queries/7", "{'rider':6}");
         api.get("/v1/queries/7/results", "Last-Event-ID", "3").assertRefused(404, "began at tick 501");
+        api.get("/v1/queries/7/results", "Last-Event-ID", "03").assertRefused(404, "began at tick 501");
     }
 
     @Test
