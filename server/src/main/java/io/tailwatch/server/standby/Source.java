@@ -22,6 +22,13 @@ record Source(OtherCluster calls, LogDescription description, long heardMillis) 
                 : Optional.of(new Command.Locate(cluster.cluster(), urls));
     }
 
+    /** Whether some of its ticks from that one on were served with another graph or window than it has. */
+    static boolean hasUnlikeTicksFrom(long tick, LogDescription cluster) {
+        LogDescription.Copies copies = cluster.copies();
+        Long first = cluster.tenure().firstTick();
+        return copies != null && !copies.alike() && (first == null || tick < first);
+    }
+
     /** Names the founding, and the tenure within it. */
     String nameOf(Tenure theirs) {
         return description.history() + " " + theirs.shown().name();

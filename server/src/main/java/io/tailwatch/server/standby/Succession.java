@@ -180,7 +180,8 @@ final class Succession {
 
     private boolean isAlike(Source source) {
         return source.description().graph().equals(parts.abroad().graph())
-                && source.description().window() == parts.config().window();
+                && source.description().window() == parts.config().window()
+                && !Source.hasUnlikeTicksFrom(parts.tenure().knownFrom(), source.description());
     }
 
     private CompletableFuture<?> copyQueries(Source source) {

@@ -1,0 +1,35 @@
+package io.tailwatch.server.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.wire.LogDescription;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SourceTest {
+    @ParameterizedTest
+    @CsvSource({"false,99,true", "false,100,false", "true,0,false", ",0,false"})
+    void theTicksBeforeItsOwnAreUnlikeOnlyIfItsCopiesAre(Boolean copiesAreAlike, long from, boolean isUnlike) {
+        var source = new LogDescription(
+                1,
+                "a",
+                "a",
+                "b",
+                "founded",
+                "graph",
+                1,
+                3,
+                1000,
+                500,
+                "wall",
+                200,
+                0,
+                new LogDescription.Tenure("owning", 100L, 0L, null),
+                List.of(),
+                List.of(),
+                copiesAreAlike == null ? null : new LogDescription.Copies(0, copiesAreAlike));
+
+        assertThat(Source.hasUnlikeTicksFrom(from, source)).isEqualTo(isUnlike);
+    }
+}
