@@ -102,7 +102,7 @@ public final class Archiver {
                 .toList()) {
             for (Way way : given.all()) {
                 List<URI> more = LogReader.verifiable(way.options(), stored).stream()
-                        .filter(url -> !given.include(url))
+                        .filter(url -> !way.servers().contains(url))
                         .toList();
                 if (!more.isEmpty() && !ways.contains(way.to(more))) {
                     ways.add(way.to(more));

@@ -1,6 +1,7 @@
 package io.tailwatch.tools.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.wire.LogDescription;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive keeps its way to each cluster while servers and folders come and go. */
 class FindingClustersTest extends ArchiverFixture {
@@ -179,6 +181,42 @@ class FindingClustersTest extends ArchiverFixture {
             assertThat(round.sightings()).hasSize(1);
             assertThat(round.failures()).isEmpty();
         }
+    }
+
+    /** It is at an address of a retired folder, whose token it refuses. */
+    private MockCluster standbyOnReusedHosts() throws Exception {
+        MockCluster next = successor(town, WINDOW, 41, 0);
+        next.revokedToken = "old";
+        next.servers = List.of(serve(() -> next));
+        first.closed = 40;
+        start(List.of(
+                () -> optionsOf(next.servers).withCredentials(null, "old"),
+                () -> optionsOf(List.of(address)).withCredentials(null, "new")));
+        closeAndAwait(first, 1, 40);
+        return next;
+    }
+
+    @Test
+    void followsASwitchToTheHostsOfAFolderWhoseTokenIsRevoked() throws Exception {
+        MockCluster next = standbyOnReusedHosts();
+
+        first.handOver(next, 41, next.servers.getFirst());
+        closeAndAwait(next, 2, 60);
+
+        assertRight(10, 60);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-archive-asked-reused-hosts-with-an-old-token.md",
+            withExceptions = AssertionError.class)
+    void findsAForcedStandbyOnTheHostsOfAFolderWhoseTokenIsRevoked() throws Exception {
+        first.tickMs = 1;
+        MockCluster next = standbyOnReusedHosts();
+
+        atAddress = null;
+
+        assertThatCode(() -> closeAndAwait(next, 2, 60)).doesNotThrowAnyException();
     }
 
     private void moveToALearntAddress() throws Exception {
