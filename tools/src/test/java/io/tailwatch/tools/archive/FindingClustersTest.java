@@ -212,11 +212,13 @@ class FindingClustersTest extends ArchiverFixture {
             withExceptions = AssertionError.class)
     void findsAForcedStandbyOnTheHostsOfAFolderWhoseTokenIsRevoked() throws Exception {
         first.tickMs = 1;
-        MockCluster next = standbyOnReusedHosts();
 
-        atAddress = null;
-
-        assertThatCode(() -> closeAndAwait(next, 2, 60)).doesNotThrowAnyException();
+        assertThatCode(() -> {
+                    MockCluster next = standbyOnReusedHosts();
+                    atAddress = null;
+                    closeAndAwait(next, 2, 60);
+                })
+                .doesNotThrowAnyException();
     }
 
     private void moveToALearntAddress() throws Exception {
