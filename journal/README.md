@@ -700,3 +700,5 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [rotation-shut-out-the-archive](bug-rotation-shut-out-the-archive.md) | Rotating `all` shut the archive out until the servers had the file | In part |
 | [seed-820834-waited-for-a-third-voter](bug-seed-820834-waited-for-a-third-voter.md) | In one seed streams waited for a third voter, while a restarted server said that it was ready | The model's fault is; the wait is open |
 | [rolling-restart-costs-ticks](bug-rolling-restart-costs-ticks.md) | A rolling restart or a lost zone costs stale ticks | No |
+| [second-standby-took-unlike-ticks-for-alike](bug-second-standby-took-unlike-ticks-for-alike.md) | A second standby answered a third cluster's ticks with its own window | Yes |
+| [archive-asked-reused-hosts-with-an-old-token](bug-archive-asked-reused-hosts-with-an-old-token.md) | On reused hosts, the archive asked the new cluster only with a retired folder's token | In part |
