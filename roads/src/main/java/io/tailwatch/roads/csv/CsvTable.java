@@ -42,8 +42,8 @@ public final class CsvTable implements AutoCloseable {
     /** What R, and encodings other than Latin-1, make of a byte-order mark. */
     private static final Pattern MANGLED_MARK = Pattern.compile("^([ï\uFFFD]\\.\\.|x\\.u\\.feff\\.|ôªø)\"*");
 
-    /** ASCII makes this of a mark, but of foreign letters too, so it counts only where a file's mark stands. */
-    private static final Pattern LOST_MARK = Pattern.compile("^\\?+\"*");
+    /** ASCII, or R in the C locale, makes this of foreign letters too, so it counts only in the first column with a name. */
+    private static final Pattern LOST_MARK = Pattern.compile("^(\\?+|x\\.\\.\\.)\"*");
 
     private final Path file;
     private final char separator;
@@ -101,7 +101,7 @@ public final class CsvTable implements AutoCloseable {
     /** A script may have copied such a column to its right name, and then that one counts. */
     private static String withoutMangledMark(List<String> written, int column) {
         String plain = MANGLED_MARK.matcher(written.get(column)).replaceFirst("");
-        if (column == 0) {
+        if (column == (written.getFirst().isEmpty() ? 1 : 0)) {
             plain = LOST_MARK.matcher(plain).replaceFirst("");
         }
         return written.contains(plain) ? written.get(column) : plain;

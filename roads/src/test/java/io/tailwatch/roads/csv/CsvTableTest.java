@@ -44,6 +44,8 @@ class CsvTableTest {
                 "ï»¿id,lat,length_m\n1,48.5,12.3\n2,-3,7",
                 "ï..id,lat,length_m\n1,48.5,12.3\n2,-3,7",
                 "X.U.FEFF.id,lat,length_m\n1,48.5,12.3\n2,-3,7",
+                "X...id,lat,length_m\n1,48.5,12.3\n2,-3,7",
+                ",X...id,lat,length_m\n0,1,48.5,12.3\n1,2,-3,7",
                 "\"\",\"ï..id\",\"lat\",\"length_m\"\n\"1\",1,48.5,12.3\n\"2\",2,-3,7",
                 "\"\",\"X\",\"X.U.FEFF.id\",\"lat\",\"length_m\"\n\"1\",1,1,48.5,12.3\n\"2\",2,2,-3,7",
                 ",Ôªøid,lat,length_m\n0,1,48.5,12.3\n1,2,-3,7",
