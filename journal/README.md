@@ -687,7 +687,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [kafka-second-outage-lost-open-ticks](bug-kafka-second-outage-lost-open-ticks.md) | After a second outage, a fast Kafka task passed over every open tick | Yes |
 | [kafka-idle-task-had-no-marks](bug-kafka-idle-task-had-no-marks.md) | A restarted, idle Kafka rides task could not refill a deleted state topic | In part |
 | [kafka-start-in-the-ends-millisecond](bug-kafka-start-in-the-ends-millisecond.md) | A Kafka start that followed its id's end by under a millisecond was dropped | Yes |
-| [kafka-transaction-expired](bug-kafka-transaction-expired.md) | With exactly-once support, an outage of the results topic failed the Kafka source | In part |
+| [kafka-transaction-expired](bug-kafka-transaction-expired.md) | With exactly-once support, an outage of the results topic fails the Kafka source | No |
 | [kafka-dead-letter-topic-away](bug-kafka-dead-letter-topic-away.md) | While the dead-letter topic is away, one refused record stops a Kafka sink | No |
 | [kafka-many-wrong-clocks](bug-kafka-many-wrong-clocks.md) | Many devices with wrong clocks hold a Kafka task's offsets back without end | No |
 | [kafka-hash-refusal-undone](bug-kafka-hash-refusal-undone.md) | A Kafka start that was refused for its id's hash can run when it is delivered again | No |

@@ -349,10 +349,11 @@ final class PipelineTest {
         }
     }
 
+    /** A worker that is killed in a transaction cannot start again until that expires. */
     @Test
-    void theExamplesSourceHasTheLongestTransactionsThatBrokersAllowByDefault() throws Exception {
+    void theExamplesSourceHasTransactionsOfAMinuteAtMost() throws Exception {
         assertThat(kafka.transactionOf("results").transactionTimeoutMs())
-                .isEqualTo(Duration.ofMinutes(15).toMillis());
+                .isLessThanOrEqualTo(Duration.ofMinutes(1).toMillis());
     }
 
     @Test
