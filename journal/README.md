@@ -692,9 +692,9 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [kafka-many-wrong-clocks](bug-kafka-many-wrong-clocks.md) | Many devices with wrong clocks hold a Kafka task's offsets back without end | No |
 | [kafka-hash-refusal-undone](bug-kafka-hash-refusal-undone.md) | A Kafka start that was refused for its id's hash can run when it is delivered again | No |
 | [archive-took-an-outage-for-a-refusal](bug-archive-took-an-outage-for-a-refusal.md) | The archive exited in an outage, for an old folder's revoked token | Yes |
-| [archive-dropped-a-standby-for-its-address](bug-archive-dropped-a-standby-for-its-address.md) | The archive dropped a standby whose given address another cluster had taken | Yes |
+| [archive-dropped-a-standby-for-its-address](bug-archive-dropped-a-standby-for-its-address.md) | The archive dropped a standby whose given address another cluster had taken | In part |
 | [stranded-standby-was-said-to-follow](bug-stranded-standby-was-said-to-follow.md) | `switch --only-follow` reported success for a stranded standby | Yes |
-| [force-forgot-recent-ends](bug-force-forgot-recent-ends.md) | A forced standby forgot recent ends, and took a delayed copy for a new change | Yes |
+| [force-forgot-recent-ends](bug-force-forgot-recent-ends.md) | A forced standby forgot recent ends, and took a delayed copy for a new change | In part |
 | [init-took-an-owners-folder-for-a-standby](bug-init-took-an-owners-folder-for-a-standby.md) | `init --standby-of` took an old owner's folder for a standby's | Yes |
 | [backup-of-an-unfed-successor-was-empty](bug-backup-of-an-unfed-successor-was-empty.md) | `backup --data` of a successor that was given nothing replaced a good backup with an empty one | Yes |
 | [rotation-shut-out-the-archive](bug-rotation-shut-out-the-archive.md) | Rotating `all` shut the archive out until the servers had the file | In part |

@@ -1,6 +1,6 @@
 # A forced standby forgot recent ends, and took a delayed copy for a new change
 
-**Status:** fixed.
+**Status:** fixed for a force, and open for a restore.
 
 **Found by.** Reading the code, and then in a test of the control state.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None. A planned switch always kept the list, and no earlier release wrote this entry.
 
-**Test.** `ForcedQueriesTest.endsFromBeforeAForceStillTurnAwayDelayedCopies`.
+**Test.** `ForcedQueriesTest.endsFromBeforeAForceStillTurnAwayDelayedCopies`. `andSoDoThoseFromBeforeARestore` is expected to fail.

@@ -74,3 +74,7 @@ A fourth found `ReplicationTest` stricter, and `SimulatedGroup` and the simulati
 - Ready servers keep refusing or ending the tries for one event. If two servers are away together, the time counts from 3 s after the second went.
 
 A server that is not ready may still refuse until recovery is due, and so may a cluster that does not own the tick. A gateway that was patched to end resumes for 4 s at a time broke the new rule.
+
+## A test whose setup changed
+
+`QueryCopyTest.forceLeavesAllOrNoneOfABatch` now begins with a whole copy. That is right, since a standby is not enlisted before it has one. Its assertion is unchanged.

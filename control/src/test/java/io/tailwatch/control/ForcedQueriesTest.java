@@ -84,6 +84,18 @@ class ForcedQueriesTest {
                 .isTrue();
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bug-force-forgot-recent-ends.md", withExceptions = AssertionError.class)
+    void andSoDoThoseFromBeforeARestore() throws IOException {
+        old.end(10, 1);
+        copyAll();
+
+        standby.apply(new Command.TakeOver(FORCED_AT, FORCED_AT, old.state.version(), 0, true));
+
+        assertThatThrownBy(() -> new PlainChanges(standby.state).checkAddition(Query.of(1, 1, 1)))
+                .hasMessageContaining("has been ended");
+    }
+
     private void addBatch(long firstId, int size) {
         Query[] batch = LongStream.range(firstId, firstId + size)
                 .mapToObj(id -> Query.of(id, id, 5))

@@ -55,6 +55,38 @@ class FindingClustersTest extends ArchiverFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "journal/bug-archive-dropped-a-standby-for-its-address.md",
+            withExceptions = AssertionError.class)
+    void keepsAStandbyThatIsSilentWhileAnotherTakesItsGivenAddress() throws Exception {
+        MockCluster standby = successor(town, WINDOW, 100, 100);
+        standby.tenure = new LogDescription.Tenure("following", null, null, null);
+        var atGiven = new AtomicReference<>(standby);
+        var atOwn = new AtomicReference<>(standby);
+        URI given = serve(atGiven::get);
+        standby.servers = List.of(serve(atOwn::get));
+        start(given);
+        closeAndAwait(first, 1, 40);
+        standby.awaitRound();
+
+        MockCluster other = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
+        other.lineage = first.lineage;
+        other.tenure = standby.tenure;
+        other.servers = List.of(given, serve(() -> other));
+        atOwn.set(null);
+        standby.awaitRound();
+        standby.awaitRound();
+        atGiven.set(other);
+        Path addresses = archive.path().resolve("addresses.json");
+        while (!Files.readString(addresses).contains(other.servers.getLast().toString())) {
+            other.awaitRound();
+        }
+        stop();
+
+        assertThat(addresses).content().contains(standby.servers.getFirst().toString());
+    }
+
+    @Test
     void findsAForcedStandbyWhoseGivenAddressAnotherStandbyHasTaken() throws Exception {
         MockCluster standby = successor(town, WINDOW, 100, 100);
         var owning = standby.tenure;
