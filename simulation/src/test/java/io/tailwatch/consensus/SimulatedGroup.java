@@ -1,6 +1,7 @@
 package io.tailwatch.consensus;
 
 import io.tailwatch.consensus.placement.LeaderDirectory;
+import io.tailwatch.consensus.proof.Doubt;
 import io.tailwatch.consensus.proof.ReplicaStatus;
 import io.tailwatch.consensus.repair.Upkeep;
 import io.tailwatch.simulation.world.World;
@@ -208,6 +209,11 @@ final class SimulatedGroup {
                 false,
                 ReplicaStatus.Delay.of(replica.defers(), replica.isReplaying()),
                 log.restartsThrough(replica.held)));
+    }
+
+    boolean hasSoundReplica(int server) {
+        SimulatedReplica replica = replicas.get(server);
+        return replica != null && !replica.isEmpty() && replica.doubt == Doubt.NONE;
     }
 
     boolean answersRollCall(int server) {

@@ -222,7 +222,9 @@ final class Group {
             } else if (kind == Messenger.Kind.STATUS) {
                 reply = keeper.status().map(Json::write).orElse(reply);
             } else if (kind == Messenger.Kind.ROLL_CALL) {
-                reply = keeper.status().isPresent() ? new byte[1] : reply;
+                reply = keeper.status().isPresent()
+                        ? new byte[] {(byte) (local.diskRecord().outlastsACrash(number) ? 1 : 0)}
+                        : reply;
             } else if (kind == Messenger.Kind.GIVE_SNAPSHOT) {
                 var in = new ByteReader(request, Messenger.HEADER);
                 keeper.noteProgress();

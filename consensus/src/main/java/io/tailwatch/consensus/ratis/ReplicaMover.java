@@ -102,15 +102,15 @@ final class ReplicaMover {
     private void call(int server) {
         Futures.ifSucceeds(local.messenger().send(server, Messenger.Kind.ROLL_CALL, group, new byte[0]), reply -> {
             if (reply.length > 0) {
-                thread.execute(() -> noteAnswer(server));
+                thread.execute(() -> noteAnswer(server, reply[0] == 1));
             }
         });
     }
 
-    private void noteAnswer(int server) {
+    private void noteAnswer(int server, boolean sound) {
         long now = LocalServer.millis();
         boolean isBack = !moves.rollCall().answers(server, now);
-        moves.rollCall().noteAnswer(server, now);
+        moves.rollCall().noteAnswer(server, sound, now);
         if (isBack) {
             tendSoon.run();
         }

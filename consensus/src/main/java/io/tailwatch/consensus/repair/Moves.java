@@ -294,7 +294,7 @@ public final class Moves {
      */
     private Optional<Step> changeSeat(List<Integer> voters, List<Integer> ready, long now) {
         Optional<Integer> dead = deadWitness(voters, ready, now);
-        Optional<Integer> back = placement.returningTo(group, voters, server -> rollCall.answers(server, now));
+        Optional<Integer> back = placement.returningTo(group, voters, server -> rollCall.maySit(server, now));
         if ((dead.isEmpty() && back.isEmpty()) || !liveness.hasMajority()) {
             return Optional.empty();
         }

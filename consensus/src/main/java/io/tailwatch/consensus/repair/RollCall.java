@@ -11,8 +11,11 @@ import java.util.OptionalLong;
  * them whatever state its disk is in. It is given the time, and one thread drives it.
  */
 public final class RollCall {
-    /** @param waitedMillis how long it has been called in vain, or less than 0 if it has not been since its last answer */
-    private record Line(long calledAt, OptionalLong answeredAt, long waitedMillis) {
+    /**
+     * @param waitedMillis how long it has been called in vain, or less than 0 if it has not been since its last answer
+     * @param sound whether, by that answer, it has a replica that is in no doubt
+     */
+    private record Line(long calledAt, OptionalLong answeredAt, long waitedMillis, boolean sound) {
         boolean answeredWithin(long millis, long now) {
             return answeredAt.isPresent() && now - answeredAt.getAsLong() < millis;
         }
@@ -28,25 +31,31 @@ public final class RollCall {
         lines.keySet().retainAll(servers);
         List<Integer> due = new ArrayList<>();
         for (int server : servers) {
-            Line line = lines.getOrDefault(server, new Line(now - RETRY_MILLIS, OptionalLong.empty(), -1));
+            Line line = lines.getOrDefault(server, new Line(now - RETRY_MILLIS, OptionalLong.empty(), -1, false));
             if (now - line.calledAt >= RETRY_MILLIS && !line.answeredWithin(PERIOD_MILLIS, now)) {
                 // Time in which this process did not run says nothing of the other.
                 long waited =
                         line.waitedMillis < 0 ? 0 : line.waitedMillis + Math.min(now - line.calledAt, PERIOD_MILLIS);
-                lines.put(server, new Line(now, line.answeredAt, waited));
+                lines.put(server, new Line(now, line.answeredAt, waited, line.sound));
                 due.add(server);
             }
         }
         return due;
     }
 
-    public void noteAnswer(int server, long now) {
-        lines.computeIfPresent(server, (_, line) -> new Line(line.calledAt, OptionalLong.of(now), -1));
+    public void noteAnswer(int server, boolean sound, long now) {
+        lines.computeIfPresent(server, (_, line) -> new Line(line.calledAt, OptionalLong.of(now), -1, sound));
     }
 
     public boolean answers(int server, long now) {
         Line line = lines.get(server);
         return line != null && line.answeredWithin(2 * PERIOD_MILLIS, now);
+    }
+
+    /** A voter with an empty or doubtful replica counts as a lost disk, and a group survives only one. */
+    boolean maySit(int server, long now) {
+        Line line = lines.get(server);
+        return line != null && line.sound && answers(server, now);
     }
 
     boolean hasWaitedFor(int server, long millis) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,6 +149,34 @@ class DeadVoterTest {
             cluster.commit(SHARD, 2, 10);
             cluster.awaitWhole(SHARD, 1 - leader, 2);
             assertThat(cluster.tally(2, SHARD)).as("it was not rebuilt").isSameAs(own);
+        }
+    }
+
+    @Test
+    void oneThatReturnsEmptyIsFedFirstSoThatAnotherDiskMayBeLostMeanwhile() throws IOException {
+        try (var cluster = started(new TestCluster(folder, 3, 1, QUICK))) {
+            cluster.stop(2);
+            awaitVoters(cluster, 0, SHARD, 0, 1);
+            DurableFiles.deleteTree(cluster.disk(2));
+            var sent = new AtomicInteger();
+            cluster.lose((to, request) -> {
+                boolean feeds = to == 2
+                        && Messenger.group(request) == SHARD
+                        && Messenger.kind(request) == Messenger.Kind.APPEND;
+                sent.addAndGet(feeds ? 1 : 0);
+                return feeds;
+            });
+            cluster.start(2);
+            await("it is sent entries again and again", () -> sent.get() >= 3);
+
+            int leader = cluster.leader(SHARD);
+            assertThat(cluster.get(leader).replica(SHARD).voters()).doesNotContain(2);
+            cluster.stop(leader);
+            DurableFiles.deleteTree(cluster.disk(leader).resolve("group-" + SHARD));
+            cluster.lose((_, _) -> false);
+            cluster.start(leader);
+            cluster.commit(SHARD, 1, 10);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
         }
     }
 

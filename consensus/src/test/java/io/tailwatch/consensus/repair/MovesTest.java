@@ -50,7 +50,7 @@ class MovesTest {
             placement.refresh(now);
             moves.toCall(this, now).stream()
                     .filter(server -> liveness.isUp(server) && !sick.contains(server))
-                    .forEach(server -> moves.rollCall().noteAnswer(server, now));
+                    .forEach(server -> moves.rollCall().noteAnswer(server, true, now));
             return moves.tend(this, now);
         }
 
