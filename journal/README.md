@@ -683,6 +683,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [audit-lines-lost-on-their-own-volume](bug-audit-lines-lost-on-their-own-volume.md) | On a volume of their own, audit lines did not wait for room | Yes |
 | [partial-incident-between-owners](bug-partial-incident-between-owners.md) | `incident --partial` refused a range that begins between two owners | Yes |
 | [joiner-voted-before-its-ledger-was-saved](bug-joiner-voted-before-its-ledger-was-saved.md) | A new replica got its vote before its ledger said that it had caught up | Yes |
+| [empty-server-was-seated](bug-empty-server-was-seated.md) | A server with no replica was seated at once, and one lost disk then stopped the group | Yes |
 | [restarted-leaver-never-stood](bug-restarted-leaver-never-stood.md) | A leaver that restarted with the only joint voters never stood | Yes |
 | [kafka-second-outage-lost-open-ticks](bug-kafka-second-outage-lost-open-ticks.md) | After a second outage, a fast Kafka task passed over every open tick | Yes |
 | [kafka-idle-task-had-no-marks](bug-kafka-idle-task-had-no-marks.md) | A restarted, idle Kafka rides task could not refill a deleted state topic | In part |

@@ -13,7 +13,7 @@ The mark is now also judged after each append. It could only be cleared between 
 
 **The rest of the ledger,** by reading. The counter, the founding, a new generation's mark, and each doubt whose sign a repair removes are saved before they are used.
 A doubt of a log that is too short is not, but losing it only makes that disk an unnoticed rollback, which a fence allows for. What was seen of other disks, and the committed index, may lag: that only delays noticing a rollback.
-A server that returns to its free seat still gets its vote at once, whatever its mark.
+This fix missed [the seat that is given at once](bug-empty-server-was-seated.md).
 
 **Cost.** One more save of the ledger for each new replica, and a wait for it in each move. On five idle servers, three changes of zones with 12 to 15 moves each took 3.3, 5.6 and 4.5 s, against 2.9, 4.7 and 3.0 s, in one run.
 A joiner that cannot write its ledger should be given up after about 20 s. No test shows that.

@@ -16,4 +16,6 @@ The model renewed a leader's claim only while the leader could commit. So the cl
 **Left, by reading.** A real leader counts a follower as caught up for 1.5 s after its last answer. A process that restarts and hears the claim within that time would believe it too, though `/readyz` also waits for the warm-up and a region.
 It was not seen on real servers. `RatisGroups.ready` could also require that the server's own replicas have their fences.
 
+**Checked by another.** It agreed that the old model was wrong, and saw a real restarted server stay unready, three times of three. But the model forgets a silent follower after 700 ms, so it cannot show that window: with 1,500 ms the test below fails, though this seed passes. The quickest real restarts took 1.6 s.
+
 **Test.** `WaitingMajorityTest.theOneThatRestartedIsNotReadyMeanwhile` fails without the fix.

@@ -172,7 +172,7 @@ class DeadVoterTest {
             int leader = cluster.leader(SHARD);
             assertThat(cluster.get(leader).replica(SHARD).voters()).doesNotContain(2);
             cluster.stop(leader);
-            DurableFiles.deleteTree(cluster.disk(leader).resolve("group-" + SHARD));
+            DurableFiles.deleteTree(cluster.disk(leader));
             cluster.lose((_, _) -> false);
             cluster.start(leader);
             cluster.commit(SHARD, 1, 10);
