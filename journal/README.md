@@ -218,7 +218,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 
 | Entry | What went wrong | Fixed? |
 | --- | --- | --- |
-| [kafka-redelivery-after-the-upgrade](bug-kafka-redelivery-after-the-upgrade.md) | After the plugin's upgrade, a redelivery revived one ride and ended another | Yes |
+| [kafka-redelivery-after-the-upgrade](bug-kafka-redelivery-after-the-upgrade.md) | After the plugin's upgrade, a redelivery revived one ride and ended another | In part |
 | [kafka-record-an-hour-back](bug-kafka-record-an-hour-back.md) | A ride's record that was dated over an hour back was dropped | Yes |
 | [cancelled-ride-got-the-next-riders-results](bug-cancelled-ride-got-the-next-riders-results.md) | A cancelled ride's subscriber got the next rider's results | Yes |
 | [plain-copy-undoes-a-later-change](bug-plain-copy-undoes-a-later-change.md) | A copy of a change that names no version undid a later change | In part |
@@ -673,7 +673,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [resume-after-a-restore](bug-resume-after-a-restore.md) | After a restore, a resume with no version passes to the id's previous rider | No |
 | [opening-id-reached-the-next-rider](bug-opening-id-reached-the-next-rider.md) | A late resume from a stream's opening id reached the id's next rider | Yes |
 | [feed-resumed-decades-back](bug-feed-resumed-decades-back.md) | After a restore with shorter ticks, a resumed feed was empty for hours | Yes |
-| [old-folder-changed-a-restored-cluster](bug-old-folder-changed-a-restored-cluster.md) | An old folder could change the servers of a restored cluster | Yes |
+| [old-folder-changed-a-restored-cluster](bug-old-folder-changed-a-restored-cluster.md) | An old folder could change the servers of a restored cluster | In part |
 | [elected-leaver-blocks-elections](bug-elected-leaver-blocks-elections.md) | A leaver that is elected, and then cut off, can leave its group without a leader | In part |
 | [kafka-refused-start-ran-later](bug-kafka-refused-start-ran-later.md) | A refused Kafka start ran when it was delivered again | Yes |
 | [kafka-quiet-task-missed-a-deletion](bug-kafka-quiet-task-missed-a-deletion.md) | A quiet Kafka task did not notice that the state topic was deleted | Yes |
@@ -685,7 +685,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [joiner-voted-before-its-ledger-was-saved](bug-joiner-voted-before-its-ledger-was-saved.md) | A new replica got its vote before its ledger said that it had caught up | Yes |
 | [empty-server-was-seated](bug-empty-server-was-seated.md) | A server with no replica was seated at once, and one lost disk then stopped the group | Yes |
 | [restarted-leaver-never-stood](bug-restarted-leaver-never-stood.md) | A leaver that restarted with the only joint voters never stood | Yes |
-| [kafka-second-outage-lost-open-ticks](bug-kafka-second-outage-lost-open-ticks.md) | After a second outage, a fast Kafka task passed over every open tick | Yes |
+| [kafka-second-outage-lost-open-ticks](bug-kafka-second-outage-lost-open-ticks.md) | After a second outage, a fast Kafka task passed over every open tick | In part |
 | [kafka-idle-task-had-no-marks](bug-kafka-idle-task-had-no-marks.md) | A restarted, idle Kafka rides task could not refill a deleted state topic | In part |
 | [kafka-start-in-the-ends-millisecond](bug-kafka-start-in-the-ends-millisecond.md) | A Kafka start that followed its id's end by under a millisecond was dropped | Yes |
 | [kafka-transaction-expired](bug-kafka-transaction-expired.md) | With exactly-once support, an outage of the results topic fails the Kafka source | No |
@@ -703,3 +703,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [rolling-restart-costs-ticks](bug-rolling-restart-costs-ticks.md) | A rolling restart or a lost zone costs stale ticks | No |
 | [second-standby-took-unlike-ticks-for-alike](bug-second-standby-took-unlike-ticks-for-alike.md) | A second standby answered a third cluster's ticks with its own window | Yes |
 | [archive-asked-reused-hosts-with-an-old-token](bug-archive-asked-reused-hosts-with-an-old-token.md) | On reused hosts, the archive asked the new cluster only with a retired folder's token | In part |
+| [kafka-old-mark-ties-with-an-end](bug-kafka-old-mark-ties-with-an-end.md) | After the plugin's upgrade, a redelivery ends a ride that began in the millisecond of its id's last end | No |
+| [kafka-second-broker-outage](bug-kafka-second-broker-outage.md) | After a second outage of the broker, a fast Kafka task passes over open ticks | No |
+| [way-back-took-unlike-copies-for-alike](bug-way-back-took-unlike-copies-for-alike.md) | After the way back, a cluster takes its old copies of another window for alike | No |
+| [old-folder-passes-at-a-survivor](bug-old-folder-passes-at-a-survivor.md) | An old folder changes a restored cluster if one old server still runs | No |

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RideHistoryTest {
     private static final RideMark.Sink SINK = new RideMark.Sink("rides", "kafka");
@@ -65,6 +66,17 @@ class RideHistoryTest {
             history.note(history.rank(last));
             assertThat(history.isLatest(last)).isTrue();
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-old-mark-ties-with-an-end.md", withExceptions = AssertionError.class)
+    void alsoIfThatIsAStartInTheMillisecondOfTheEndBeforeIt() {
+        RideHistory history = new RideHistory(SINK);
+        history.note(new RideMark("r", false, 1000, true, "t", 0, 2, null, null, null, null, null));
+        RideMark end = new RideMark("r", true, 1000, true, "t", 0, 1, 1001L, null, SINK, null, 100_000L);
+        RideMark nextStart = new RideMark("r", false, 1000, true, "t", 0, 2, 1002L, null, SINK, null, 400_000L);
+        Stream.of(timed(false, 500, 0), end, nextStart).forEach(mark -> history.note(history.rank(mark)));
+        assertThat(Stream.of(end, nextStart).filter(history::isLatest)).containsExactly(nextStart);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.model.Schedule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TenureTest {
     private static final long T = 1000;
@@ -23,5 +24,26 @@ class TenureTest {
         assertThat(successor.searchableMillis(OWN, T + 8)).isEqualTo(OWN.closeMillis(T + 8));
         assertThat(successor.lastToDeliver(OWN, T + 4, OWN.closeMillis(T + 4))).isEqualTo(T - 2);
         assertThat(successor.lastToDeliver(OWN, T + 9, OWN.closeMillis(T + 9))).isEqualTo(T + 9);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-way-back-took-unlike-copies-for-alike.md",
+            withExceptions = AssertionError.class)
+    void copiesOfAnotherWindowStayUnlikeWhenItFollowsAClusterWithItsOwn() {
+        long limit = T + 100;
+        Tenure handedOver = Tenure.standbyOf("unlike", List.of())
+                .copying("unlike", T - 1, 0, false, null)
+                .succeeding(T)
+                .limiting(limit, "alike", List.of(), T)
+                .confirming(limit, "alike")
+                .reaching(limit);
+        Tenure back = handedOver
+                .following("alike", limit)
+                .copying("alike", limit + 9, 0, true, null)
+                .succeeding(limit + 10);
+
+        assertThat(List.of(handedOver.vouchesFor(T - 6, T - 1), back.vouchesFor(T - 6, T - 1)))
+                .containsExactly(false, false);
     }
 }
