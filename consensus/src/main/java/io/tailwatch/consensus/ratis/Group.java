@@ -9,6 +9,7 @@ import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.consensus.repair.Feeding;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.runtime.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -253,7 +254,7 @@ final class Group {
     /** A replica in doubt is judged between two writes, which on a busy disk its turn to be tended may never be. */
     private CompletableFuture<byte[]> append(Replica replica, byte[] request) throws IOException {
         CompletableFuture<byte[]> reply = keeper.gate().append(replica, request);
-        return keeper.isVouchedFor() ? reply : reply.whenComplete((_, _) -> attempt(keeper::noteProgress));
+        return keeper.isVouchedFor() ? reply : Futures.after(reply, (_, _) -> attempt(keeper::noteProgress));
     }
 
     /** False only once the group is closed. */
