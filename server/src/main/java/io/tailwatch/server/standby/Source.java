@@ -22,11 +22,11 @@ record Source(OtherCluster calls, LogDescription description, long heardMillis) 
                 : Optional.of(new Command.Locate(cluster.cluster(), urls));
     }
 
-    /** Whether some of its ticks from that one on were served with another graph or window than it has. */
+    /** Whether some of the ticks that it keeps, from that one on, were served with another graph or window than it has. */
     static boolean hasUnlikeTicksFrom(long tick, LogDescription cluster) {
         LogDescription.Copies copies = cluster.copies();
         Long first = cluster.tenure().firstTick();
-        return copies != null && !copies.alike() && (first == null || tick < first);
+        return copies != null && !copies.alike() && (first == null || Math.max(tick, cluster.oldestTick()) < first);
     }
 
     /** Names the founding, and the tenure within it. */

@@ -9,8 +9,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SourceTest {
     @ParameterizedTest
-    @CsvSource({"false,99,true", "false,100,false", "true,0,false", ",0,false"})
-    void theTicksBeforeItsOwnAreUnlikeOnlyIfItsCopiesAre(Boolean copiesAreAlike, long from, boolean isUnlike) {
+    @CsvSource({
+        "false,99,0,true",
+        "false,100,0,false",
+        "false,0,99,true",
+        "false,0,100,false",
+        "true,0,0,false",
+        ",0,0,false"
+    })
+    void theTicksBeforeItsOwnAreUnlikeOnlyIfItsCopiesAre(
+            Boolean copiesAreAlike, long from, long oldest, boolean isUnlike) {
         var source = new LogDescription(
                 1,
                 "a",
@@ -24,7 +32,7 @@ class SourceTest {
                 500,
                 "wall",
                 200,
-                0,
+                oldest,
                 new LogDescription.Tenure("owning", 100L, 0L, null),
                 List.of(),
                 List.of(),
