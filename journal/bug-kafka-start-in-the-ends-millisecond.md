@@ -9,7 +9,8 @@ Status: fixed. Found by an independent check by a model that wrote none of the p
 **Fix.** A mark keeps the rest of each stated time, in the new field `nanos`, and is ranked by it. To round starts up instead would revive a ride whose end has the very same time.
 
 **What the first fix missed.** It kept the rest only in memory, so the two still tied if the task restarted between them.
+And the milliseconds still came from a double, which rounded every eighth time in nanoseconds down. Such an end lost its tie with a start in milliseconds, as another independent check showed. Those are now read exactly.
 
 **Cost.** About 24 bytes of heap for each mark. An end that repeats its start's time with fewer digits is now earlier than that start, as one in whole seconds always was.
 
-**Test.** `RidesIntakeTest.timesWithinOneMillisecondKeepTheirOrder` and `alsoIfTheTaskRestartsBetweenThem`.
+**Test.** `RidesIntakeTest.timesWithinOneMillisecondKeepTheirOrder`, `timesWithinOneMillisecondAlsoKeepTheirOrderThroughARestart` and `anEndInNanosecondsTiesWithAStartInMilliseconds`.

@@ -17,6 +17,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,8 @@ final class Field {
 
     /** As seconds this is in the year 5138, and as milliseconds in 1973. */
     private static final double LEAST_MILLIS = 1e11;
+
+    private static final Pattern DIGITS = Pattern.compile("\\d{1,20}");
 
     private final String name;
     private final String[] path;
@@ -181,10 +184,15 @@ final class Field {
         if (time < LEAST_MILLIS) {
             return (long) (time * 1000);
         }
-        while (time >= LEAST_MILLIS * 1000) {
-            time /= 1000;
+        if (time >= LEAST_MILLIS * 1e6) {
+            return exactly(value, time).movePointLeft(6).longValue();
         }
-        return (long) time;
+        return (long) (time >= LEAST_MILLIS * 1000 ? time / 1000 : time);
+    }
+
+    /** A double holds Unix time only to 256 ns. */
+    private static BigDecimal exactly(Object value, double time) {
+        return DIGITS.matcher(value.toString()).matches() ? new BigDecimal(value.toString()) : BigDecimal.valueOf(time);
     }
 
     /** What {@link #unixMillis} cuts off. */
@@ -198,14 +206,12 @@ final class Field {
                     : IsoTimes.parse(value.toString()).orElseThrow();
             return instant.get(ChronoField.NANO_OF_SECOND) % 1_000_000;
         }
-        // A double holds Unix time only to 256 ns.
-        BigDecimal exact =
-                value.toString().matches("\\d{1,20}") ? new BigDecimal(value.toString()) : BigDecimal.valueOf(time);
         int digits = 9;
         for (double least = LEAST_MILLIS; time >= least; least *= 1000) {
             digits -= 3;
         }
-        return exact.movePointRight(digits)
+        return exactly(value, time)
+                .movePointRight(digits)
                 .subtract(BigDecimal.valueOf(millis).movePointRight(6))
                 .longValue();
     }

@@ -438,8 +438,20 @@ class RidesIntakeTest {
         assertThat(cluster.queries.running()).containsOnlyKeys(1L, 2L);
     }
 
+    /** A double rounds every eighth millisecond's nanoseconds down. */
     @Test
-    void alsoIfTheTaskRestartsBetweenThem() throws InterruptedException {
+    void anEndInNanosecondsTiesWithAStartInMilliseconds() throws InterruptedException {
+        for (int ride = 1; ride <= 8; ride++) {
+            long millis = now - ride;
+            write(ride, "start", now, ",'time':" + millis);
+            write(ride, "end", now, ",'time':" + millis * 1_000_000);
+        }
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
+    void timesWithinOneMillisecondAlsoKeepTheirOrderThroughARestart() throws InterruptedException {
         write(1, "end", now, timeAs("us", 200_000));
         worker.drain();
         worker.restart();
