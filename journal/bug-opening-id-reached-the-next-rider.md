@@ -6,8 +6,10 @@
 
 **Cause.** A resume after an event was refused if its query might be forgotten. The opening id, with its leading zero, was treated like `from`, which may name any tick.
 
-**Fix.** That id says that the query begins at the next tick, so it gets the same refusal.
+**Fix.** That id says that the query begins at the next tick, so one that begins at any other is refused.
 
-**Cost.** None.
+**What the first fix missed.** It refused only a query that began later, and only after 105 ticks. Another independent check cancelled a ride that was booked ahead, whose id's next query began earlier.
+
+**Cost.** On the manual clock, a query that the first close brings forward no longer fits its opening id, which named a tick far ahead.
 
 **Test.** `ManualStreamsTest.aResumeFromATickThatAForgottenQueryMayHaveHadIsRefused`.

@@ -80,25 +80,27 @@ public record NamedQuery(long id, OptionalLong addedVersion) {
         List<StandingQuery> lives = known(book);
         StandingQuery found = first(lives, life -> life.lastTick() >= Math.max(tick, life.firstTick()))
                 .orElse(lives.getLast());
-        requireNotForgotten(book, tick, found);
+        boolean mayBeForgotten = tick >= 0 && tick < book.fixedThrough() - Schedule.KEPT_TICKS;
+        if (addedVersion.isEmpty() && mayBeForgotten && found.firstTick() > tick) {
+            throw forgotten(book, tick);
+        }
         return found.covers(tick) ? found : from(book, tick + 1);
     }
 
     /** The query that a subscriber was told would begin at this tick. */
     public StandingQuery promisedAt(QueryBook book, long tick) {
         StandingQuery found = from(book, tick);
-        requireNotForgotten(book, tick, found);
+        if (addedVersion.isEmpty() && found.firstTick() != tick) {
+            throw forgotten(book, tick);
+        }
         return found;
     }
 
-    private void requireNotForgotten(QueryBook book, long tick, StandingQuery found) {
-        boolean mayBeForgotten = tick >= 0 && tick < book.fixedThrough() - Schedule.KEPT_TICKS;
-        if (addedVersion.isEmpty() && mayBeForgotten && found.firstTick() > tick) {
-            throw new Refusal(
-                    404,
-                    "no query %d is known to have had tick %d; the one that has that id now began at tick %d"
-                            .formatted(id, tick, newest(book).firstTick()));
-        }
+    private Refusal forgotten(QueryBook book, long tick) {
+        return new Refusal(
+                404,
+                "no query %d is known to have had tick %d; the one that has that id now began at tick %d"
+                        .formatted(id, tick, newest(book).firstTick()));
     }
 
     private List<StandingQuery> known(QueryBook book) {

@@ -236,6 +236,7 @@ class ManualStreamsTest {
         api.send("PUT", "/v1/queries/7", "{'rider':6}");
         api.get("/v1/queries/7/results", "Last-Event-ID", "3").assertRefused(404, "began at tick 501");
         api.get("/v1/queries/7/results", "Last-Event-ID", "03").assertRefused(404, "began at tick 501");
+        api.get("/v1/queries/7/results", "Last-Event-ID", "0600").assertRefused(404, "began at tick 501");
     }
 
     @Test
