@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,14 +33,14 @@ class TwoAddServersTest {
     private final Set<Integer> askedIds = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> answered = new CompletableFuture<>();
 
-    private void answer(HttpExchange exchange) throws IOException {
+    private void answer(HttpExchange exchange, String clusterId) throws IOException {
         if (exchange.getRequestMethod().equals("POST")) {
             JsonNode member = Json.read(exchange.getRequestBody().readAllBytes(), JsonNode.class);
             askedIds.add(member.path("id").asInt());
             answered.completeOnTimeout(null, HELD_SECONDS, TimeUnit.SECONDS).join();
         }
         exchange.sendResponseHeaders(200, 0);
-        exchange.getResponseBody().write("{}".getBytes(UTF_8));
+        exchange.getResponseBody().write(Json.write(Map.of("cluster_id", clusterId)));
         exchange.close();
     }
 
@@ -47,11 +48,12 @@ class TwoAddServersTest {
     void theyTakeTurnsAndSoTakeTwoIds(@TempDir Path folder) throws IOException, InterruptedException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.setExecutor(Thread::startVirtualThread);
-        server.createContext("/", this::answer);
-        server.start();
         ClusterFolder cluster = new ClusterFolder(folder);
         Member founder = new Member(0, "127.0.0.1", server.getAddress().getPort(), 2000);
         cluster.create(ClusterSettings.of(1).newConfig(List.of(founder)));
+        String clusterId = cluster.config().clusterId();
+        server.createContext("/", exchange -> answer(exchange, clusterId));
+        server.start();
 
         // Nothing listens on these ports, or calls them.
         List<Process> commands = List.of(
