@@ -683,7 +683,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [audit-lines-lost-on-their-own-volume](bug-audit-lines-lost-on-their-own-volume.md) | On a volume of their own, audit lines did not wait for room | Yes |
 | [partial-incident-between-owners](bug-partial-incident-between-owners.md) | `incident --partial` refused a range that begins between two owners | Yes |
 | [joiner-voted-before-its-ledger-was-saved](bug-joiner-voted-before-its-ledger-was-saved.md) | A new replica got its vote before its ledger said that it had caught up | Yes |
-| [empty-server-was-seated](bug-empty-server-was-seated.md) | A server with no replica was seated at once, and one lost disk then stopped the group | Yes |
+| [empty-server-was-seated](bug-empty-server-was-seated.md) | A server with no replica was seated at once, and one lost disk then stopped the group | In part |
 | [restarted-leaver-never-stood](bug-restarted-leaver-never-stood.md) | A leaver that restarted with the only joint voters never stood | Yes |
 | [kafka-second-outage-lost-open-ticks](bug-kafka-second-outage-lost-open-ticks.md) | After a second outage, a fast Kafka task passed over every open tick | In part |
 | [kafka-idle-task-had-no-marks](bug-kafka-idle-task-had-no-marks.md) | A restarted, idle Kafka rides task could not refill a deleted state topic | In part |
@@ -701,7 +701,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [rotation-shut-out-the-archive](bug-rotation-shut-out-the-archive.md) | Rotating `all` shut the archive out until the servers had the file | In part |
 | [seed-820834-waited-for-a-third-voter](bug-seed-820834-waited-for-a-third-voter.md) | In one seed streams waited for a third voter, while a restarted server said that it was ready | The model's fault is; the wait is open |
 | [rolling-restart-costs-ticks](bug-rolling-restart-costs-ticks.md) | A rolling restart or a lost zone costs stale ticks | No |
-| [second-standby-took-unlike-ticks-for-alike](bug-second-standby-took-unlike-ticks-for-alike.md) | A second standby answered a third cluster's ticks with its own window | Yes |
+| [second-standby-took-unlike-ticks-for-alike](bug-second-standby-took-unlike-ticks-for-alike.md) | A second standby answered a third cluster's ticks with its own window | In part |
 | [archive-asked-reused-hosts-with-an-old-token](bug-archive-asked-reused-hosts-with-an-old-token.md) | On reused hosts, the archive asked the new cluster only with a retired folder's token | In part |
 | [kafka-old-mark-ties-with-an-end](bug-kafka-old-mark-ties-with-an-end.md) | After the plugin's upgrade, a redelivery ends a ride that began in the millisecond of its id's last end | No |
 | [kafka-second-broker-outage](bug-kafka-second-broker-outage.md) | After a second outage of the broker, a fast Kafka task passes over open ticks | No |

@@ -1,6 +1,6 @@
 # A second standby answered a third cluster's ticks with its own window
 
-**Status:** fixed, but not for the way back, which is a bug of its own. **Found by** an independent check by a model that wrote none of the product.
+**Status:** fixed, but not for [the way back](bug-way-back-took-unlike-copies-for-alike.md). **Found by** an independent check by a model that wrote none of the product.
 
 **How it showed.** A handed over to B, which had another window, and took over again. A's other standby, C, copied B's ticks from A, and then took over. `incident` and resumed streams gave those ticks as complete, with other scores than riders had seen.
 

@@ -212,8 +212,7 @@ final class SimulatedGroup {
     }
 
     boolean hasSoundReplica(int server) {
-        SimulatedReplica replica = replicas.get(server);
-        return replica != null && !replica.isEmpty() && replica.doubt == Doubt.NONE;
+        return statusAt(server).filter(status -> status.doubt() == Doubt.NONE).isPresent();
     }
 
     boolean answersRollCall(int server) {

@@ -6,6 +6,8 @@ import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.TargetPlacement;
+import io.tailwatch.consensus.proof.Doubt;
+import io.tailwatch.consensus.proof.ReplicaStatus;
 import io.tailwatch.consensus.repair.Feeding;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
@@ -223,9 +225,7 @@ final class Group {
             } else if (kind == Messenger.Kind.STATUS) {
                 reply = keeper.status().map(Json::write).orElse(reply);
             } else if (kind == Messenger.Kind.ROLL_CALL) {
-                reply = keeper.status().isPresent()
-                        ? new byte[] {(byte) (local.diskRecord().outlastsACrash(number) ? 1 : 0)}
-                        : reply;
+                reply = keeper.status().map(this::answerRollCall).orElse(reply);
             } else if (kind == Messenger.Kind.GIVE_SNAPSHOT) {
                 var in = new ByteReader(request, Messenger.HEADER);
                 keeper.noteProgress();
@@ -249,6 +249,11 @@ final class Group {
             failures.note(e);
         }
         return CompletableFuture.completedFuture(reply);
+    }
+
+    private byte[] answerRollCall(ReplicaStatus status) {
+        boolean sound = status.doubt() == Doubt.NONE && local.diskRecord().outlastsACrash(number);
+        return new byte[] {(byte) (sound ? 1 : 0)};
     }
 
     /** A replica in doubt is judged between two writes, which on a busy disk its turn to be tended may never be. */

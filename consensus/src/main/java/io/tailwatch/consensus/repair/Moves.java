@@ -294,7 +294,7 @@ public final class Moves {
      */
     private Optional<Step> changeSeat(List<Integer> voters, List<Integer> ready, long now) {
         Optional<Integer> dead = deadWitness(voters, ready, now);
-        Optional<Integer> back = placement.returningTo(group, voters, server -> rollCall.maySit(server, now));
+        Optional<Integer> back = placement.returningTo(group, voters, server -> maySitAtOnce(server, now));
         if ((dead.isEmpty() && back.isEmpty()) || !liveness.hasMajority()) {
             return Optional.empty();
         }
@@ -307,6 +307,11 @@ public final class Moves {
         }
         LOG.info("Seating server {} in {}", back.get(), Groups.name(group));
         return begin(State.SEATING, new Step.Seat(with(voters, back.get())));
+    }
+
+    /** One in doubt counts as a lost disk, and so is fed first. If it has no room for that, two voters would be left for good. */
+    private boolean maySitAtOnce(int server, long now) {
+        return rollCall.answers(server, now) && (rollCall.wasSound(server) || roomOn(server) != DiskRoom.ENOUGH);
     }
 
     /** Where the living are a bare majority of an odd number, none of them could restart without a dead one's word. */

@@ -52,10 +52,9 @@ public final class RollCall {
         return line != null && line.answeredWithin(2 * PERIOD_MILLIS, now);
     }
 
-    /** A voter with an empty or doubtful replica counts as a lost disk, and a group survives only one. */
-    boolean maySit(int server, long now) {
+    boolean wasSound(int server) {
         Line line = lines.get(server);
-        return line != null && line.sound && answers(server, now);
+        return line != null && line.sound;
     }
 
     boolean hasWaitedFor(int server, long millis) {

@@ -152,12 +152,13 @@ class DeadVoterTest {
         }
     }
 
-    @Test
-    void oneThatReturnsEmptyIsFedFirstSoThatAnotherDiskMayBeLostMeanwhile() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatReturnsEmptyIsFedFirstSoThatAnotherDiskMayBeLostMeanwhile(boolean keepsItsLedger) throws IOException {
         try (var cluster = started(new TestCluster(folder, 3, 1, QUICK))) {
             cluster.stop(2);
             awaitVoters(cluster, 0, SHARD, 0, 1);
-            DurableFiles.deleteTree(cluster.disk(2));
+            DurableFiles.deleteTree(keepsItsLedger ? cluster.disk(2).resolve("group-" + SHARD) : cluster.disk(2));
             var sent = new AtomicInteger();
             cluster.lose((to, request) -> {
                 boolean feeds = to == 2

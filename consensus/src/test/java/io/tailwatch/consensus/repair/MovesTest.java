@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MovesTest {
     private static final int GROUP = 1;
@@ -35,6 +36,7 @@ class MovesTest {
         final Moves moves;
         final Set<Integer> sick = new HashSet<>();
         final Set<Integer> behind = new HashSet<>();
+        final Set<Integer> inDoubt = new HashSet<>();
         List<Integer> voters = List.of(0, 1, 2);
 
         Led(ClusterConfig config) {
@@ -50,7 +52,7 @@ class MovesTest {
             placement.refresh(now);
             moves.toCall(this, now).stream()
                     .filter(server -> liveness.isUp(server) && !sick.contains(server))
-                    .forEach(server -> moves.rollCall().noteAnswer(server, true, now));
+                    .forEach(server -> moves.rollCall().noteAnswer(server, !inDoubt.contains(server), now));
             return moves.tend(this, now);
         }
 
@@ -105,6 +107,32 @@ class MovesTest {
 
         led.sick.clear();
         assertThat(led.tend(9_200)).contains(new Step.Seat(List.of(0, 1, 2)));
+    }
+
+    @Test
+    void oneInDoubtIsFedFirstUnlessItsDiskHasNoRoomForThat() {
+        for (DiskRoom room : DiskRoom.values()) {
+            Led led = new Led(THREE);
+            led.voters = List.of(0, 1);
+            led.inDoubt.add(2);
+            led.liveness.speaker = 2;
+            room.announce(led.liveness);
+
+            List<Integer> all = List.of(0, 1, 2);
+            assertThat(led.tend(9_000)).contains(room == DiskRoom.ENOUGH ? new Step.Feed(all) : new Step.Seat(all));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-empty-server-was-seated.md", withExceptions = AssertionError.class)
+    void oneInDoubtOnATightDiskIsFedFirstToo() {
+        Led led = new Led(THREE);
+        led.voters = List.of(0, 1);
+        led.inDoubt.add(2);
+        led.liveness.speaker = 2;
+        DiskRoom.TIGHT.announce(led.liveness);
+
+        assertThat(led.tend(9_000)).contains(new Step.Feed(List.of(0, 1, 2)));
     }
 
     @Test
