@@ -27,3 +27,19 @@ Lookups rose by about 4%, so the likely cause is the [bound on a batch's sleeper
 | Positions refused in the crash's tick, % | 0, 0, 0.2 | 0.2, 0, 2.1 |
 
 Every run had 16 samples equal to the oracle. The 2.1% was not traced.
+
+## The whole city, and a country by night
+
+9273aba3 and 651d69ea ran in turn in the same way. The loads are the scorecard's `everyday` and `night`, through `benchmarks/pinned.py` with `--warmup 60 --ticks 30` and 16 samples.
+
+| | 9273aba3 | 651d69ea |
+| --- | --- | --- |
+| City: p99, ms | 291, 426, 257 | 259, 307, 262 |
+| Matching CPU, ms a tick | 2,969, 2,692, 2,765 | 2,744, 3,128, 2,793 |
+| All CPU, ms a tick | 5,451, 5,038, 5,101 | 5,173, 5,806, 5,212 |
+| Night: p99, ms | 346, 319, 393 | 524, 305, 332 |
+| Matching CPU, ms a tick | 3,099, 3,241, 3,397 | 3,313, 3,194, 3,418 |
+| All CPU, ms a tick | 6,248, 6,169, 6,456 | 6,471, 6,063, 6,541 |
+
+Every run was exact and on time in all measured ticks, and had 16 samples equal to the oracle. One run of 9273aba3 refused 0.01% of positions as late.
+The medians of all CPU rose by 2% and 4%. The worst city run is 7% dearer, and its host was busy. Three runs cannot tell these from noise, so the manual's figures stand.
