@@ -210,7 +210,8 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [cost-of-0.4.0](cost-of-0.4.0.md) | What did the fixes of 0.4.0 cost the everyday city? | Nothing that three runs can show | A record |
 | [figures-of-the-parts](figures-of-the-parts.md) | What do matching, balance, streams and the baselines measure by themselves? | The tables behind the manual's figures | A record |
 | [a-country-on-five](a-country-on-five.md) | Do five servers of 4 cores hold a country? | By night, yes. By day nearly, and the search after the close is the limit | Yes |
-| [cost-of-the-fixes-of-0.6.0](cost-of-the-fixes-of-0.6.0.md) | What do the fixes of 0.6.0 cost together? | Up to 3% more CPU on half the city | A record |
+| [cost-of-the-fixes-of-0.6.0](cost-of-the-fixes-of-0.6.0.md) | What do the fixes of 0.6.0 cost together? | 2 to 4% more CPU in the median, which is within the noise | A record |
+| [last-runs-of-0.6.0](last-runs-of-0.6.0.md) | What did the last runs of 0.6.0 show? | No loss or wrong answer; the fault test fails on starved cores | A record |
 
 ## Bugs
 
@@ -672,6 +673,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [force-undoes-a-change-that-was-shown](bug-force-undoes-a-change-that-was-shown.md) | Force undoes an unacknowledged change that was shown, or keeps part of a batch | In part |
 | [resume-after-a-restore](bug-resume-after-a-restore.md) | After a restore, a resume with no version passes to the id's previous rider | No |
 | [opening-id-reached-the-next-rider](bug-opening-id-reached-the-next-rider.md) | A late resume from a stream's opening id reached the id's next rider | Yes |
+| [opening-id-after-a-rebooking](bug-opening-id-after-a-rebooking.md) | An opening id gets 404 if its ride was booked again to begin earlier | No |
 | [feed-resumed-decades-back](bug-feed-resumed-decades-back.md) | After a restore with shorter ticks, a resumed feed was empty for hours | Yes |
 | [old-folder-changed-a-restored-cluster](bug-old-folder-changed-a-restored-cluster.md) | An old folder could change the servers of a restored cluster | In part |
 | [elected-leaver-blocks-elections](bug-elected-leaver-blocks-elections.md) | A leaver that is elected, and then cut off, can leave its group without a leader | In part |
@@ -700,6 +702,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [backup-of-an-unfed-successor-was-empty](bug-backup-of-an-unfed-successor-was-empty.md) | `backup --data` of a successor that was given nothing replaced a good backup with an empty one | Yes |
 | [rotation-shut-out-the-archive](bug-rotation-shut-out-the-archive.md) | Rotating `all` shut the archive out until the servers had the file | In part |
 | [seed-820834-waited-for-a-third-voter](bug-seed-820834-waited-for-a-third-voter.md) | In one seed streams waited for a third voter, while a restarted server said that it was ready | The model's fault is; the wait is open |
+| [restarted-server-says-ready](bug-restarted-server-says-ready.md) | A server that restarts at once says that it is ready while it waits for another's word | No |
 | [rolling-restart-costs-ticks](bug-rolling-restart-costs-ticks.md) | A rolling restart or a lost zone costs stale ticks | No |
 | [second-standby-took-unlike-ticks-for-alike](bug-second-standby-took-unlike-ticks-for-alike.md) | A second standby answered a third cluster's ticks with its own window | In part |
 | [archive-asked-reused-hosts-with-an-old-token](bug-archive-asked-reused-hosts-with-an-old-token.md) | On reused hosts, the archive asked the new cluster only with a retired folder's token | In part |

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dseeds=7,100-199} on all cores. {@code -Dtrace} prints all that happens. */
 class SeedsTest {
@@ -51,6 +52,12 @@ class SeedsTest {
     @Test
     void aStreamOfAServerThatRetiredWithoutPowerEndsInSeed741536() {
         assertThat(Simulation.run(Scenario.of(741_536)).broken()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-restarted-server-says-ready.md", withExceptions = AssertionError.class)
+    void noStreamIsHeldUpInSeed840163() {
+        assertThat(Simulation.run(Scenario.of(840_163)).broken()).isEmpty();
     }
 
     /** The other seeds run in between and beside it, so that nothing can be shared or left over unnoticed. */

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Streams on the wall clock. Each test begins just after tick 1000 closed, with query 7 standing since tick 900. */
 class LiveStreamsTest {
@@ -210,6 +211,17 @@ class LiveStreamsTest {
         assertThat(api.stream("/v1/queries/7/results", "Accept", FeedCodec.MEDIA_TYPE)
                         .header("Tailwatch-First-Tick"))
                 .isEqualTo("1001");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-opening-id-after-a-rebooking.md", withExceptions = AssertionError.class)
+    void theOpeningIdOfABookingThatWasBroughtForwardSaysThatItIsOver() {
+        cluster.book.addNow(List.of(new Query(8, 5, 1, Query.DEFAULT_FEED, List.of(), 1100, 1300)));
+        cluster.book.endNow(8);
+        cluster.book.addNow(List.of(Query.of(8, 5, 1)));
+
+        assertThat(api.get("/v1/queries/8/results", "Last-Event-ID", "01099").status())
+                .isEqualTo(204);
     }
 
     @Test
