@@ -211,7 +211,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [figures-of-the-parts](figures-of-the-parts.md) | What do matching, balance, streams and the baselines measure by themselves? | The tables behind the manual's figures | A record |
 | [a-country-on-five](a-country-on-five.md) | Do five servers of 4 cores hold a country? | By night, yes. By day nearly, and the search after the close is the limit | Yes |
 | [cost-of-the-fixes-of-0.6.0](cost-of-the-fixes-of-0.6.0.md) | What do the fixes of 0.6.0 cost together? | 2 to 4% more CPU in the median, which is within the noise | A record |
-| [last-runs-of-0.6.0](last-runs-of-0.6.0.md) | What did the last runs of 0.6.0 show? | No loss or wrong answer; the fault test fails on starved cores | A record |
+| [last-runs-of-0.6.0](last-runs-of-0.6.0.md) | What did the last runs of 0.6.0 show? | No loss or wrong answer; the fault test fails on delays | A record |
 
 ## Bugs
 
