@@ -11,7 +11,15 @@ import java.util.Objects;
  * @param untilTick the last tick wanted, or {@link #FOREVER}
  */
 public record Query(
-        long id, long rider, int k, String feed, List<Long> exclude, long fromTick, long untilTick, Measure measure) {
+        long id,
+        long rider,
+        int k,
+        String feed,
+        List<Long> exclude,
+        long fromTick,
+        long untilTick,
+        Measure measure,
+        QueryNames names) {
     public static final long AT_ONCE = -1;
     public static final long FOREVER = Long.MAX_VALUE;
     public static final String DEFAULT_FEED = "default";
@@ -24,9 +32,23 @@ public record Query(
     public static final int MAX_EXCLUDED = 16;
     public static final int MAX_PER_REQUEST = 10_000;
 
-    /** A query that an earlier release wrote as JSON has no measure. */
+    /** A query that an earlier release wrote as JSON has no measure, or no names. */
     public Query {
         measure = Objects.requireNonNullElse(measure, Measure.SAME_TICK);
+        names = Objects.requireNonNullElse(names, QueryNames.NONE);
+    }
+
+    /** Without names. */
+    public Query(
+            long id,
+            long rider,
+            int k,
+            String feed,
+            List<Long> exclude,
+            long fromTick,
+            long untilTick,
+            Measure measure) {
+        this(id, rider, k, feed, exclude, fromTick, untilTick, measure, QueryNames.NONE);
     }
 
     /** With the default measure. */
@@ -38,7 +60,17 @@ public record Query(
         return new Query(id, rider, k, DEFAULT_FEED, List.of(), AT_ONCE, FOREVER);
     }
 
+    /** Each id is a name or a plain number. */
+    public static Query of(String id, String rider, int k) {
+        return of(Names.number(id), Names.number(rider), k)
+                .named(new QueryNames(Names.nameOf(id), Names.nameOf(rider), List.of()));
+    }
+
+    public Query named(QueryNames others) {
+        return new Query(id, rider, k, feed, exclude, fromTick, untilTick, measure, others);
+    }
+
     public Query by(Measure other) {
-        return new Query(id, rider, k, feed, exclude, fromTick, untilTick, other);
+        return new Query(id, rider, k, feed, exclude, fromTick, untilTick, other, names);
     }
 }

@@ -20,10 +20,24 @@ public record Result(
         long[] vehicles,
         long[] scoresDm,
         int[] silentTicks,
-        int[] lagTicks) {
+        int[] lagTicks,
+        ResultNames names) {
     public static final int NOT_LIVE = -1;
     private static final long[] NONE = {};
     private static final int[] NO_TICKS = {};
+
+    /** Without names. */
+    public Result(
+            long query,
+            long tick,
+            Status status,
+            int riderSilentTicks,
+            long[] vehicles,
+            long[] scoresDm,
+            int[] silentTicks,
+            int[] lagTicks) {
+        this(query, tick, status, riderSilentTicks, vehicles, scoresDm, silentTicks, lagTicks, ResultNames.NONE);
+    }
 
     /** Without lags. */
     public Result(
@@ -49,7 +63,12 @@ public record Result(
     public Result late() {
         return status == Status.INCOMPLETE
                 ? this
-                : new Result(query, tick, Status.LATE, riderSilentTicks, vehicles, scoresDm, silentTicks, lagTicks);
+                : new Result(
+                        query, tick, Status.LATE, riderSilentTicks, vehicles, scoresDm, silentTicks, lagTicks, names);
+    }
+
+    public Result named(ResultNames others) {
+        return new Result(query, tick, status, riderSilentTicks, vehicles, scoresDm, silentTicks, lagTicks, others);
     }
 
     public boolean hasLags() {
