@@ -259,6 +259,7 @@ paths:
             Tailwatch-Rider: {description: The query's rider., schema: {$ref: '#/components/schemas/Whole'}}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
+            application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -307,6 +308,7 @@ paths:
             Tailwatch-First-Tick: {$ref: '#/components/headers/FirstTick'}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/FeedEvent'}}
+            application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -748,6 +750,8 @@ components:
       properties:
         query: {$ref: '#/components/schemas/Whole'}
         query_text: {$ref: '#/components/schemas/IdText'}
+        query_name: {type: string}
+        rider_name: {type: string}
         tick: {$ref: '#/components/schemas/Whole'}
         status: {type: string, enum: [exact, no_path, stale]}
         reason: {type: string, enum: [late, incomplete]}
@@ -762,6 +766,7 @@ components:
             properties:
               vehicle: {$ref: '#/components/schemas/Whole'}
               vehicle_text: {$ref: '#/components/schemas/IdText'}
+              vehicle_name: {type: string, description: 'If it has one. A token for one query gets it only if it may read paths.'}
               score_m: {type: number, minimum: 0}
               silent_ticks: {type: integer, minimum: 0, description: Ticks since this vehicle's latest position.}
               lag_ticks: {type: integer, minimum: 0, description: 'Only for a trail query: how many ticks ago the rider was nearest to where this vehicle is.'}

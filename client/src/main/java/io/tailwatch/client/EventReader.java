@@ -18,7 +18,9 @@ abstract class EventReader {
     abstract FeedEvent decode(byte[] bytes);
 
     static String mediaType(boolean json) {
-        return json ? "text/event-stream" : FeedCodec.MEDIA_TYPE + ", " + FeedCodec.MEDIA_TYPE_V2;
+        return json
+                ? "text/event-stream"
+                : String.join(", ", FeedCodec.MEDIA_TYPE, FeedCodec.MEDIA_TYPE_V3, FeedCodec.MEDIA_TYPE_V2);
     }
 
     /** @param type the media type that the server chose */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts how long each vehicle is listed in one query's results. One list says little, but strangers soon leave it and a
@@ -28,6 +29,10 @@ public final class RideEvidence {
         long ticksMissed;
         int rank;
         boolean isLeast;
+
+        @Nullable
+        String name;
+
         OptionalInt lagTicks = OptionalInt.empty();
 
         Count(long vehicle, long firstTick) {
@@ -73,7 +78,7 @@ public final class RideEvidence {
         through = result.tick();
         counts.values().forEach(count -> count.ticksMissed++);
         for (int rank = 0; rank < result.vehicles().length; rank++) {
-            Count count = counts.computeIfAbsent(result.vehicles()[rank], vehicle -> new Count(vehicle, through));
+            Count count = countOf(result.vehicles()[rank], result.names().vehicle(rank));
             count.lastTick = through;
             count.ticksListed++;
             count.ticksMissed = 0;
@@ -89,6 +94,17 @@ public final class RideEvidence {
                 .mapToLong(count -> count.firstTick)
                 .min()
                 .orElse(through));
+    }
+
+    /** A number can pass to another name once the first has expired, and is then another vehicle. */
+    private Count countOf(long vehicle, @Nullable String name) {
+        Count count = counts.get(vehicle);
+        if (count == null || (name != null && count.name != null && !name.equals(count.name))) {
+            count = new Count(vehicle, through);
+            counts.put(vehicle, count);
+        }
+        count.name = name == null ? count.name : name;
+        return count;
     }
 
     /** Takes the rider's next fix, for the metres and turns. Results have no places. One that is not newer than the last is ignored. */
@@ -120,6 +136,7 @@ public final class RideEvidence {
                 went.metres(),
                 went.turns(),
                 count.isLeast,
-                count.isLeast || went.isLeast());
+                count.isLeast || went.isLeast(),
+                count.name);
     }
 }

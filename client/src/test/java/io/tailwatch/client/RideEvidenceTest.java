@@ -2,14 +2,17 @@ package io.tailwatch.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tailwatch.model.Result;
+import io.tailwatch.model.ResultNames;
 import io.tailwatch.model.Status;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +41,25 @@ class RideEvidenceTest {
                         new Sighting(1, 15, 0, 14, false, OptionalInt.empty(), 0, 0, false, true),
                         new Sighting(4, 6, 15, 20, true, OptionalInt.of(4), 0, 0, false, true),
                         new Sighting(3, 6, 15, 20, true, OptionalInt.of(3), 0, 0, false, true));
+    }
+
+    @Test
+    void aSightingKeepsItsNameAndAnotherNameWithItsNumberStartsAnew() {
+        for (String name : new String[] {"first", "first", null}) {
+            listNamed(name);
+        }
+        assertThat(evidence.longestFirst())
+                .map(Sighting::vehicleName, Sighting::ticksListed)
+                .containsExactly(tuple("first", 3L));
+        listNamed("second");
+        assertThat(evidence.longestFirst())
+                .map(Sighting::vehicleName, Sighting::ticksListed)
+                .containsExactly(tuple("second", 1L));
+    }
+
+    private void listNamed(@Nullable String name) {
+        evidence.add(new Result(7, tick++, Status.EXACT, 0, new long[] {1L << 62}, new long[1], new int[1])
+                .named(new ResultNames(null, null, new String[] {name})));
     }
 
     @Test

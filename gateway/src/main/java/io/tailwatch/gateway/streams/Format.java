@@ -13,6 +13,7 @@ public enum Format {
     QUERY_EVENTS,
     FEED_EVENTS,
     BINARY,
+    BINARY_V3,
     BINARY_V2,
     BINARY_V1;
 
@@ -24,6 +25,7 @@ public enum Format {
         return switch (this) {
             case QUERY_EVENTS, FEED_EVENTS -> "text/event-stream";
             case BINARY -> FeedCodec.MEDIA_TYPE;
+            case BINARY_V3 -> FeedCodec.MEDIA_TYPE_V3;
             case BINARY_V2 -> FeedCodec.MEDIA_TYPE_V2;
             case BINARY_V1 -> FeedCodec.MEDIA_TYPE_V1;
         };
@@ -39,6 +41,7 @@ public enum Format {
             case QUERY_EVENTS -> serverSent(event, out, ResultJsonWriter::queryEvent);
             case FEED_EVENTS -> serverSent(event, out, ResultJsonWriter::feedEvent);
             case BINARY -> FeedCodec.write(event, out);
+            case BINARY_V3 -> FeedCodec.writeV3(event, out);
             case BINARY_V2 -> FeedCodec.writeV2(event, out);
             case BINARY_V1 -> FeedCodec.writeV1(event, out);
         }
@@ -56,6 +59,10 @@ public enum Format {
     }
 
     public boolean isBinary() {
-        return this == BINARY || this == BINARY_V2 || this == BINARY_V1;
+        return this != QUERY_EVENTS && this != FEED_EVENTS;
+    }
+
+    boolean hasNames() {
+        return this == BINARY || !isBinary();
     }
 }

@@ -37,7 +37,8 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
      * @param started those whose first tick this is
      * @param partial whether it may lack queries that have been forgotten
      */
-    record Line(long tick, int[] places, List<Long> started, int weight, boolean partial) {}
+    record Line(
+            long tick, List<StandingQuery> queries, int[] places, List<Long> started, int weight, boolean partial) {}
 
     /** The streams of one subject and format, and their events from the batch's first tick on. A query's may end early, at its last tick. */
     record Share(Kind kind, List<Subscriber> streams, List<Line> lines, long lastTick) {
@@ -49,9 +50,13 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
     }
 
     /** Streams of one kind share their events. */
-    record Kind(int hash, Subject subject, Format format) {
+    record Kind(int hash, Subject subject, Format format, boolean namesVehicles) {
         static Kind of(Subscription subscription) {
-            return new Kind(subscription.subject().hashCode(), subscription.subject(), subscription.format());
+            return new Kind(
+                    subscription.subject().hashCode(),
+                    subscription.subject(),
+                    subscription.format(),
+                    subscription.seesVehicleNames() && subscription.format().hasNames());
         }
 
         /** Worked out once, as a query's takes several cache misses. */
@@ -127,6 +132,6 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
                 started.add(standing.query().id());
             }
         }
-        return new Line(tick, places, started, weight, partial);
+        return new Line(tick, event, places, started, weight, partial);
     }
 }

@@ -10,13 +10,16 @@ import java.util.List;
 /**
  * The binary form of a result stream. A frame is a little-endian uint32 length, then that many bytes: the tick, the
  * deadline (0 if none), one more than the tick's positions (0 if unknown) and a count as {@link ByteWriter} integers, then that many {@link ResultCodec} records, then a count and
- * that many ids of queries that started, and last a 1 if the event is partial. A frame
+ * that many ids of queries that started, a 1 if the event is partial or else a 0, and last the {@link FeedNames}. A frame
  * of length zero is a keep-alive.
  */
 public final class FeedCodec {
-    public static final String MEDIA_TYPE = "application/vnd.tailwatch.feed.v3";
+    public static final String MEDIA_TYPE = "application/vnd.tailwatch.feed.v4";
 
-    /** The same without lags and positions. */
+    /** The same without names, and without that 0. */
+    public static final String MEDIA_TYPE_V3 = "application/vnd.tailwatch.feed.v3";
+
+    /** Also without lags and positions. */
     public static final String MEDIA_TYPE_V2 = "application/vnd.tailwatch.feed.v2";
 
     /** Also without each match's silent ticks and the queries that started. */
@@ -35,10 +38,22 @@ public final class FeedCodec {
 
     /** Adds a frame. The records are copied as they are. */
     public static void write(PackedEvent event, ByteWriter out) {
+        int start = beginWithRecords(event, out);
+        writeStarted(event, out);
+        out.unsigned(event.partial() ? 1 : 0);
+        FeedNames.write(event, out);
+        end(start, out);
+    }
+
+    public static void writeV3(PackedEvent event, ByteWriter out) {
+        endWithMarks(event, beginWithRecords(event, out), out);
+    }
+
+    private static int beginWithRecords(PackedEvent event, ByteWriter out) {
         int start = begin(event, out);
         out.unsigned(event.positions() + 1).unsigned(event.results());
         out.raw(event.records(), 0, event.records().length);
-        endWithMarks(event, start, out);
+        return start;
     }
 
     public static void writeV2(PackedEvent event, ByteWriter out) {
@@ -52,9 +67,13 @@ public final class FeedCodec {
         endWithMarks(event, start, out);
     }
 
-    private static void endWithMarks(PackedEvent event, int start, ByteWriter out) {
+    private static void writeStarted(PackedEvent event, ByteWriter out) {
         out.unsigned(event.started().size());
         event.started().forEach(out::unsigned);
+    }
+
+    private static void endWithMarks(PackedEvent event, int start, ByteWriter out) {
+        writeStarted(event, out);
         if (event.partial()) {
             out.unsigned(1);
         }
@@ -87,7 +106,7 @@ public final class FeedCodec {
         return ByteBuffer.wrap(frameStart).order(ByteOrder.LITTLE_ENDIAN).getInt();
     }
 
-    /** Reads the bytes that follow a frame's length, if there are any. */
+    /** Reads the bytes that follow a frame's length, if there are any. {@link #MEDIA_TYPE_V3} only ends sooner. */
     public static FeedEvent decode(byte[] payload) {
         return decode(payload, true);
     }
@@ -106,12 +125,10 @@ public final class FeedCodec {
         Arrays.setAll(results, i -> ResultCodec.read(tick, in));
         Long[] started = new Long[in.unsignedInt()];
         Arrays.setAll(started, i -> in.unsigned());
-        return new FeedEvent(
-                tick,
-                deadlineMillis,
-                List.of(results),
-                List.of(started),
-                in.hasMore() && in.unsigned() == 1,
-                positions);
+        boolean partial = in.hasMore() && in.unsigned() == 1;
+        if (in.hasMore()) {
+            FeedNames.read(in, results);
+        }
+        return new FeedEvent(tick, deadlineMillis, List.of(results), List.of(started), partial, positions);
     }
 }

@@ -3,7 +3,6 @@ package io.tailwatch.model.wire;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -20,9 +19,10 @@ public record PackedEvent(
         int[] starts,
         List<Long> started,
         boolean partial,
-        long positions) {
+        long positions,
+        EventNames names) {
     public PackedEvent(long tick, long deadlineMillis, byte[] records, int[] starts, List<Long> started) {
-        this(tick, deadlineMillis, records, starts, started, false, FeedEvent.UNCOUNTED);
+        this(tick, deadlineMillis, records, starts, started, false, FeedEvent.UNCOUNTED, EventNames.NONE);
     }
 
     public static PackedEvent of(FeedEvent event) {
@@ -39,7 +39,8 @@ public record PackedEvent(
                 starts,
                 event.started(),
                 event.partial(),
-                event.positions());
+                event.positions(),
+                EventNames.of(event.results()));
     }
 
     public int results() {
@@ -48,6 +49,24 @@ public record PackedEvent(
 
     public Status status(int result) {
         return ResultCodec.statusOf(records, starts[result]);
+    }
+
+    public long query(int result) {
+        return new ByteReader(records, starts[result]).id();
+    }
+
+    /** Of every match of every result, in order. */
+    public long[] vehicles() {
+        int matches = 0;
+        for (int start : starts) {
+            matches += ResultCodec.matchesOf(records, start);
+        }
+        long[] vehicles = new long[matches];
+        ByteReader in = new ByteReader(records);
+        for (int result = 0, at = 0; result < starts.length; result++) {
+            at = ResultCodec.readVehicles(in, vehicles, at);
+        }
+        return vehicles;
     }
 
     boolean hasLags() {
@@ -69,18 +88,26 @@ public record PackedEvent(
         for (int start : starts) {
             ResultCodec.markLate(late, start);
         }
-        return new PackedEvent(tick, deadlineMillis, late, starts, started, partial, positions);
+        return new PackedEvent(tick, deadlineMillis, late, starts, started, partial, positions, names);
     }
 
     /** With what only a feed is told. */
     public PackedEvent ofFeed(boolean isPartial, long tickPositions) {
-        return new PackedEvent(tick, deadlineMillis, records, starts, started, isPartial, tickPositions);
+        return new PackedEvent(tick, deadlineMillis, records, starts, started, isPartial, tickPositions, names);
+    }
+
+    public PackedEvent named(EventNames others) {
+        return new PackedEvent(tick, deadlineMillis, records, starts, started, partial, positions, others);
     }
 
     public FeedEvent decoded() {
         ByteReader in = new ByteReader(records);
         Result[] results = new Result[starts.length];
-        Arrays.setAll(results, i -> ResultCodec.read(tick, in));
+        ByteReader vehicleNames = new ByteReader(names.vehicles());
+        for (int i = 0; i < results.length; i++) {
+            Result result = ResultCodec.read(tick, in);
+            results[i] = result.named(names.read(i, result.vehicles().length, vehicleNames));
+        }
         return new FeedEvent(tick, deadlineMillis, List.of(results), started, partial, positions);
     }
 }

@@ -74,6 +74,31 @@ public final class ResultCodec {
         return records[statusAt(records, start) + 1] != 0;
     }
 
+    public static int matchesOf(byte[] records, int start) {
+        int at = statusAt(records, start) + 1;
+        while (records[at] < 0) {
+            at++;
+        }
+        return new ByteReader(records, at + 1).unsignedInt();
+    }
+
+    /** Reads a record, puts its vehicles into the array from that place on, and gives the place after them. */
+    static int readVehicles(ByteReader in, long[] vehicles, int from) {
+        in.id();
+        boolean hasLags = (in.unsigned() & LAGS) != 0;
+        in.unsigned();
+        int end = from + in.unsignedInt();
+        for (int i = from; i < end; i++) {
+            vehicles[i] = in.id();
+            in.unsigned();
+            in.unsigned();
+            if (hasLags) {
+                in.unsigned();
+            }
+        }
+        return end;
+    }
+
     /** Makes it the record of {@link Result#late}. */
     @SuppressWarnings("EnumOrdinal")
     static void markLate(byte[] records, int start) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.ResultNames;
 import io.tailwatch.model.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,6 +67,9 @@ public final class ResultJson {
         private long[] scoresDm = new long[Query.DEFAULT_K];
         private int[] silentTicks = new int[Query.DEFAULT_K];
         private int[] lagTicks = {};
+        private @Nullable String[] vehicleNames = {};
+        private @Nullable String queryName;
+        private @Nullable String riderName;
         private int matches;
         private final List<Long> started = new ArrayList<>(0);
         private boolean partial;
@@ -78,6 +82,8 @@ public final class ResultJson {
                 in.nextToken();
                 switch (name) {
                     case "query" -> query = in.getLongValue();
+                    case "query_name" -> queryName = in.getValueAsString();
+                    case "rider_name" -> riderName = in.getValueAsString();
                     case "tick" -> tick = in.getLongValue();
                     case "deadline_ms" -> deadlineMillis = isNull() ? FeedEvent.NO_DEADLINE : in.getLongValue();
                     case "rider_silent_ticks" -> riderSilentTicks = isNull() ? Result.NOT_LIVE : in.getIntValue();
@@ -121,6 +127,12 @@ public final class ResultJson {
                     in.nextToken();
                     switch (name) {
                         case "vehicle" -> vehicles[matches] = in.getLongValue();
+                        case "vehicle_name" -> {
+                            if (vehicleNames.length <= matches) {
+                                vehicleNames = Arrays.copyOf(vehicleNames, vehicles.length);
+                            }
+                            vehicleNames[matches] = in.getValueAsString();
+                        }
                         case "silent_ticks" -> silentTicks[matches] = in.getIntValue();
                         case "lag_ticks" -> {
                             lagTicks = lagTicks.length > matches ? lagTicks : Arrays.copyOf(lagTicks, vehicles.length);
@@ -155,7 +167,17 @@ public final class ResultJson {
                     Arrays.copyOf(vehicles, matches),
                     Arrays.copyOf(scoresDm, matches),
                     Arrays.copyOf(silentTicks, matches),
-                    lagTicks.length == 0 ? lagTicks : Arrays.copyOf(lagTicks, matches));
+                    lagTicks.length == 0 ? lagTicks : Arrays.copyOf(lagTicks, matches),
+                    names());
+        }
+
+        private ResultNames names() {
+            if (vehicleNames.length > 0) {
+                return new ResultNames(queryName, riderName, Arrays.copyOf(vehicleNames, matches));
+            }
+            return queryName == null && riderName == null
+                    ? ResultNames.NONE
+                    : new ResultNames(queryName, riderName, vehicleNames);
         }
     }
 }

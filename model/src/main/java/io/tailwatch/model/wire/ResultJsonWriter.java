@@ -1,22 +1,28 @@
 package io.tailwatch.model.wire;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes results as JSON on one line, straight from their records. They hold only numbers and fixed words, so nothing
- * needs escaping. Jackson's generator is several times slower at it: see journal/the-way-out.md.
+ * Writes results as JSON on one line, straight from their records. Only names need
+ * escaping. Jackson's generator is several times slower at it: see journal/the-way-out.md.
  */
 public final class ResultJsonWriter {
     private static final byte[] QUERY = ascii("{'query':");
     private static final byte[] QUERY_TEXT = ascii(",'query_text':'");
+    private static final byte[] QUERY_NAME = ascii(",'query_name':'");
+    private static final byte[] RIDER_NAME = ascii(",'rider_name':'");
+    private static final byte[] VEHICLE_NAME = ascii(",'vehicle_name':'");
     private static final byte[] TICK = ascii(",'tick':");
     private static final byte[] MATCHES = ascii(",'matches':[");
     private static final byte[] VEHICLE = ascii("{'vehicle':");
@@ -36,20 +42,23 @@ public final class ResultJsonWriter {
             .map(words -> ascii(",'status':'" + words + "','rider_silent_ticks':"))
             .toArray(byte[][]::new);
 
-    /** Of a match: 72 bytes of names and marks, three numbers of up to 20 and two of up to 10. The rest of a result takes under twice that. */
-    private static final int MOST_BYTES = 152;
+    /** Of a match, without its name: 90 bytes of words and marks, three numbers of up to 20 and two of up to 10. The rest of a result takes under twice that. */
+    private static final int MOST_BYTES = 170;
 
     /** So many times the size of its records. A large feed would otherwise be copied as it grows. */
     private static final int USUAL_GROWTH = 9;
 
     private final PackedEvent event;
     private final ByteReader in;
+    private final ByteReader vehicleNames;
     private final ByteWriter out;
+    private int nextResult;
 
     public ResultJsonWriter(PackedEvent event, ByteWriter out) {
         this.event = event;
         this.out = out;
         in = new ByteReader(event.records());
+        vehicleNames = new ByteReader(event.names().vehicles());
     }
 
     /** The event's one result, as a line of {@code results.jsonl} has it. */
@@ -66,7 +75,8 @@ public final class ResultJsonWriter {
     }
 
     public void feedEvent() {
-        out.reserve((int) Math.min(Integer.MAX_VALUE / 2, (long) USUAL_GROWTH * event.records().length));
+        long usualBytes = (long) USUAL_GROWTH * event.records().length + 2L * vehicleNames.array().length;
+        out.reserve((int) Math.min(Integer.MAX_VALUE / 2, usualBytes));
         put(FEED_TICK);
         number(event.tick());
         eventFields();
@@ -98,7 +108,7 @@ public final class ResultJsonWriter {
         }
     }
 
-    /** Room is made once, and the place is kept in a local. */
+    /** Room is made once, and again for each name, and the place is kept in a local. */
     private void nextResultUnclosed() {
         long query = in.id();
         int code = in.unsignedInt();
@@ -108,6 +118,9 @@ public final class ResultJsonWriter {
         int at = out.extend(MOST_BYTES * (2 + matches));
         byte[] json = out.array();
         at = id(QUERY, QUERY_TEXT, query, json, at);
+        QueryNames names = event.names().ofResult(nextResult++);
+        at = name(RIDER_NAME, names.rider(), name(QUERY_NAME, names.query(), at));
+        json = out.array();
         at = NumberOutput.outputLong(event.tick(), json, put(TICK, json, at));
         at = put(status, json, at);
         at = riderSilentTicks == Result.NOT_LIVE
@@ -120,6 +133,11 @@ public final class ResultJsonWriter {
                 json[at++] = ',';
             }
             at = id(VEHICLE, VEHICLE_TEXT, in.id(), json, at);
+            if (vehicleNames.hasMore()) {
+                int length = vehicleNames.unsignedInt();
+                at = name(VEHICLE_NAME, vehicleNames.array(), vehicleNames.skip(length), length, at);
+                json = out.array();
+            }
             scoreDm += in.unsigned();
             // Not through a double, so that every decimetre survives.
             at = NumberOutput.outputLong(scoreDm / 10, json, put(SCORE, json, at));
@@ -133,6 +151,25 @@ public final class ResultJsonWriter {
         }
         json[at++] = ']';
         out.truncate(at);
+    }
+
+    private int name(byte[] field, @Nullable String name, int at) {
+        if (name == null) {
+            return at;
+        }
+        byte[] text = name.getBytes(UTF_8);
+        return name(field, text, 0, text.length, at);
+    }
+
+    private int name(byte[] field, byte[] text, int from, int length, int at) {
+        if (length == 0) {
+            return at;
+        }
+        out.extend(JsonText.MOST_GROWTH * length);
+        byte[] json = out.array();
+        int end = JsonText.put(text, from, length, json, put(field, json, at));
+        json[end] = '"';
+        return end + 1;
     }
 
     private static int id(byte[] name, byte[] textName, long id, byte[] json, int at) {

@@ -59,7 +59,7 @@ class ResultFormatsTest {
         assertThat(ResultCodec.sizeOf(trail)).isEqualTo(event.records().length);
 
         ByteWriter frames = new ByteWriter(0);
-        FeedCodec.write(event, frames);
+        FeedCodec.writeV3(event, frames);
         assertThat(frames.toArray()).containsExactly(15, 0, 0, 0, 12, 0, 41, 1, 7, 4, 1, 1, 5, 0xd2, 9, 3, 25, 1, 7);
         frames.truncate(0);
         FeedCodec.writeV2(event, frames);

@@ -138,7 +138,7 @@ public final class StreamRoutes {
     private void open(RoutingContext context, Format textFormat, boolean sync, Supplier<Subject> subject) {
         HttpServerRequest request = context.request();
         String accept = String.join(",", request.headers().getAll("Accept"));
-        Format format = Stream.of(Format.BINARY, Format.BINARY_V2, Format.BINARY_V1)
+        Format format = Stream.of(Format.BINARY, Format.BINARY_V3, Format.BINARY_V2, Format.BINARY_V1)
                 .filter(binary -> accept.contains(binary.mediaType()))
                 .findFirst()
                 .orElse(textFormat);
@@ -150,7 +150,15 @@ public final class StreamRoutes {
         Replies.whenDone(
                 context,
                 sync ? queries.sync().thenApply(_ -> true) : CompletableFuture.completedFuture(true),
-                _ -> start(new Subscription(subject.get(), format, fromTick, keepAliveMillis), context));
+                _ -> start(
+                        new Subscription(subject.get(), format, fromTick, keepAliveMillis, seesVehicleNames(context)),
+                        context));
+    }
+
+    /** A name may be a plate, which a phone has no need of. One that may read a match's path can find that out anyway. */
+    private static boolean seesVehicleNames(RoutingContext request) {
+        QueryTokens.Grant grant = Access.grantOf(request);
+        return grant == null || grant.paths();
     }
 
     private void start(Subscription subscription, RoutingContext context) {
@@ -195,8 +203,7 @@ public final class StreamRoutes {
         if (subscription.fromTick().isEmpty() && next.isPresent()) {
             Subject subject = subscription.subject();
             long first = Math.max(next.getAsLong(), subject.firstTick());
-            subscription = new Subscription(
-                    subject, subscription.format(), OptionalLong.of(first), subscription.keepAliveMillis());
+            subscription = subscription.from(first);
             response.putHeader(ApiNames.FIRST_TICK_HEADER, Long.toString(first));
             opening += subscription.format().isBinary()
                     ? ""
