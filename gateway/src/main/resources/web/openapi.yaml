@@ -969,7 +969,7 @@ components:
         loads:
           type: array
           description: >
-            For each server that is up, its CPU over its last ten ticks, and the results that it wrote to subscribers
+            For each server that is up, its matching CPU over its last ten ticks, its cores over ten seconds, and the results that it wrote to subscribers
             in the last minute.
           items:
             title: Load

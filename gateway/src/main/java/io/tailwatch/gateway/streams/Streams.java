@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.streams;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.streams.StreamMeters.Ending;
@@ -55,6 +56,7 @@ public final class Streams {
     private final Dispatcher dispatcher;
     private final List<Subscriber> all = new ArrayList<>();
     private final AtomicInteger places = new AtomicInteger();
+    private final StreamRoom streamRoom;
     private Loop.@Nullable Timer sweeps;
     private long sweptNanos;
     private volatile long lastToBeHad = Long.MAX_VALUE;
@@ -73,6 +75,14 @@ public final class Streams {
         outbox = new Outbox(parts, this);
         room = new EventRoom(parts, outbox);
         dispatcher = new Dispatcher(parts, outbox, room, stream -> end(stream, Ending.TOO_LARGE));
+        streamRoom = new StreamRoom(parts, places);
+        Gauge.builder("tailwatch.streams.room", streamRoom::left)
+                .description("New streams that the cluster can take, and still hold all after a loss")
+                .register(registry);
+    }
+
+    public StreamRoom room() {
+        return streamRoom;
     }
 
     /** Whether such a stream has just been ended, because one of its events would not fit this server's heap. */
@@ -167,6 +177,11 @@ public final class Streams {
     /** How many results with this status have been written since the start. */
     public long delivered(Status status) {
         return parts.meters().total(status);
+    }
+
+    /** The same for those that were late before their stream was opened, as after a failover. */
+    public long deliveredOverdue() {
+        return parts.meters().totalOverdue();
     }
 
     private void add(Subscriber stream) {

@@ -185,7 +185,8 @@ class MapBrowserTest extends MapInBrowser {
         open("/?view=cluster");
         awaitSignIn();
         browser.findElement(By.id("token")).sendKeys(secretFor(tokens, Tokens.Right.QUERY), Keys.ENTER);
-        awaitText("#servers", "0 12 ms 0.08 – 9 DOWN");
+        awaitText("#servers", "0 12 ms");
+        assertThat(text("servers").replaceAll("\\s+", " ")).matches("0 12 ms \\d+\\.\\d\\d – 9 DOWN");
         awaitText("#servers-up", "1 of 2");
         await(
                 "regions are drawn",

@@ -6,7 +6,7 @@ import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.Liveness;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -18,31 +18,40 @@ public final class LoadBoard {
 
     private static final String SUBJECT = "load";
     private static final int CPU_TICKS = 10;
+    private static final int CPU_POSTS = 10;
     private static final int RESULT_POSTS = 60;
 
     /**
      * One server's load.
      *
      * @param matchCpuMs its mean a tick, over its last ten ticks
-     * @param cores the whole process's CPU time over the length of those ticks
+     * @param cores the whole process's CPU time over the last ten seconds. Not by tick, since one that is catching up skips many
      * @param onTime results that it wrote to subscribers in the last minute, exact or with no path
      */
     record Load(int server, double matchCpuMs, double cores, long onTime, long stale) {}
 
-    private record Totals(long onTime, long stale) {}
+    private record Totals(long onTime, long stale, long cpuNanos, long nanos) {}
 
     private final GatewayParts parts;
-    private final ArrayDeque<Totals> history = new ArrayDeque<>(List.of(new Totals(0, 0)));
+    private final List<Totals> history = new ArrayList<>();
 
     public LoadBoard(GatewayParts parts) {
         this.parts = parts;
+        history.add(totals());
+    }
+
+    private Totals totals() {
+        Streams streams = parts.streams();
+        return new Totals(
+                streams.delivered(Status.EXACT) + streams.delivered(Status.NO_PATH),
+                streams.delivered(Status.LATE) + streams.deliveredOverdue() + streams.delivered(Status.INCOMPLETE),
+                parts.platform().processCpuNanos(),
+                parts.platform().nanos());
     }
 
     public synchronized void post() {
-        Streams streams = parts.streams();
-        Totals now = new Totals(
-                streams.delivered(Status.EXACT) + streams.delivered(Status.NO_PATH),
-                streams.delivered(Status.LATE) + streams.delivered(Status.INCOMPLETE));
+        Totals now = totals();
+        Totals cpuBefore = history.get(Math.max(0, history.size() - CPU_POSTS));
         history.add(now);
         Totals before = history.size() > RESULT_POSTS ? history.removeFirst() : history.getFirst();
         JsonNode status = Json.MAPPER.valueToTree(parts.status().get());
@@ -50,7 +59,7 @@ public final class LoadBoard {
         Load load = new Load(
                 parts.self().id(),
                 recentMean(ticks, "match_cpu_ms"),
-                recentMean(ticks, "process_cpu_ms") / parts.config().schedule().tickMillis(),
+                Math.round(100.0 * (double) (now.cpuNanos - cpuBefore.cpuNanos) / (double) Math.max(1, now.nanos - cpuBefore.nanos)) / 100.0,
                 now.onTime - before.onTime,
                 now.stale - before.stale);
         parts.liveness().mention(SUBJECT, Json.write(load));

@@ -172,6 +172,13 @@ public final class StreamRoutes {
             closeAfterReply(context);
             throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
         }
+        boolean resumes = LastEventId.of(request).isPresent();
+        if (!resumes && parts.streams().room().left() == 0) {
+            closeAfterReply(context);
+            throw new Refusal(
+                    429,
+                    "the cluster has too many open streams to keep room for those of a lost server; use feeds, or add servers");
+        }
         if (parts.streams().isTooLarge(subscription)) {
             throw new Refusal(
                     429,
@@ -213,6 +220,9 @@ public final class StreamRoutes {
         if (stream.isEmpty()) {
             response.setStatusCode(204).end();
             return;
+        }
+        if (resumes) {
+            parts.streams().room().noteResume();
         }
         // Not the response's close handler, which the request's first end handler replaces.
         context.addEndHandler(_ -> stream.get().left());
