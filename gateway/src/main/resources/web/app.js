@@ -2,8 +2,9 @@
 
 import { ClusterView } from './cluster.js';
 import { byId, showError } from './dom.js';
+import { faultOf } from './ids.js';
 import { IncidentView } from './incident.js';
-import { addressOf, isId, RiderView } from './rider.js';
+import { addressOf, RiderView } from './rider.js';
 import { createMap } from './roads.js';
 import { hasToken, setToken } from './servers.js';
 
@@ -78,8 +79,8 @@ addEventListener('popstate', () => {
 byId('pick').onsubmit = (event) => {
   event.preventDefault();
   const rider = byId('rider').value.trim();
-  complain('rider', isId(rider) ? '' : `“${rider}” is not a vehicle id. Give a whole number from 0 to ${2n ** 63n - 1n}.`);
-  if (isId(rider)) go(addressOf(String(BigInt(rider))));
+  complain('rider', faultOf(rider));
+  if (!faultOf(rider)) go(addressOf(rider));
 };
 
 byId('change-token').hidden = !hasToken();

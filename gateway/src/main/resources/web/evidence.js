@@ -20,9 +20,27 @@ const longestFirst = (one, other) => other.ticks - one.ticks || one.missed - oth
 export function countFor({ k, exclude = [], first_tick: firstTick, own }, closedTick, stored) {
   const lists = `${k} ${exclude}`;
   const rested = closedTick - stored?.through;
-  const goesOn = stored?.lists === lists && rested >= -MOST_TICKS_APART && rested < LONGEST_REST_TICKS && (own || stored.since >= firstTick);
+  // An earlier release stored no legs.
+  const isAlike = stored?.lists === lists && stored.route.legs;
+  const goesOn = isAlike && rested >= -MOST_TICKS_APART && rested < LONGEST_REST_TICKS && (own || stored.since >= firstTick);
   // The page's own query begins in mid-ride.
   return goesOn ? stored : { lists, through: own ? -1 : firstTick - 1, inDoubt: 0, vehicles: {}, silences: [], route: newRoute() };
+}
+
+/** The rider's path may load after a list was made, and in a silence no later list replaces that one. */
+export function measureAgain({ matches }, count, riderPositions = []) {
+  const odometer = new Odometer(count.route);
+  riderPositions.forEach((position) => odometer.add(position));
+  for (const row of matches.filter(({ listed }) => listed)) {
+    const route = routeOf(odometer, row.listed, row.atLeast);
+    // The count may have forgotten the start of an old list's route.
+    if (route && route.metres >= (row.route?.metres ?? 0)) row.route = route;
+  }
+}
+
+function routeOf(odometer, [first, last], atLeast) {
+  const route = odometer.between(first, last);
+  return route && { ...route, atLeast: route.atLeast || atLeast };
 }
 
 export class Evidence {
@@ -44,7 +62,11 @@ export class Evidence {
     const { vehicles, through } = this.#count;
     riderPositions.forEach((position) => this.#route.add(position));
     const listed = new Map(matches.map((match) => [match.vehicle, match]));
-    matches.forEach(({ vehicle }, place) => { vehicles[vehicle] = { vehicle, ticks: 0, missed: 0, ...vehicles[vehicle], place }; });
+    matches.forEach(({ vehicle, vehicle_name: name }, place) => {
+      // A number that has passed to another name is another vehicle's.
+      const known = name && (vehicles[vehicle]?.name ?? name) !== name ? undefined : vehicles[vehicle];
+      vehicles[vehicle] = { vehicle, ticks: 0, missed: 0, ...known, name: name ?? known?.name, place };
+    });
     if (tick > through && reason !== 'incomplete') this.#noteSilence(result, window);
     const counts = result.rider_silent_ticks === null && reason !== 'incomplete'
       ? Object.keys(vehicles).length === 0
@@ -61,15 +83,17 @@ export class Evidence {
     const silences = [...gapsOf(riderPositions).map(([from, to]) => ({ from: from.tick, to: to.tick })), ...this.#count.silences];
     return [...shown].map((seen, index) => {
       const match = listed.get(seen.vehicle);
-      const route = seen.ticks > 0 ? this.#route.between(seen.first, seen.last) : null;
+      const span = seen.ticks > 0 ? [seen.first, seen.last] : null;
       return {
         ...(match ? { ...match, lagRange: lagRange(tick, match.lag_ticks, silences) } : { vehicle: seen.vehicle, goneTicks: tick - seen.last }),
+        vehicle_name: seen.name,
         rank: index + 1,
         colour: colour(seen.shade ??= freeShade(shown)),
         ticks: seen.ticks,
         atLeast: seen.atLeast,
         longest: all[0].ticks,
-        route: route && { ...route, atLeast: route.atLeast || seen.atLeast },
+        listed: span,
+        route: span && routeOf(this.#route, span, seen.atLeast),
         window,
       };
     });

@@ -1,6 +1,7 @@
 // Shows the paths.geojson of an incident, one window at a time. The file never leaves the browser.
 
 import { badge, byId, colour, element, setText } from './dom.js';
+import { shown } from './ids.js';
 import { PathLine } from './unseen.js';
 import { ALARMING_SILENCE_TICKS } from './verdict.js';
 
@@ -89,10 +90,12 @@ const mark = ({ rank, number }) => badge(rank, colour(number - 1));
 
 /** Throws if the text is no such file. The rider comes first in it, and then the longest listed. */
 function read(text) {
-  const { query_text: query, measure, from_tick: from, until_tick: until, window, tick_ms: tickMs, incomplete_ticks: incomplete, features } = JSON.parse(text);
+  const file = JSON.parse(text);
+  const { measure, from_tick: from, until_tick: until, window, tick_ms: tickMs, incomplete_ticks: incomplete, features } = file;
+  const query = shown(file.query_text, file.query_name);
   const [rider, ...matches] = features.map(({ properties, geometry }, number) => ({
     number,
-    vehicle: String(properties.vehicle_text),
+    vehicle: shown(String(properties.vehicle_text), properties.vehicle_name),
     bestRank: String(properties.best_rank),
     ticksListed: String(properties.ticks_listed),
     ranks: number === 0 ? [] : [...properties.ranks],

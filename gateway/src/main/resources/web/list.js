@@ -1,6 +1,7 @@
 // The table of a rider's matches, and how long each has been in it.
 
 import { badge, byId, colour, element, freeShade, meter } from './dom.js';
+import { shown } from './ids.js';
 import { clock } from './servers.js';
 import { ALARMING_SILENCE_TICKS, duration, lagText } from './verdict.js';
 
@@ -45,12 +46,12 @@ export class MatchTable {
 
   show(matches) {
     const body = byId('matches');
-    const rows = new Map(matches.map(({ vehicle }) => [vehicle, this.#rows.get(vehicle) ?? this.#newRow(vehicle)]));
+    const rows = new Map(matches.map((match) => [idOf(match), this.#rows.get(idOf(match)) ?? this.#newRow(match)]));
     const inUse = [...body.rows].find((row) => row.contains(document.activeElement) || getSelection().containsNode(row, true));
     const lostFocus = body.contains(document.activeElement) && ![...rows.values()].includes(inUse);
-    this.#rows.forEach((row, vehicle) => rows.has(vehicle) || row.remove());
+    this.#rows.forEach((row, id) => rows.has(id) || row.remove());
     this.#rows = rows;
-    matches.forEach((match) => fill(rows.get(match.vehicle), match));
+    matches.forEach((match) => fill(rows.get(idOf(match)), match));
     // Moving a row takes its focus away, so the others move round the one in use.
     const order = [...rows.values()];
     const fixed = order.indexOf(inUse);
@@ -61,17 +62,19 @@ export class MatchTable {
     if (lostFocus) byId('list').focus({ preventScroll: true });
   }
 
-  #newRow(vehicle) {
-    const link = Object.assign(element('a', '', vehicle), { href: `?rider=${vehicle}`, title: 'Watch this vehicle' });
+  #newRow(match) {
+    const { vehicle } = match;
+    const text = shown(vehicle, match.vehicle_name);
+    const link = Object.assign(element('a', '', text), { href: `?${new URLSearchParams({ rider: idOf(match) })}`, title: 'Watch this vehicle' });
     link.draggable = false;
     link.onclick = (event) => {
       if (event.ctrlKey || event.metaKey || event.shiftKey) return;
       event.preventDefault();
-      this.#lookUp(vehicle);
+      this.#lookUp(idOf(match));
     };
-    const copy = Object.assign(element('button', 'copy'), { ariaLabel: `Copy the id ${vehicle}`, title: 'Copy the id' });
-    copy.onclick = () => navigator.clipboard.writeText(vehicle).then(
-      () => { byId('copied').textContent = `Copied ${vehicle}`; },
+    const copy = Object.assign(element('button', 'copy'), { ariaLabel: `Copy the id ${text}`, title: 'Copy the id' });
+    copy.onclick = () => navigator.clipboard.writeText(idOf(match)).then(
+      () => { byId('copied').textContent = `Copied ${text}`; },
       () => getSelection().selectAllChildren(link),
     );
     const id = element('td', 'id', element('div', '', link, copy), element('small', 'detail'), element('small', 'silent'));
@@ -81,6 +84,8 @@ export class MatchTable {
     return row;
   }
 }
+
+const idOf = ({ vehicle, vehicle_name: name }) => name ?? vehicle;
 
 function fill(row, match) {
   const [rank, id, figure, stay] = row.cells;

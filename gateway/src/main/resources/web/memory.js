@@ -9,11 +9,12 @@ const riders = () => JSON.parse(sessionStorage.getItem(RIDERS)) ?? [];
 /** The cluster's `clock` and `bounds`, and the `queries` that were watched last. */
 export const setting = { queries: [], ...JSON.parse(sessionStorage.getItem(SETTING)) };
 
-export const recallRider = (id) => riders().find(({ rider }) => rider === id);
-export const recallQuery = (id) => setting.queries.find(({ query }) => query === id);
+export const recallRider = (id) => riders().find(({ rider, name }) => rider === id || name === id);
+export const recallQuery = (id) => setting.queries.find(({ query, query_name: name }) => query === id || name === id);
 
-export function rememberQuery({ query, rider, measure }) {
-  setting.queries = [{ query, rider, measure }, ...setting.queries.filter((other) => other.query !== query)].slice(0, REMEMBERED);
+export function rememberQuery({ query, query_name, rider, rider_name, measure }) {
+  const others = setting.queries.filter((other) => other.query !== query);
+  setting.queries = [{ query, query_name, rider, rider_name, measure }, ...others].slice(0, REMEMBERED);
 }
 
 /** Paths are what fills the storage, so they give way until the rest fits: the oldest first, and a silent rider's last. */

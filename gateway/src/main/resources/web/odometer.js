@@ -9,8 +9,8 @@ const TURN_RADIANS = Math.PI / 3;
 const LEGS_A_TURN = 2;
 const METRES_A_DEGREE = 111195;
 
-/** What an odometer knows, as plain data that the tab can store. `unseen` has the ticks `from` and `to` of each gap. */
-export const newRoute = () => ({ fixes: [], headings: [], readings: [{ tick: -1, metres: 0, turns: 0 }], unseen: [], metresATick: 0 });
+/** What an odometer knows, as plain data that the tab can store. Each of `legs`, `turns` and `unseen` has its ticks `from` and `to`. */
+export const newRoute = () => ({ fixes: [], headings: [], legs: [], turns: [], unseen: [], metresATick: 0 });
 
 /** In metres north and east. */
 const wayBetween = (from, to) => [
@@ -49,16 +49,16 @@ export class Odometer {
       route.unseen = [...route.unseen, { from: route.smoothedTick, to: here.tick }].sort((one, other) => one.to - other.to);
     } else {
       route.metresATick = metres / (here.tick - start.tick);
-      this.#drive(here.tick, metres, Math.atan2(east, north));
+      this.#drive(start.tick, here.tick, metres, Math.atan2(east, north));
     }
   }
 
-  #drive(tick, metres, heading) {
-    const { headings, readings } = this.#route;
-    const turned = headings.some((earlier) => Math.cos(heading - earlier) < Math.cos(TURN_RADIANS));
-    this.#route.headings = [...(turned ? [] : headings), heading].slice(-LEGS_A_TURN);
-    const before = readings.at(-1);
-    readings.push({ tick, metres: before.metres + metres, turns: before.turns + Number(turned) });
+  #drive(from, to, metres, radians) {
+    const { headings, legs, turns } = this.#route;
+    const left = headings.findLast((earlier) => Math.cos(radians - earlier.radians) < Math.cos(TURN_RADIANS));
+    if (left) turns.push({ from: left.from, to });
+    this.#route.headings = [...(left ? [] : headings), { from, radians }].slice(-LEGS_A_TURN);
+    legs.push({ from, to, metres });
   }
 
   #median(axis) {
@@ -66,19 +66,18 @@ export class Odometer {
     return fixes.map((fix) => fix[axis]).sort((one, other) => one - other)[fixes.length >> 1];
   }
 
-  #indexAt(tick) {
-    return Math.max(0, this.#route.readings.findLastIndex((reading) => reading.tick <= tick));
-  }
-
   /** Null if it has had no fix. */
   between(firstTick, lastTick) {
-    const { fixes, readings, unseen } = this.#route;
+    const { fixes, legs, turns, unseen } = this.#route;
     if (fixes.length === 0) return null;
     const gap = unseen.find(({ to }) => to > firstTick);
     const startTick = gap?.from < firstTick ? Math.min(gap.to, lastTick) : firstTick;
-    const [first, last] = [startTick, lastTick].map((tick) => readings[this.#indexAt(tick)]);
+    const driven = legs
+      .filter(({ to }) => to > startTick && to <= lastTick)
+      .reduce((sum, { from, to, metres }) => sum + (metres * (to - Math.max(from, startTick))) / (to - from), 0);
     const atLeast = gap?.from < lastTick || fixes.at(-1).tick + MOST_TICKS_APART < lastTick;
-    return { metres: last.metres - first.metres + this.#unfinishedLeg(startTick, lastTick), turns: last.turns - first.turns, atLeast };
+    const turned = turns.filter(({ from, to }) => from >= startTick && to <= lastTick).length;
+    return { metres: driven + this.#unfinishedLeg(startTick, lastTick), turns: turned, atLeast };
   }
 
   #unfinishedLeg(startTick, lastTick) {
@@ -90,7 +89,6 @@ export class Odometer {
   }
 
   forgetBefore(tick) {
-    this.#route.readings.splice(0, this.#indexAt(tick));
-    this.#route.unseen = this.#route.unseen.filter(({ to }) => to >= tick);
+    for (const kind of ['legs', 'turns', 'unseen']) this.#route[kind] = this.#route[kind].filter(({ to }) => to >= tick);
   }
 }

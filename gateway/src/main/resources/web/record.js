@@ -4,10 +4,13 @@ import { ALARMING_SILENCE_TICKS } from './verdict.js';
 
 export class RiderRecord {
   rider;
+  name;
   /** The latest result that was taken in. */
   through = -Infinity;
   /** The latest tick that is known to have a position. */
   tick;
+  /** The same by the rider's path, which has positions that wait for their tick to close. */
+  heard;
   /** The latest run of ticks that are known to have none: `since` and `through`. */
   quiet;
   alarm;
@@ -15,16 +18,24 @@ export class RiderRecord {
   latest;
   /** The last whole list from the ride. Once the rider is silent, later ones only say who passes the spot. */
   held;
+  /** Of `latest` and `held`, unless it is the default. */
+  measure;
+  /** Those two by the other measure. */
+  aside;
   /** By vehicle, positions with their ticks. The servers forget them after a window. */
   paths;
   /** What the results of a trail query add up to. */
   count;
 
   /** `stored` is an earlier record. Earlier releases kept the held list in the record's own fields. */
-  constructor(rider, stored = {}) {
-    const { through, tick, quiet, alarm, latest, held, paths = {}, count, listTick, matches, source } = stored;
-    Object.assign(this, { rider, tick, quiet, latest, paths, count, alarm: Boolean(alarm), through: through ?? -Infinity });
-    this.held = listTick === undefined ? held : { tick: listTick, matches, source };
+  constructor({ rider, rider_name: name, measure }, stored = {}) {
+    const { through, tick, heard, quiet, alarm, latest, held, aside = {}, paths = {}, count, listTick, matches, source } = stored;
+    Object.assign(this, { rider, name: name ?? stored.name, measure, tick, heard, quiet, paths, count });
+    Object.assign(this, { alarm: Boolean(alarm), through: through ?? -Infinity });
+    const pairs = [{ latest, held: listTick === undefined ? held : { tick: listTick, matches, source } }, aside];
+    const listsWhere = (fits) => Object.fromEntries(['latest', 'held'].map((kind) =>
+      [kind, pairs.map((pair) => pair[kind]).find((list) => list && fits(list))]));
+    Object.assign(this, listsWhere((list) => list.measure === measure), { aside: listsWhere((list) => list.measure !== measure) });
   }
 
   get isSeen() {
@@ -41,11 +52,17 @@ export class RiderRecord {
     return (this.alarm && this.held) || this.latest;
   }
 
-  /** Takes in a result and its list. `awaited` says that someone else has a query for the rider, so that the id is no typo. */
-  note({ tick, rider_silent_ticks: silence }, list, window, awaited) {
-    this.through = tick;
+  /**
+   * Takes in a result and its list. `awaited` says that someone else has a query for the rider, so that the id is no typo. One
+   * that `isPast` may be of a tick that is known already, by the other measure.
+   */
+  note({ tick, rider_silent_ticks: silence }, list, window, awaited, isPast) {
     const reporting = silence !== null && silence < ALARMING_SILENCE_TICKS;
     const seenAt = tick - silence;
+    const isBetter = !this.held || ((!isPast || this.held.tick < tick) && (reporting || this.held.tick < seenAt));
+    if (!list.incomplete && silence !== null && isBetter) this.held = list;
+    if (isPast && tick <= this.through) return;
+    this.through = tick;
     if (list.incomplete) {
       // It proves a position, but no silence.
       if (silence === null || seenAt <= this.tick) return;
@@ -62,13 +79,13 @@ export class RiderRecord {
     } else {
       this.tick = seenAt;
       this.quiet = { since: seenAt + 1, through: tick };
-      if (reporting || !this.held || this.held.tick < seenAt) this.held = list;
     }
     this.alarm = !reporting && (this.alarm || this.isSeen || awaited);
   }
 
-  keepPaths(drawn) {
-    const listed = [this.held, this.latest].flatMap((list) => list?.matches ?? []).map(({ vehicle }) => vehicle);
+  keepPaths(drawn, heard) {
+    this.heard = heard ?? this.heard;
+    const listed = [this.held, this.latest, this.aside.held].flatMap((list) => list?.matches ?? []).map(({ vehicle }) => vehicle);
     const wanted = new Set([this.rider, ...listed]);
     this.paths = Object.fromEntries(Object.entries({ ...this.paths, ...drawn }).filter(([vehicle]) => wanted.has(vehicle)));
   }

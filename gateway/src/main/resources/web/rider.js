@@ -2,14 +2,16 @@
 
 import { call, LONGEST_SILENCE_MS, pastResults, persist, results, status as askStatus } from './api.js';
 import { byId, element, keepChecking, setText, showError } from './dom.js';
-import { countFor, Evidence } from './evidence.js';
+import { countFor, Evidence, measureAgain } from './evidence.js';
+import { faultOf, isNumber, shown } from './ids.js';
 import { MatchTable, Stays } from './list.js';
 import { recallQuery, recallRider, remember, rememberQuery } from './memory.js';
 import { RiderRecord } from './record.js';
 import { authorization, clock, closedTick, isCutOff, now, pause, Refusal } from './servers.js';
 import { Trails } from './trails.js';
 import {
-  alarmOver, ENDED, listWarning, OLD_LIST, OLD_PATHS, OVERDUE, OVERDUE_TICKS, pathWarning, REFUSED, STARTS_LATER, verdictOn, WAITING,
+  alarmOver, ENDED, listWarning, OLD_LIST, OLD_PATHS, onTime, OVERDUE, OVERDUE_TICKS, pathWarning, REFUSED, STARTS_LATER, verdictOn,
+  WAITING,
 } from './verdict.js';
 
 /** A query that this page adds ends by itself, in case the page dies before it can delete it. */
@@ -22,8 +24,6 @@ const KNOWN_QUERIES = 1000;
 /** How far back servers keep results. */
 const PAST_TICKS = 60;
 const STATUS_MS = 2000;
-
-export const isId = (text) => /^\d{1,19}$/.test(text) && BigInt(text) < 2n ** 63n;
 
 /** What watches any vehicle, by the measure that the form shows. */
 export const addressOf = (rider) => ({ query: null, rider, measure: byId('by-trail').checked ? 'trail' : null });
@@ -42,10 +42,8 @@ export class RiderView {
   #record = null;
   /** Whose results are awaited, in words. */
   #source = null;
-  /** Theirs, unless it is the default. */
-  #measure;
   /**
-   * The watch's latest verdict, whether it came with a result, and the times at which it lapses without another result or
+   * The watch's latest verdict, the result that it came with, if any, and the times at which it lapses without another result or
    * without any word from the server.
    */
   #claim = null;
@@ -54,7 +52,7 @@ export class RiderView {
 
   constructor(map, bounds, go) {
     this.#go = go;
-    this.#trails = new Trails(map, bounds, (paths) => this.#keep(paths));
+    this.#trails = new Trails(map, bounds, (paths, heard) => this.#keep(paths, heard));
     this.#table = new MatchTable((rider) => go(addressOf(rider)), (vehicle) => this.#trails.highlight(vehicle));
     addEventListener('pagehide', () => {
       this.#watch.abort();
@@ -62,7 +60,7 @@ export class RiderView {
       if (this.#record) remember(this.#record);
     });
     addEventListener('pageshow', ({ persisted }) => persisted && this.watch(...this.#subject, true));
-    byId('by-trail').onchange = () => this.#record && go(addressOf(this.#record.rider));
+    byId('by-trail').onchange = () => this.#record && go(addressOf(this.#record.name ?? this.#record.rider));
     byId('alarm').onclick = () => go({ view: null });
     keepChecking(() => this.#showVerdict());
   }
@@ -76,15 +74,16 @@ export class RiderView {
   async suggest() {
     this.#standing = persist(() => call(`v1/feeds/default/queries?limit=${KNOWN_QUERIES}`)).catch(() => []);
     const queries = await this.#standing;
-    byId('known-riders').replaceChildren(...queries.map(({ rider }) => new Option(rider)));
+    byId('known-riders').replaceChildren(...queries.map(({ rider, rider_name: name }) => new Option(shown(rider, name), name ?? rider)));
     const buttons = queries.slice(0, SUGGESTIONS).map((query) =>
-      Object.assign(element('button', '', query.rider), { type: 'button', onclick: () => this.#pick(query) }));
+      Object.assign(element('button', '', shown(query.rider, query.rider_name)), { type: 'button', onclick: () => this.#pick(query) }));
     byId('suggestions').replaceChildren(buttons.length > 0 ? 'Riders with a query:' : '', ...buttons);
   }
 
   #pick(query) {
-    this.#named.set(query.query, query);
-    this.#go({ rider: null, measure: null, query: query.query });
+    const id = query.query_name ?? query.query;
+    this.#named.set(id, query);
+    this.#go({ rider: null, measure: null, query: id });
   }
 
   /** Watches a `query`, a `rider` by a measure, or with no kind nothing. A watch that is already running goes on, unless `afresh`. */
@@ -104,16 +103,16 @@ export class RiderView {
       this.#say(OVERDUE);
     };
     try {
-      if (!isId(id)) throw new Refusal(400, `The address names the ${kind} “${id}”, but an id is a whole number.`);
+      if (faultOf(id)) throw new Refusal(400, `The address names no ${kind}. ${faultOf(id)}`);
       // What was said of the list stands, and lapses, until a new result replaces the list.
       if (!this.#claim) this.#await();
-      const known = kind === 'query' ? this.#named.get(id) : { rider: id, measure, own: true };
+      const known = kind === 'query' ? this.#named.get(id) : ownQueryFor(id, measure);
       // After a reload the id may be another rider's, but until a server says so the last one's alarm stands.
-      const expected = known ?? recallQuery(id);
+      const expected = known ?? (kind === 'query' && recallQuery(id));
       if (expected) this.#introduce(expected);
       await persist(askStatus, signal, onFailure);
       const query = kind === 'query'
-        ? known ?? await persist(() => call(`v1/queries/${id}`), signal, onFailure)
+        ? known ?? await persist(() => call(`v1/queries/${encodeURIComponent(id)}`), signal, onFailure)
         : await addQuery(id, measure, signal, onFailure);
       signal.throwIfAborted();
       if (kind === 'query') {
@@ -146,21 +145,33 @@ export class RiderView {
   }
 
   /** A silent rider's place is stored at once, since a browser may discard a tab without a word. */
-  #keep(paths) {
-    this.#record.keepPaths(paths);
-    if (this.#record.alarm) remember(this.#record);
+  #keep(paths, heard) {
+    const record = this.#record;
+    record.keepPaths(paths, heard);
+    if (record.alarm && record.count && record.list) {
+      measureAgain(record.list, record.count, record.paths[record.rider]);
+      this.#table.show(record.list.matches);
+    }
+    if (record.alarm) remember(record);
+    if (this.#claim.verdict.isOnTime) this.#claim.verdict = onTime(this.#claim.result, record);
     this.#showVerdict();
   }
 
   /** Names the rider, and brings back all that is known from earlier visits. It asks no server, since none may answer. */
-  #introduce({ query, rider, measure, own }) {
-    this.#measure = measure;
+  #introduce(query) {
+    const { rider, rider_name: name, measure, own } = query;
+    const label = `query ${shown(query.query, query.query_name)}`;
     byId('by-trail').checked = measure === 'trail';
-    this.#source = own ? `this page's own ${measure ? 'trail ' : ''}query` : `query ${query}`;
-    setText('query-name', own ? '' : `query ${query}`);
-    if (rider === this.#record?.rider) return;
+    this.#source = own ? `this page's own ${measure ? 'trail ' : ''}query` : label;
+    setText('query-name', own ? '' : label);
+    // Two names with one number are two riders.
+    const isOf = (record) => record?.rider === rider && (!name || !record.name || record.name === name);
+    if (isOf(this.#record) && measure === this.#record.measure) {
+      this.#record.name ??= name;
+      return;
+    }
     this.#clear();
-    this.#record = new RiderRecord(rider, recallRider(rider));
+    this.#record = new RiderRecord(query, [recallRider(rider)].find(isOf));
     this.#await();
     this.#show();
   }
@@ -172,7 +183,7 @@ export class RiderView {
     const ahead = Math.max(0, (query.first_tick ?? 0) - closedTick());
     if (ahead > SOON_TICKS) this.#say(STARTS_LATER, inTicks(ahead + SOON_TICKS));
     else if (this.#claim.verdict === WAITING) this.#say(WAITING, inTicks(ahead + SOON_TICKS));
-    const standing = own ? await this.#likeQuery(rider, measure) : query;
+    const standing = own ? await this.#likeQuery(query) : query;
     if (signal.aborted) return;
     const closed = closedTick();
     const isTrail = measure === 'trail';
@@ -186,13 +197,10 @@ export class RiderView {
       source: this.#source,
       incomplete: result.reason === 'incomplete',
     });
-    const note = (result, list) => record.note(result, list, clock().window, standing !== undefined);
+    const note = (result, list, isPast) => record.note(result, list, clock().window, standing !== undefined, isPast);
     const past = await pastOf(standing, closed, signal);
     if (signal.aborted) return;
-    for (const result of past) {
-      const list = listOf(result, true);
-      if (result.tick > record.through) note(result, list);
-    }
+    past.forEach((result) => note(result, listOf(result, true), true));
     this.#show();
     let uncounted = isTrail && standing ? Math.max(closed, standing.first_tick) : Infinity;
     for await (const result of results(query, clock().clock === 'manual' && closed >= 0 ? closed : undefined, signal)) {
@@ -210,22 +218,23 @@ export class RiderView {
       if (!record.alarm) record.latest = list;
       if (record.alarm !== wasAlarm) remember(record);
       this.#outage = false;
-      this.#say(verdictOn(result, record), inTicks(OVERDUE_TICKS), true);
+      this.#say(verdictOn(result, record), inTicks(OVERDUE_TICKS), result);
       this.#show();
     }
   }
 
   /** A query of the page's own has no past, but another for the same rider may. */
-  async #likeQuery(rider, measure) {
+  async #likeQuery({ rider, rider_name: name, measure }) {
     const queries = await Promise.race([this.#standing, pause(STATUS_MS)]) ?? [];
-    return queries.find((other) => other.rider === rider && other.measure === measure && other.k >= OWN_K && !other.exclude?.length);
+    const ofRider = queries.filter((other) => other.rider === rider && (other.rider_name ?? name) === (name ?? other.rider_name));
+    return ofRider.find((other) => other.measure === measure && other.k >= OWN_K && !other.exclude?.length);
   }
 
   #show() {
-    const { rider, tick = -Infinity, alarm, isLastKnown, paths, list = { tick, matches: [] } } = this.#record;
-    const trail = { vehicle: rider, through: Math.max(tick, list.tick) };
+    const { rider, name, tick = -Infinity, alarm, isLastKnown, paths, list = { tick, matches: [] } } = this.#record;
+    const trail = { vehicle: rider, vehicle_name: name, through: Math.max(tick, list.tick) };
     this.#table.show(list.matches);
-    if (this.#claim.live && !alarm) {
+    if (this.#claim.result && !alarm) {
       // A whole result's paths are all on the servers.
       if (list.incomplete) this.#trails.show({ ...trail, lastTick: tick }, list, paths);
       else this.#trails.show(trail, list, {});
@@ -236,9 +245,9 @@ export class RiderView {
   }
 
   /** Without a time at which it is overdue, the verdict is final. */
-  #say(verdict, overdueAt, live = false) {
+  #say(verdict, overdueAt, result) {
     const silentAt = overdueAt === undefined ? Infinity : now() + LONGEST_SILENCE_MS;
-    this.#claim = verdict && { verdict, live, overdueAt: overdueAt ?? Infinity, silentAt };
+    this.#claim = verdict && { verdict, result, overdueAt: overdueAt ?? Infinity, silentAt };
     this.#showVerdict();
   }
 
@@ -257,21 +266,21 @@ export class RiderView {
     const news = this.#claim && this.#news();
     this.#outage ||= news === OVERDUE;
     const verdict = news && record?.alarm ? alarmOver(record, news) : news;
-    const name = record ? `Rider ${record.rider}` : '';
-    const isOld = record?.alarm || !this.#claim?.live || news === OVERDUE;
+    const name = record ? `Rider ${shown(record.rider, record.name)}` : '';
+    const isOld = record?.alarm || !this.#claim?.result || news === OVERDUE;
     byId('watching').hidden = !record;
-    byId('watching').dataset.measure = (record?.list ? record.list.measure : this.#measure) ?? 'same_tick';
+    byId('watching').dataset.measure = record?.measure ?? 'same_tick';
     setText('rider-name', name);
-    setText('list-age', listWarning(record?.list, isOld, this.#source));
+    setText('list-age', record ? listWarning(record, isOld, this.#source) : '');
 
     // The map is another view's then, and may show another rider's incident.
-    const shown = this.#visible ? verdict : null;
-    document.body.dataset.state = shown?.state ?? '';
-    byId('banner').hidden = !shown;
-    setText('subject', shown ? name : '');
-    setText('headline', shown?.headline ?? '');
-    setText('explanation', shown?.explanation ?? '');
-    setText('path-age', shown && record?.list && (isOld || news === OLD_PATHS) ? pathWarning(record, this.#trails.riderEnd()) : '');
+    const banner = this.#visible ? verdict : null;
+    document.body.dataset.state = banner?.state ?? '';
+    byId('banner').hidden = !banner;
+    setText('subject', banner ? name : '');
+    setText('headline', banner?.headline ?? '');
+    setText('explanation', banner?.explanation ?? '');
+    setText('path-age', banner && record?.list && (isOld || news === OLD_PATHS) ? pathWarning(record, this.#trails.riderEnd()) : '');
     byId('alarm').hidden = this.#visible || verdict?.state !== 'silent';
     setText('alarm', byId('alarm').hidden ? '' : `Live: ${name} · ${verdict.headline}`);
 
@@ -284,6 +293,12 @@ export class RiderView {
 function pastOf(query, closed, signal) {
   const from = Math.max(query?.first_tick ?? 0, closed - PAST_TICKS + 1);
   return query !== undefined && from < closed ? pastResults(query, from, closed - 1, signal) : [];
+}
+
+/** Only a server can tell a name's number, unless the tab has it from an earlier visit. */
+function ownQueryFor(id, measure) {
+  const rider = isNumber(id) ? id : recallRider(id)?.rider;
+  return rider && { rider, rider_name: isNumber(id) ? undefined : id, measure, own: true };
 }
 
 /** The ends that no token was good for. The next one that adds a query is. */
@@ -301,7 +316,8 @@ async function addQuery(rider, measure, signal, onFailure) {
   const end = () => remove(asAdded).catch(() => remove({})).catch(({ status }) => [401, 403].includes(status) && refusedEnds.push(end));
   if (signal.aborted) end();
   signal.addEventListener('abort', end);
-  return { ...added, rider, measure, own: true };
+  const ids = isNumber(rider) ? { rider } : await persist(() => call(`v1/queries/${query}`), signal, onFailure);
+  return { ...added, rider: ids.rider, rider_name: ids.rider_name, measure, own: true };
 }
 
 /** Keeps the clock and the list of servers fresh, and leaves a server that has frozen with its connections open. */

@@ -2,6 +2,7 @@
 
 import { call } from './api.js';
 import { badge, byId, element, showError } from './dom.js';
+import { shown } from './ids.js';
 import { LagMark, stretchOf } from './lag.js';
 import { clock, now, Refusal } from './servers.js';
 import { PathLine } from './unseen.js';
@@ -40,7 +41,7 @@ export class Trails {
   #ownZoom = null;
   #forbidden = false;
 
-  /** `onDrawn` gets the positions of each loaded picture, by vehicle. */
+  /** `onDrawn` gets the positions of each loaded picture, by vehicle, and the tick of the rider's newest, drawn or not. */
   constructor(map, bounds, onDrawn) {
     this.#bounds = bounds;
     this.#map = map;
@@ -157,13 +158,14 @@ export class Trails {
   async #load({ rider, list, kept }) {
     const generation = this.#generation;
     const wanted = wantedFor(rider, list);
-    const paths = await Promise.all(wanted.map(async ({ vehicle, through }) =>
-      joined(kept[vehicle], (await call(`v1/vehicles/${vehicle}/path?coordinates=true`)).positions, through)));
+    const loaded = await Promise.all(wanted.map(({ vehicle }) => call(`v1/vehicles/${vehicle}/path?coordinates=true`)));
+    const paths = wanted.map(({ vehicle, through }, i) => joined(kept[vehicle], loaded[i].positions, through));
     if (generation !== this.#generation) return;
     this.#behindSince = this.#waiting?.since ?? Infinity;
     this.#loaded = keyOf(rider, list);
     this.#render(list.tick, wanted, paths);
-    this.#onDrawn(Object.fromEntries([...this.#drawn].map(([vehicle, { positions }]) => [vehicle, positions])));
+    const drawn = Object.fromEntries([...this.#drawn].map(([vehicle, { positions }]) => [vehicle, positions]));
+    this.#onDrawn(drawn, loaded[0].positions.at(-1)?.tick);
   }
 
   /** The rider comes first. */
@@ -192,12 +194,13 @@ export class Trails {
     }
   }
 
-  #draw({ vehicle, rank, colour, lastTick, through, lag_ticks: lag, lagRange }, positions, isRider) {
+  #draw({ vehicle, vehicle_name: name, rank, colour, lastTick, through, lag_ticks: lag, lagRange }, positions, isRider) {
     const path = positions.map(({ lat, lon }) => [lat, lon]);
     if (!this.#drawn.has(vehicle)) {
       const style = isRider ? { color: '#fff', weight: 9, opacity: 0.85 } : { color: colour, weight: WEIGHT };
       const line = new PathLine(style).addTo(this.#layer);
-      const marker = L.marker(path.at(-1), { icon: L.divIcon(), title: `Vehicle ${vehicle}`, keyboard: false }).addTo(this.#layer);
+      const title = `Vehicle ${shown(vehicle, name)}`;
+      const marker = L.marker(path.at(-1), { icon: L.divIcon(), title, keyboard: false }).addTo(this.#layer);
       this.#drawn.set(vehicle, { line, marker, isRider });
     }
     const { line, marker } = Object.assign(this.#drawn.get(vehicle), { path, positions, rank, colour, through, lag, lagRange });

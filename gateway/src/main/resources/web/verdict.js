@@ -8,6 +8,12 @@ export const ALARMING_SILENCE_TICKS = 3;
 /** The next result is due a tick after the last, and late a tick after that. */
 export const OVERDUE_TICKS = 2;
 
+/** Under a long close delay no result can confirm a silence in time, so after this long one is shown unconfirmed. */
+const UNHEARD_TICKS = 10;
+
+/** A result is so much older than it reads, by the cluster's close delay. */
+const delayTicks = () => (clock().clock === 'manual' ? 0 : Math.floor(clock().close_delay_ms / clock().tick_ms));
+
 export function duration(ticks) {
   if (clock().clock === 'manual') return ticks === 1 ? '1 tick' : `${ticks} ticks`;
   const seconds = Math.round((ticks * clock().tick_ms) / 1000);
@@ -48,20 +54,34 @@ export function verdictOn(result, record) {
   if (late) {
     return stale('late', `This is the list for tick ${result.tick}, which came after its deadline.`);
   }
-  const ago = silence > 0 ? `, rider last seen ${duration(silence)} ago` : '';
-  return { state: 'exact', headline: '● Exact and on time', explanation: `tick ${result.tick}${ago}` };
+  return onTime(result, record);
+}
+
+/** The rider's path may tell of a later position than the result does. */
+export function onTime({ tick, rider_silent_ticks: silence }, record) {
+  const delay = delayTicks();
+  const unheard = delay === 0 ? silence : delay + Math.min(silence, tick - (record.heard ?? -Infinity));
+  if (unheard >= UNHEARD_TICKS && !record.alarm) {
+    const explanation = `The list is as of ${duration(delay)} ago, since the cluster waits so long for late positions. This is not an all-clear.`;
+    return { state: 'unseen', headline: `No position known for ${duration(unheard)}`, explanation, isOnTime: true };
+  }
+  const headline = delay > 0 ? `● Exact, as of ${duration(delay)} ago` : '● Exact and on time';
+  const ago = unheard > 0 ? `, rider last seen ${duration(unheard)} ago` : '';
+  return { state: 'exact', headline, explanation: `tick ${tick}${ago}`, isOnTime: true };
 }
 
 /** Only a position ends the alarm. It counts by the clock, since results may have stopped, and any doubt is added to it. */
 export function alarmOver(record, news) {
-  const { tick, quiet, isSeen, isLastKnown } = record;
-  const present = Math.max(quiet.through, closedTick() - 1);
+  const { tick, heard, quiet, isSeen, isLastKnown } = record;
+  const isBack = heard > quiet.through && delayTicks() > 0;
+  const present = Math.max(quiet.through, closedTick() - 1) + (isBack ? 0 : delayTicks());
   const earlier = isSeen
     ? `This page last saw the rider at ${timeOf(tick)}. Later positions may have followed.`
     : 'This page knows of no earlier position.';
   const sentences = [
     isLastKnown ? `Last seen at ${timeOf(tick)}.` : `No position since before ${timeOf(quiet.since)}. ${earlier}`,
     'This is not an all-clear.',
+    isBack && `A position has come for ${timeOf(heard)}, which no result has yet.`,
     news.state === 'stale' && `${news.headline}.`,
     present - quiet.through > OVERDUE_TICKS && `The silence is confirmed only until ${timeOf(quiet.through)}.`,
   ];
@@ -78,8 +98,8 @@ export function pathWarning({ tick, isSeen }, end) {
 }
 
 /** Empty if the list is the present one, and whole. */
-export function listWarning(list, isOld, source) {
-  if (!list) return '';
+export function listWarning({ list, alarm, aside }, isOld, source) {
+  if (!list) return alarm && aside.held ? 'Only the other measure has a list from before the silence. Change “By trail” to see it.' : '';
   // The record is the rider's, but another query may list fewer vehicles, or leave some out.
   const origin = list.source && list.source !== source ? `, from ${list.source}` : '';
   const warnings = [isOld && `OLD: the list at ${timeOf(list.tick)}${origin}`, list.incomplete && 'INCOMPLETE: vehicles may be missing'];

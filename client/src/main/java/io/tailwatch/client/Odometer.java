@@ -33,7 +33,11 @@ final class Odometer {
     /** @param isLeast whether a part of it was not seen, and counts as a straight line or not at all */
     record Route(double metres, int turns, boolean isLeast) {}
 
-    private record Reading(double metres, int turns) {}
+    private record Leg(long fromTick, long toTick, double metres, double heading) {
+        double metresAfter(long tick) {
+            return metres * (double) (toTick - Math.max(fromTick, tick)) / (double) (toTick - fromTick);
+        }
+    }
 
     private record Fix(long tick, double lat, double lon) {
         double northOf(Fix other) {
@@ -46,8 +50,13 @@ final class Odometer {
     }
 
     private final Deque<Fix> fixes = new ArrayDeque<>();
-    private final Deque<Double> headings = new ArrayDeque<>();
-    private final NavigableMap<Long, Reading> readings = new TreeMap<>();
+    private final Deque<Leg> legsSinceTurn = new ArrayDeque<>();
+
+    /** By their last ticks. */
+    private final NavigableMap<Long, Leg> legs = new TreeMap<>();
+
+    /** A turn shows only a leg or two after its corner. So each has the first tick at which it may have been, by the last. */
+    private final NavigableMap<Long, Long> turns = new TreeMap<>();
 
     /** The first tick of each stretch that was not seen, by its last. */
     private final NavigableMap<Long, Long> unseen = new TreeMap<>();
@@ -84,23 +93,26 @@ final class Odometer {
             return;
         }
         if (metres > LEAP_METRES + Math.max(LEG_METRES, 2 * metresATick) * (double) (here.tick() - smoothedTick)) {
-            headings.clear();
+            legsSinceTurn.clear();
             unseen.put(here.tick(), smoothedTick);
         } else {
             metresATick = metres / (double) (here.tick() - legStart.tick());
-            drive(here.tick(), metres, Math.atan2(east, north));
+            drive(new Leg(legStart.tick(), here.tick(), metres, Math.atan2(east, north)));
         }
         legStart = here;
     }
 
-    private void drive(long tick, double metres, double heading) {
-        boolean turned = headings.stream().anyMatch(earlier -> Math.cos(heading - earlier) < Math.cos(TURN_RADIANS));
-        if (turned) {
-            headings.clear();
+    private void drive(Leg leg) {
+        for (Leg earlier : legsSinceTurn) {
+            if (Math.cos(leg.heading() - earlier.heading()) < Math.cos(TURN_RADIANS)) {
+                turns.put(leg.toTick(), earlier.fromTick());
+            }
         }
-        keep(headings, heading, LEGS_A_TURN);
-        Reading before = at(tick);
-        readings.put(tick, new Reading(before.metres() + metres, before.turns() + (turned ? 1 : 0)));
+        if (turns.containsKey(leg.toTick())) {
+            legsSinceTurn.clear();
+        }
+        keep(legsSinceTurn, leg, LEGS_A_TURN);
+        legs.put(leg.toTick(), leg);
     }
 
     private double median(ToDoubleFunction<Fix> axis) {
@@ -118,15 +130,17 @@ final class Odometer {
         Map.Entry<Long, Long> gap = unseen.higherEntry(firstTick);
         // Nobody knows how much of a stretch that began earlier was still to come.
         long startTick = gap != null && gap.getValue() < firstTick ? Math.min(gap.getKey(), lastTick) : firstTick;
-        Reading first = at(startTick);
-        Reading last = at(lastTick);
+        double driven = legs.subMap(startTick, false, lastTick, true).values().stream()
+                .mapToDouble(leg -> leg.metresAfter(startTick))
+                .sum();
+        long turned = turns.subMap(startTick, false, lastTick, true).values().stream()
+                .filter(fromTick -> fromTick >= startTick)
+                .count();
         boolean isLeast = (gap != null && gap.getValue() < lastTick)
                 || fixes.isEmpty()
                 || fixes.getLast().tick() + MOST_TICKS_APART < lastTick;
         return new Route(
-                last.metres() - first.metres() + unfinishedLeg(startTick, lastTick),
-                last.turns() - first.turns(),
-                isLeast);
+driven + unfinishedLeg(startTick, lastTick), (int) turned,                isLeast);
     }
 
     /** The latest fixes have no median yet and may be wild, so they count only as far as the last pace explains them. */
@@ -144,16 +158,9 @@ final class Odometer {
         return Math.min(most, Math.hypot(end.northOf(legStart), end.eastOf(legStart)));
     }
 
-    private Reading at(long tick) {
-        Map.Entry<Long, Reading> found = readings.floorEntry(tick);
-        return found == null ? new Reading(0, 0) : found.getValue();
-    }
-
     void forgetBefore(long tick) {
         unseen.headMap(tick).clear();
-        Long needed = readings.floorKey(tick);
-        if (needed != null) {
-            readings.headMap(needed).clear();
-        }
+        legs.headMap(tick).clear();
+        turns.headMap(tick).clear();
     }
 }

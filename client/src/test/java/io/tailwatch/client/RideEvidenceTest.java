@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,20 @@ class RideEvidenceTest {
         assertThat(seen.subList(1, 3))
                 .allSatisfy(later -> assertThat(later.metres()).isCloseTo(25 * pace, withinPercentage(1)));
         assertThat(seen).map(Sighting::isLeastRoute).containsExactly(true, true, false);
+    }
+
+    /** The rider turns at tick 30. Vehicle v is first listed at tick v. */
+    @Test
+    void nothingFromBeforeAListingCounts() {
+        while (tick <= 60) {
+            riderAt(10, 20, 10.5 * (double) Math.min(tick, 30), 10.5 * (double) Math.max(0, tick - 30));
+            list(1, Status.EXACT, LongStream.rangeClosed(0, Math.min(tick, 45)).toArray());
+        }
+
+        assertThat(evidence.longestFirst()).hasSize(46).allSatisfy(seen -> {
+            assertThat(seen.turns()).isBetween(seen.vehicle() <= 20 ? 1 : 0, seen.vehicle() < 30 ? 1 : 0);
+            assertThat(seen.metres()).isLessThan(10.5 * (double) (60 - seen.vehicle()) + 1);
+        });
     }
 
     @Test

@@ -27,6 +27,7 @@ final class Pages {
             "lag.js",
             "unseen.js",
             "incident.js",
+            "ids.js",
             "dom.js",
             "roads.js",
             "rider.js",

@@ -25,10 +25,10 @@ class MapAgentBrowserTest extends MapInBrowser {
         watchOnTheWallClock();
         type("rider", "8");
         awaitText("#rider-name", "Rider 8");
-        type("rider", "taxi 12");
-        awaitText("#rider-problem", "not a vehicle id");
-        type("rider", "9223372036854775808");
-        awaitText("#rider-problem", "808” is not");
+        type("rider", " ");
+        awaitText("#rider-problem", "cannot be empty");
+        type("rider", "9".repeat(257));
+        awaitText("#rider-problem", "at most 256 characters");
         browser.findElement(By.id("show-cluster")).click();
         browser.navigate().refresh();
         awaitText("#servers-up", "1 of 2");
@@ -44,11 +44,11 @@ class MapAgentBrowserTest extends MapInBrowser {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "version"})
-    void anAddressWithoutAnIdIsExplained(String id) {
+    @ValueSource(ints = {0, 257})
+    void anAddressWithoutAnIdIsExplained(int length) {
         api = new TestGateway(Schedule.MANUAL);
-        open("/?query=" + id);
-        awaitText("#error", "names the query “" + id + "”, but an id is a whole number");
+        open("/?query=" + "x".repeat(length));
+        awaitText("#error", "The address names no query. An id");
     }
 
     @ParameterizedTest

@@ -228,8 +228,8 @@ class MapRecordBrowserTest extends MapInBrowser {
     void theFieldAndItsComplaintDoNotOutlastTheirRider() {
         watchARide();
         type("rider", "8");
-        type("rider", "eight");
-        awaitText("#rider-problem", "not a vehicle id");
+        type("rider", " ");
+        awaitText("#rider-problem", "cannot be empty");
 
         browser.navigate().back();
 

@@ -199,6 +199,44 @@ class MapTrailBrowserTest extends MapInBrowser {
     }
 
     @Test
+    void aPageThatIsOpenedInASilenceShowsTheRouteAndKeepsEachMeasuresRowsApart() {
+        drive(30, Status.EXACT, FOLLOWER);
+        isSilent = true;
+        drive(10, Status.EXACT, FOLLOWER);
+
+        watch("/?query=7");
+        awaitText("#headline", "RIDER SILENT");
+        awaitText("#matches tr", "0.3 km");
+        assertThat(row()).contains("1 turn");
+
+        browser.findElement(By.id("by-trail")).click();
+        awaitText("#watching", "Mean gap");
+        assertThat(row()).doesNotContain("km", "behind");
+        awaitOwnQuery(FOLLOWER + " 0 m");
+        assertThat(text("headline")).contains("RIDER SILENT");
+
+        browser.findElement(By.id("by-trail")).click();
+        awaitText("#matches tr", "0.3 km");
+    }
+
+    /** The ride of the Java client's test of a corner, which is at tick 30. */
+    @ParameterizedTest
+    @CsvSource({"20, 1, 420", "30, 0, 315", "31, 0, 305"})
+    void nothingFromBeforeAListingCounts(int firstListed, int turns, int mostMetres) {
+        open("/");
+        assertThat(browser.executeAsyncScript("""
+                const [first, most, done] = arguments;
+                import('./odometer.js').then(({ Odometer, newRoute }) => {
+                  const odometer = new Odometer(newRoute());
+                  for (let tick = 0; tick <= 60; tick++) {
+                    odometer.add({ tick, lat: 10.5 * Math.min(tick, 30) / 111195, lon: 10.5 * Math.max(0, tick - 30) / 111195 });
+                  }
+                  const { metres, turns } = odometer.between(first, 60);
+                  done(`${turns} ${Math.round(metres) <= most}`);
+                });""", firstListed, mostMetres)).isEqualTo(turns + " true");
+    }
+
+    @Test
     void aLagIntoTheRidersSilenceIsARangeAndTheStretchIsDashed() {
         watchTheQuery();
         show(3, 8);
