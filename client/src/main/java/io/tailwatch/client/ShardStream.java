@@ -16,7 +16,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's ticks, each as soon as it is sealed. It reads at the shard's leader, which saves a hop, and goes on at
+ * One shard's ticks, each as soon as it is sealed, with its vehicles' names. It reads at the shard's leader, which saves a hop, and goes on at
  * another server when one fails. For one thread. An interrupt ends its wait: at once on a virtual thread, and otherwise
  * within a few seconds.
  */
@@ -89,8 +89,8 @@ public final class ShardStream implements AutoCloseable {
     private @Nullable Reply connect(URI server) throws IOException {
         String until = untilTick == Query.FOREVER ? "" : "&until=" + untilTick;
         StreamConnection connection = reader.http.openExport(
-                server.resolve(
-                        "/v1/log/shards/" + shard + "?from=" + nextTick + until + (takesParts ? "&partial=true" : "")),
+                server.resolve("/v1/log/shards/" + shard + "?from=" + nextTick + until
+                        + (takesParts ? "&partial=true" : "") + (cluster.names() ? "&names=true" : "")),
                 LONGEST_DELAY.plusMillis(cluster.tickMs()));
         try {
             if (connection.status() != 200) {

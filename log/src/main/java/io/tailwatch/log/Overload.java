@@ -26,9 +26,9 @@ public enum Overload {
         return code < 0 ? ALL[~code] : null;
     }
 
-    /** The outcome that a code of either kind stands for. */
+    /** The outcome that any code stands for. */
     public static Outcome outcomeOf(byte code) {
-        return code < 0 ? Outcome.UNAVAILABLE : Outcome.ofCode(code);
+        return code < 0 ? Outcome.UNAVAILABLE : code == PositionLog.NAME_TAKEN ? Outcome.INVALID : Outcome.ofCode(code);
     }
 
     public String cause() {

@@ -1,5 +1,7 @@
 package io.tailwatch.log;
 
+import io.tailwatch.model.VehicleNames;
+import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Priority;
 import java.util.List;
 import java.util.OptionalInt;
@@ -20,6 +22,17 @@ public interface PositionLog {
      */
     long APART = 4;
 
+    /**
+     * The code of a position whose number is held by another name. It is a kind of {@code Outcome.INVALID}, whose detail is
+     * {@link #NAME_TAKEN_CAUSE}.
+     */
+    byte NAME_TAKEN = PositionTable.NAME_TAKEN;
+
+    String NAME_TAKEN_CAUSE = "another vehicle's name has the same number as this one; give this vehicle another name";
+
+    /** In place of the tick since which a reader has been given names: it wants none. */
+    long WITHOUT_NAMES = Long.MAX_VALUE;
+
     /** A saved position. */
     record Saved(long tick, long point) {}
 
@@ -27,12 +40,20 @@ public interface PositionLog {
      * Positions of one tick, in no particular order.
      *
      * @param leapt whether the shard was not running at the tick's close, and sealed it later along with others
+     * @param names by position, those that the reader lacks
      */
-    record TickPositions(long[] vehicles, long[] points, boolean leapt) {
+    record TickPositions(long[] vehicles, long[] points, boolean leapt, VehicleNames names) {
         public TickPositions(long[] vehicles, long[] points) {
-            this(vehicles, points, false);
+            this(vehicles, points, false, VehicleNames.NONE);
         }
     }
+
+    /**
+     * The names that hold some numbers. Each is right for any result from {@code fromTick} through its own {@code
+     * throughTicks}, within the {@link #generationStart generation} that gave it. Those ticks include the one that was
+     * asked about. That a number has no name is known only through that tick.
+     */
+    record HeldNames(VehicleNames names, long fromTick, long[] throughTicks) {}
 
     /** Too much is waiting to be saved, or the disk is full. Nothing of the request was saved. */
     final class OverloadedException extends RuntimeException {
@@ -92,13 +113,19 @@ public interface PositionLog {
     }
 
     /**
-     * Saves up to 65,536 positions, in order, and gives each one's {@code Outcome} or {@link Overload} code. Entries whose
+     * Saves up to 65,536 positions, in order, and gives each one's {@code Outcome}, {@link Overload} or {@link #NAME_TAKEN} code. Entries whose
      * point is {@code Point.NONE} are skipped and come back as invalid. Fails only with {@link OverloadedException} or
      * {@link TimeInDoubtException}.
      *
      * @param sender whose ration its conflicts come out of; the same on every server
+     * @param names by position. The caller has checked that each vehicle is its name's number.
      */
-    CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points);
+    CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names);
+
+    /** The same without names. */
+    default CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points) {
+        return save(sender, tick, vehicles, points, VehicleNames.NONE);
+    }
 
     /** The same for a {@link #TRUSTED} sender. */
     default CompletableFuture<byte[]> save(long tick, long[] vehicles, long[] points) {
@@ -123,8 +150,27 @@ public interface PositionLog {
         return OptionalInt.empty();
     }
 
-    /** A vehicle's saved positions in the window, oldest first, with every one acknowledged before the call. */
-    CompletableFuture<List<Saved>> recent(long vehicle);
+    /**
+     * A vehicle's saved positions in the window, oldest first, with every one acknowledged before the call.
+     *
+     * @param name that it was asked for by. It has no positions while another name holds its number.
+     */
+    CompletableFuture<List<Saved>> recent(long vehicle, @Nullable String name);
+
+    default CompletableFuture<List<Saved>> recent(long vehicle) {
+        return recent(vehicle, null);
+    }
+
+    /**
+     * The names of some of a shard's vehicles, for a tick's results. It is live work, waits like {@link #readPaths}, and
+     * fails with {@link ExpiredException} unless the tick's whole window is in the log.
+     */
+    CompletableFuture<HeldNames> names(int shard, long tick, long[] vehicles);
+
+    /** The first tick of the shard's generation that has this tick, or -1 if that has been forgotten. Cheap. */
+    default long generationStart(int shard, long tick) {
+        return 0;
+    }
 
     /**
      * Answers a region's request for paths from any replica that has sealed the tick, waiting for the seal and moving
@@ -145,16 +191,27 @@ public interface PositionLog {
      * Exactly the saved positions that a shard has for a tick. It waits and fails like {@link #readPaths}, but needs only
      * that tick to be in the log, and yields to live work. It fails with {@link AwayException} rather than wait for a
      * generation that has been succeeded.
+     *
+     * @param namedSince the reader has read every tick from this one on with names, and still knows them. The tick itself
+     *     gets every name, and {@link #WITHOUT_NAMES} none.
      */
-    CompletableFuture<TickPositions> readTick(int shard, long tick);
+    CompletableFuture<TickPositions> readTick(int shard, long tick, long namedSince);
+
+    default CompletableFuture<TickPositions> readTick(int shard, long tick) {
+        return readTick(shard, tick, WITHOUT_NAMES);
+    }
 
     /** Like {@link #readTick}, but fails with {@link AwayException} rather than wait for a closed tick of an absent shard. */
+    default CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick, long namedSince) {
+        return readTick(shard, tick, namedSince);
+    }
+
     default CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
-        return readTick(shard, tick);
+        return readTickUnlessAway(shard, tick, WITHOUT_NAMES);
     }
 
     /**
-     * What the servers that are up hold of a tick whose generation has been succeeded. It may lack acknowledged positions, and
+     * What the servers that are up hold of a tick whose generation has been succeeded, with every name. It may lack acknowledged positions, and
      * have some that were never acknowledged. It fails with {@link AwayException}, through the last tick of which they hold none.
      */
     default CompletableFuture<TickPositions> readPart(int shard, long tick) {

@@ -10,6 +10,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.ResultCodec;
 import io.tailwatch.model.wire.Switch;
@@ -33,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
@@ -49,6 +51,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     public final List<Long> senders = new CopyOnWriteArrayList<>();
     public final List<Member> members = new CopyOnWriteArrayList<>();
     public final Map<Long, NavigableMap<Long, Long>> saved = new HashMap<>();
+    public final Map<Long, String> vehicleNames = new ConcurrentHashMap<>();
     Executor loop = Runnable::run;
     public volatile boolean majority = true;
     public volatile int secondShardDropsSoonerBy;
@@ -165,12 +168,12 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
-    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points) {
+    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names) {
         senders.add(sender);
-        return disk.thenApply(_ -> store(tick, vehicles, points));
+        return disk.thenApply(_ -> store(tick, vehicles, points, names));
     }
 
-    private synchronized byte[] store(long tick, long[] vehicles, long[] points) {
+    private synchronized byte[] store(long tick, long[] vehicles, long[] points, VehicleNames names) {
         byte[] outcomes = new byte[points.length];
         for (int i = 0; i < points.length; i++) {
             if (points[i] == Point.NONE) {
@@ -179,7 +182,12 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
                 outcomes[i] = Outcome.EARLY.code();
             } else if (vehicles[i] == noRoomFor) {
                 outcomes[i] = Overload.NO_MEMORY.code();
+            } else if (isHeldByAnother(vehicles[i], names.name(i))) {
+                outcomes[i] = NAME_TAKEN;
             } else {
+                if (names.has(i)) {
+                    vehicleNames.put(vehicles[i], names.name(i));
+                }
                 Long stored =
                         saved.computeIfAbsent(vehicles[i], _ -> new TreeMap<>()).putIfAbsent(tick, points[i]);
                 outcomes[i] = (stored == null || stored == points[i] ? Outcome.ACCEPTED : Outcome.CONFLICT).code();
@@ -188,8 +196,28 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         return outcomes;
     }
 
+    private boolean isHeldByAnother(long vehicle, @Nullable String name) {
+        return name != null && !vehicleNames.getOrDefault(vehicle, name).equals(name);
+    }
+
     @Override
-    public synchronized CompletableFuture<List<Saved>> recent(long vehicle) {
+    public CompletableFuture<HeldNames> names(int shard, long tick, long[] vehicles) {
+        long[] through = LongStream.of(vehicles)
+                .map(vehicle -> vehicleNames.containsKey(vehicle) ? tick + 60 : tick)
+                .toArray();
+        return CompletableFuture.completedFuture(new HeldNames(namesOf(vehicles), tick, through));
+    }
+
+    private VehicleNames namesOf(long[] vehicles) {
+        return VehicleNames.of(
+                LongStream.of(vehicles).mapToObj(vehicleNames::get).toArray(String[]::new));
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<Saved>> recent(long vehicle, @Nullable String name) {
+        if (isHeldByAnother(vehicle, name)) {
+            return CompletableFuture.completedFuture(List.of());
+        }
         return CompletableFuture.completedFuture(saved.getOrDefault(vehicle, new TreeMap<>()).entrySet().stream()
                 .map(entry -> new Saved(entry.getKey(), entry.getValue()))
                 .toList());
@@ -211,7 +239,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
-    public CompletableFuture<TickPositions> readTick(int shard, long tick) {
+    public CompletableFuture<TickPositions> readTick(int shard, long tick, long namedSince) {
         if (shard == 1 && tick <= secondShardIsAwayThrough) {
             return CompletableFuture.failedFuture(new AwayException("away", secondShardIsAwayThrough));
         }
@@ -219,7 +247,8 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
         return tick < keptFrom
                 ? CompletableFuture.failedFuture(new ExpiredException("tick " + tick + " has left the log", keptFrom))
                 : book.whenFixed(tick)
-                        .thenApplyAsync(_ -> shard == 0 ? savedAt(tick) : new TickPositions(new long[0], new long[0]));
+                        .thenApplyAsync(_ ->
+                                shard == 0 ? savedAt(tick, namedSince) : new TickPositions(new long[0], new long[0]));
     }
 
     /** One vehicle is left of every tenth tick. */
@@ -230,14 +259,16 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
                 : CompletableFuture.failedFuture(new AwayException("nothing is left", tick / 10 * 10 + 9));
     }
 
-    private synchronized TickPositions savedAt(long tick) {
+    private synchronized TickPositions savedAt(long tick, long namedSince) {
         long[] vehicles = saved.keySet().stream()
                 .filter(id -> saved.get(id).containsKey(tick))
                 .mapToLong(id -> id)
                 .toArray();
         return new TickPositions(
                 vehicles,
-                LongStream.of(vehicles).map(id -> saved.get(id).get(tick)).toArray());
+                LongStream.of(vehicles).map(id -> saved.get(id).get(tick)).toArray(),
+                false,
+                namedSince == WITHOUT_NAMES ? VehicleNames.NONE : namesOf(vehicles));
     }
 
     @Override

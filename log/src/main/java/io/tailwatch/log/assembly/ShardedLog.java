@@ -15,6 +15,7 @@ import io.tailwatch.log.leader.AwaitedGateways;
 import io.tailwatch.log.leader.BytesInFlight;
 import io.tailwatch.log.leader.DiskWatch;
 import io.tailwatch.log.leader.ShardLeader;
+import io.tailwatch.log.lease.Generation;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.log.read.Absence;
@@ -34,6 +35,7 @@ import io.tailwatch.log.shards.ByGroup;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Rounds;
 import io.tailwatch.log.shards.Shards;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.Census;
 import io.tailwatch.paths.store.Scratch;
@@ -226,7 +228,7 @@ public final class ShardedLog implements PositionLog {
     }
 
     @Override
-    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points) {
+    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names) {
         var save = new Save(tick, vehicles, points);
         if (save.count() > PackedPositions.MAX_COUNT) {
             throw new IllegalArgumentException(save.count() + " positions in one request");
@@ -261,8 +263,24 @@ public final class ShardedLog implements PositionLog {
     }
 
     @Override
-    public CompletableFuture<List<Saved>> recent(long vehicle) {
+    public CompletableFuture<List<Saved>> recent(long vehicle, @Nullable String name) {
         return vehicleReads.recent(vehicle);
+    }
+
+    @Override
+    public CompletableFuture<HeldNames> names(int shard, long tick, long[] vehicles) {
+        long[] through = new long[vehicles.length];
+        java.util.Arrays.fill(through, tick);
+        return CompletableFuture.completedFuture(new HeldNames(VehicleNames.NONE, tick, through));
+    }
+
+    @Override
+    public long generationStart(int shard, long tick) {
+        return shards.generations()
+                .of(shard)
+                .at(tick)
+                .map(Generation::firstTick)
+                .orElse(-1L);
     }
 
     @Override
@@ -281,12 +299,12 @@ public final class ShardedLog implements PositionLog {
     }
 
     @Override
-    public CompletableFuture<TickPositions> readTick(int shard, long tick) {
+    public CompletableFuture<TickPositions> readTick(int shard, long tick, long namedSince) {
         return ask(PathQuestion.positions(shard, tick), reader::read, PathQuestion::positionsIn);
     }
 
     @Override
-    public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
+    public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick, long namedSince) {
         PathQuestion question = priorityOfReading(tick) == Priority.LIVE
                 ? PathQuestion.newestPositions(shard, tick)
                 : PathQuestion.positions(shard, tick);

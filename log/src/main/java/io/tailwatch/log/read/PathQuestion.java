@@ -4,6 +4,7 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.replica.ShardMachine;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.Window;
@@ -68,7 +69,7 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     public static PositionLog.TickPositions positionsIn(byte[] body) {
         List<PackedPositions> batches = PackedPositions.readAll(new ByteReader(body, 1));
         int count = PackedPositions.countOf(batches);
-        var all = new PositionLog.TickPositions(new long[count], new long[count], body[0] == LEAPT);
+        var all = new PositionLog.TickPositions(new long[count], new long[count], body[0] == LEAPT, VehicleNames.NONE);
         PackedPositions.unpackAll(batches, all.vehicles(), all.points());
         return all;
     }

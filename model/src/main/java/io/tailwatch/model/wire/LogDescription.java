@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldestTick about how far back the shards keep their ticks. A stream says exactly.
  * @param leaders by shard, and null for one that has none
  * @param copies null unless it has been a standby, and from release 0.5.0
+ * @param names whether its streams can give vehicles' names, which those of release 0.6.0 cannot
  */
 public record LogDescription(
         int format,
@@ -32,7 +33,8 @@ public record LogDescription(
         Tenure tenure,
         List<URI> servers,
         List<@Nullable URI> leaders,
-        @Nullable Copies copies) {
+        @Nullable Copies copies,
+        boolean names) {
     /** Of a cluster that has never been a standby. */
     public LogDescription(
             int format,
@@ -68,7 +70,8 @@ public record LogDescription(
                 tenure,
                 servers,
                 leaders,
-                null);
+                null,
+                true);
     }
 
     /**

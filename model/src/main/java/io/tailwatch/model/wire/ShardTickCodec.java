@@ -1,19 +1,26 @@
 package io.tailwatch.model.wire;
 
+import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.VehicleNames;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A shard's stream of ticks: {@code positions.bin} batches, and then a frame {@code int64 tick, uint32 mark}. The mark of
  * a whole tick is 0, which makes that frame an empty batch. An instance reads one stream.
+ *
+ * <p>If names were asked for, these frames come before the batches that need them: {@code int64 tick, uint32 0xFFFFFFFB,
+ * uint32 count}, and then for each name {@code uint64 vehicle, uint16 bytes} and the UTF-8.
  */
 public final class ShardTickCodec {
     /** Of the stream, and of the {@link LogDescription} that leads to it. */
@@ -21,7 +28,14 @@ public final class ShardTickCodec {
 
     private static final int FRAME_BYTES = PositionBatchCodec.HEADER_BYTES;
 
+    /** A name that was sent holds for its number to the end of its run of so many ticks, which starts at a multiple of this. */
+    public static final int NAME_TICKS = 16;
+
+    private static final int NAMES = 0xFFFFFFFB;
+
     private final DataInputStream in;
+    private final NamesByNumber known = new NamesByNumber();
+    private long knownRun = -1;
     private ByteBuffer buffer = littleEndian(FRAME_BYTES);
 
     public ShardTickCodec(InputStream in) {
@@ -60,6 +74,24 @@ public final class ShardTickCodec {
         return encode(tick, 0, (index, out) -> {}, mark);
     }
 
+    /** The frames that give these vehicles' names, if any has one. They go before the vehicles' batches. */
+    public static byte[] encodeNames(long tick, long[] vehicles, VehicleNames names) {
+        int[] named = IntStream.range(0, names.isEmpty() ? 0 : vehicles.length)
+                .filter(names::has)
+                .toArray();
+        int frames = (named.length + PositionBatch.MAX_SIZE - 1) / PositionBatch.MAX_SIZE;
+        ByteBuffer out = littleEndian(
+                (FRAME_BYTES + Integer.BYTES) * frames + (Long.BYTES + Short.BYTES) * named.length + names.bytes());
+        for (int i = 0; i < named.length; i++) {
+            if (i % PositionBatch.MAX_SIZE == 0) {
+                out.putLong(tick).putInt(NAMES).putInt(Math.min(PositionBatch.MAX_SIZE, named.length - i));
+            }
+            int length = names.length(named[i]);
+            out.putLong(vehicles[named[i]]).putShort((short) length).put(names.array(), names.start(named[i]), length);
+        }
+        return out.array();
+    }
+
     private static ByteBuffer batches(long tick, int count, Positions positions, int spareBytes) {
         int batches = (count + PositionBatch.MAX_SIZE - 1) / PositionBatch.MAX_SIZE;
         ByteBuffer out = littleEndian(FRAME_BYTES * batches + PositionBatchCodec.RECORD_BYTES * count + spareBytes);
@@ -76,11 +108,20 @@ public final class ShardTickCodec {
     /** Fails at the stream's end too, and unless what comes is about that tick. */
     public ShardTick read(long expectedTick) throws IOException {
         List<PositionBatch> batches = new ArrayList<>();
+        if (knownRun != expectedTick / NAME_TICKS) {
+            knownRun = expectedTick / NAME_TICKS;
+            known.clear();
+        }
         while (true) {
             long tick = fill(FRAME_BYTES).getLong();
             int count = buffer.getInt();
             if (tick == expectedTick && count > 0 && count <= PositionBatch.MAX_SIZE) {
-                batches.add(PositionBatchCodec.records(tick, count, fill(count * PositionBatchCodec.RECORD_BYTES)));
+                batches.add(known.name(
+                        PositionBatchCodec.records(tick, count, fill(count * PositionBatchCodec.RECORD_BYTES))));
+                continue;
+            }
+            if (tick == expectedTick && count == NAMES) {
+                readNames();
                 continue;
             }
             for (Mark mark : Mark.values()) {
@@ -93,6 +134,21 @@ public final class ShardTickCodec {
             }
             throw new IOException(
                     "it sent tick %d with the count %x in place of tick %d".formatted(tick, count, expectedTick));
+        }
+    }
+
+    private void readNames() throws IOException {
+        int count = fill(Integer.BYTES).getInt();
+        if (count <= 0 || count > PositionBatch.MAX_SIZE) {
+            throw new IOException("it sent a frame of " + Integer.toUnsignedString(count) + " names");
+        }
+        for (int i = 0; i < count; i++) {
+            long vehicle = fill(Long.BYTES + Short.BYTES).getLong();
+            int length = buffer.getShort();
+            if (length <= 0 || length > Names.MAX_BYTES) {
+                throw new IOException("it sent a name of " + (length & 0xFFFF) + " bytes");
+            }
+            known.put(vehicle, new String(fill(length).array(), 0, length, StandardCharsets.UTF_8));
         }
     }
 

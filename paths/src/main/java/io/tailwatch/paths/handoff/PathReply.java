@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
  * that stay need no name.
  *
  * @param positions how many the shard has in the tick, for all regions together
+ * @param hasNames whether any of the shard's vehicles has a name
  * @param count the paths in the wanted share
  * @param digest the sum of {@link #digestOf} over them
  * @param departures indexes into the held list, ascending
@@ -25,6 +26,7 @@ record PathReply(
         long epoch,
         long mapNumber,
         int positions,
+        boolean hasNames,
         int count,
         long digest,
         int[] departures,
@@ -49,6 +51,7 @@ record PathReply(
                 .signed(epoch - tick)
                 .signed(mapNumber)
                 .unsigned(positions)
+                .unsigned(hasNames ? 1 : 0)
                 .unsigned(count)
                 .unsigned(digest);
         out.unsigned(departures.length);
@@ -76,6 +79,7 @@ record PathReply(
         long epoch = tick + in.signed();
         long mapNumber = in.signed();
         int positions = in.unsignedInt();
+        boolean hasNames = in.unsigned() == 1;
         int count = in.unsignedInt();
         long digest = in.unsigned();
         int[] departures = new int[in.unsignedInt()];
@@ -94,6 +98,17 @@ record PathReply(
         List<Steps> steps =
                 IntStream.range(0, ticks).mapToObj(_ -> Steps.read(in)).toList();
         return new PathReply(
-                tick, epoch, mapNumber, positions, count, digest, departures, arrivals, migrated, steps, windows);
+                tick,
+                epoch,
+                mapNumber,
+                positions,
+                hasNames,
+                count,
+                digest,
+                departures,
+                arrivals,
+                migrated,
+                steps,
+                windows);
     }
 }

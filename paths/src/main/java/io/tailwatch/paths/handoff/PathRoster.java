@@ -55,6 +55,7 @@ public final class PathRoster {
     private OptionalLong heldTick = OptionalLong.empty();
     private long migrated;
     private long positions = FeedEvent.UNCOUNTED;
+    private boolean hasNames;
     private volatile int mostArrivals = Integer.MAX_VALUE;
 
     public PathRoster(Window window, int shards, int server) {
@@ -136,6 +137,7 @@ public final class PathRoster {
         positions = loaded.length < shards.length
                 ? FeedEvent.UNCOUNTED
                 : Arrays.stream(loaded).mapToLong(PathReply::positions).sum();
+        hasNames = Arrays.stream(loaded).anyMatch(PathReply::hasNames);
     }
 
     /** Forgets a shard, whose next request starts from nothing. Its paths stay in these slots of the sink, for the caller to remove. */
@@ -235,6 +237,11 @@ public final class PathRoster {
     /** How many the held tick has in all shards, whoever owns their paths. {@link FeedEvent#UNCOUNTED} if one was left out. */
     public long positions() {
         return positions;
+    }
+
+    /** False if no vehicle of any shard in the last load has a name. */
+    public boolean hasNames() {
+        return hasNames;
     }
 
     public int pathCount() {

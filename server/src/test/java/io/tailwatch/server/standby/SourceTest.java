@@ -36,7 +36,8 @@ class SourceTest {
                 new LogDescription.Tenure("owning", 100L, 0L, null),
                 List.of(),
                 List.of(),
-                copiesAreAlike == null ? null : new LogDescription.Copies(0, copiesAreAlike));
+                copiesAreAlike == null ? null : new LogDescription.Copies(0, copiesAreAlike),
+                false);
 
         assertThat(Source.hasUnlikeTicksFrom(from, source)).isEqualTo(isUnlike);
     }

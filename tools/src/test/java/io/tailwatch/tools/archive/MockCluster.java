@@ -101,7 +101,8 @@ final class MockCluster {
                 tenure,
                 servers,
                 Collections.nCopies(shards, null),
-                copies);
+                copies,
+                false);
     }
 
     /** @param isHere whether the address still leads to this cluster */

@@ -7,6 +7,7 @@ import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.gateway.http.request.Source;
+import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.PositionLog.TickPositions;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -18,6 +19,7 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
 import io.vertx.ext.web.RoutingContext;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +69,11 @@ abstract class Export {
     /** Whether the client takes what is left of a lost generation's ticks. */
     final boolean takesParts;
 
+    private final boolean takesNames;
+
+    /** The client has been given every tick from this one on whole, with its names. */
+    private long namedFrom;
+
     private final RoutingContext request;
     private final Context eventLoop;
     private volatile OptionalLong untakenSinceNanos = OptionalLong.empty();
@@ -77,6 +84,8 @@ abstract class Export {
         this.request = request;
         response = request.response();
         takesParts = Numbers.flag("partial", request.request().getParam("partial"));
+        takesNames = Numbers.flag("names", request.request().getParam("names"));
+        namedFrom = ExportRoutes.from(request);
         eventLoop = request.vertx().getOrCreateContext();
     }
 
@@ -131,6 +140,30 @@ abstract class Export {
         return (i, out) -> out.putLong(vehicles[i])
                 .putInt(graph.edgeId(Point.edge(points[i])))
                 .putInt(Point.offset(points[i]));
+    }
+
+    /** See {@link PositionLog#readTick}. */
+    final long namedSince(long tick) {
+        return takesNames
+                ? Math.min(tick, Math.max(namedFrom, tick - tick % ShardTickCodec.NAME_TICKS))
+                : PositionLog.WITHOUT_NAMES;
+    }
+
+    /** For a tick that the client did not get whole, and whose names it may therefore lack. */
+    final void nameAllAfter(long tick) {
+        namedFrom = tick + 1;
+    }
+
+    /** Puts the names, if they are wanted, before the positions' batches. */
+    final byte[] withNames(long tick, TickPositions saved, byte[] batches) {
+        if (!takesNames || saved.names().isEmpty()) {
+            return batches;
+        }
+        byte[] names = ShardTickCodec.encodeNames(tick, saved.vehicles(), saved.names());
+        return ByteBuffer.allocate(names.length + batches.length)
+                .put(names)
+                .put(batches)
+                .array();
     }
 
     final void write(byte[] bytes, Runnable next) {

@@ -120,13 +120,14 @@ public final class ExportRoutes {
             if (lastShard == 0) {
                 readNext();
             } else {
-                read(lastShard, _ -> readAfterTrying(lastShard - 1));
+                read(lastShard, PositionLog.WITHOUT_NAMES, _ -> readAfterTrying(lastShard - 1));
             }
         }
 
-        private void read(int wanted, Consumer<TickPositions> next) {
-            after(parts.log().readTick(wanted, tick), next, failOrIfAway(() -> {
+        private void read(int wanted, long namedSince, Consumer<TickPositions> next) {
+            after(parts.log().readTick(wanted, tick, namedSince), next, failOrIfAway(() -> {
                 partialTick = tick;
+                nameAllAfter(tick);
                 after(
                         parts.log().readPart(wanted, tick),
                         next,
@@ -148,7 +149,7 @@ public final class ExportRoutes {
             if (tick > until) {
                 response.end();
             } else {
-                read(shard, this::send);
+                read(shard, namedSince(tick), this::send);
             }
         }
 
@@ -162,9 +163,12 @@ public final class ExportRoutes {
             boolean endsTick = shard == 0;
             ShardTick.Mark mark = partialTick == tick ? ShardTick.Mark.PART : ShardTick.Mark.WHOLE;
             CompletableFuture<byte[]> encoded = CompletableFuture.supplyAsync(
-                    () -> endsTick
-                            ? ShardTickCodec.encode(read, count, byEdgeId(saved), mark)
-                            : ShardTickCodec.encode(read, count, byEdgeId(saved)),
+                    () -> withNames(
+                            read,
+                            saved,
+                            endsTick
+                                    ? ShardTickCodec.encode(read, count, byEdgeId(saved), mark)
+                                    : ShardTickCodec.encode(read, count, byEdgeId(saved))),
                     parts.platform().workers(Priority.BACKGROUND));
             after(
                     encoded,

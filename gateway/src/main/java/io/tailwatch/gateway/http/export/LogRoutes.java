@@ -73,7 +73,8 @@ public final class LogRoutes {
                 tenure.shown(),
                 List.copyOf(urls.values()),
                 leaders,
-                copy == null ? null : new LogDescription.Copies(tenure.firstKnownFrom(0), copy.alike())));
+                copy == null ? null : new LogDescription.Copies(tenure.firstKnownFrom(0), copy.alike()),
+                false));
     }
 
     private Tenure knownTenure() {
@@ -142,7 +143,7 @@ public final class LogRoutes {
                 response.end();
             } else if (!skipsUnknown()) {
                 after(
-                        parts.log().readTickUnlessAway(shard, tick),
+                        parts.log().readTickUnlessAway(shard, tick, namedSince(tick)),
                         saved -> send(saved, saved.leapt() ? Mark.LEAPT : Mark.WHOLE),
                         this::sendPartOrSkip);
             }
@@ -164,8 +165,12 @@ public final class LogRoutes {
                 return;
             }
             long read = tick;
+            if (mark == Mark.PART) {
+                nameAllAfter(read);
+            }
             CompletableFuture<byte[]> encoded = CompletableFuture.supplyAsync(
-                    () -> ShardTickCodec.encode(read, saved.points().length, byEdgeId(saved), mark),
+                    () -> withNames(
+                            read, saved, ShardTickCodec.encode(read, saved.points().length, byEdgeId(saved), mark)),
                     parts.platform().workers(parts.log().priorityOfReading(read)));
             after(encoded, bytes -> writeThrough(read, bytes), this::fail);
         }
@@ -198,6 +203,7 @@ public final class LogRoutes {
                 response.end();
                 return;
             }
+            nameAllAfter(last);
             writeThrough(last, ShardTickCodec.encode(last, mark));
         }
 
