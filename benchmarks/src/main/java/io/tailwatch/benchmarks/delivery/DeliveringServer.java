@@ -47,6 +47,7 @@ final class DeliveringServer {
     private final Liveness liveness;
     private final ResultStore store;
     private final RegionMap map;
+    private final boolean hasNames;
 
     DeliveringServer(
             ClusterConfig config,
@@ -54,6 +55,7 @@ final class DeliveringServer {
             CertificateAuthority authority,
             Path data,
             QueryBook book,
+            Fleet fleet,
             StepTimes steps) {
         Path folder = data.resolve("server-" + self.id());
         Keys keys = authority.issue(self, folder.resolve("cert.pem"), folder.resolve("key.pem"));
@@ -67,15 +69,17 @@ final class DeliveringServer {
         Loop loop = platform.newLoop("streams");
         var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         var collector = new ResultCollector(loop, config.schedule(), peers, liveness, () -> -1, _ -> {});
+        hasNames = fleet.hasNames();
+        PositionLog log = fleet.asLog(peers, config.members().size());
         var _ = Gateway.start(new GatewayParts(
                 platform,
                 self,
                 config,
                 ROADS,
                 liveness,
-                FixedQueries.stub(PositionLog.class, (_, _, _) -> null),
+                log,
                 book,
-                new Streams(platform, loop, config.schedule(), liveness, book, collector, registry),
+                new Streams(platform, loop, config.schedule(), liveness, book, collector, log, config.shards(), registry),
                 () -> true,
                 Map::of,
                 Optional::empty,
@@ -92,7 +96,7 @@ final class DeliveringServer {
     }
 
     void finish(long tick, List<Result> results) {
-        platform.workers(Priority.LIVE).execute(() -> store.add(new RegionView(tick, 0, map), results, true, true));
+        platform.workers(Priority.LIVE).execute(() -> store.add(new RegionView(tick, 0, map), results, true, true, hasNames));
     }
 
     private static Peers timed(Network network, StepTimes steps) {

@@ -4,7 +4,6 @@ import io.tailwatch.benchmarks.log.ThreadTimes;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.Status;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.tls.CertificateAuthority;
@@ -42,6 +41,15 @@ public final class DeliveryBenchmark implements Callable<Integer> {
     @Option(names = "--streams", description = "In place of feeds, so many single JSON streams on the first server")
     int streams;
 
+    @Option(names = "--names", description = "A UUID for every vehicle and query")
+    boolean names;
+
+    @Option(names = "--vehicles", description = "With --names")
+    int vehicles = 1_000_000;
+
+    @Option(names = "--stay", description = "With --names, the ticks for which a vehicle stays in a list")
+    int stayTicks = 10;
+
     @Option(names = "--ticks", description = "After as many of warm-up")
     int ticks = 40;
 
@@ -50,6 +58,8 @@ public final class DeliveryBenchmark implements Callable<Integer> {
 
     @Option(names = "--data", required = true, description = "A new folder")
     Path data;
+
+    private Fleet fleet = new Fleet(0, 1);
 
     public static void main(String[] args) {
         System.exit(new CommandLine(new DeliveryBenchmark()).execute(args));
@@ -60,8 +70,9 @@ public final class DeliveryBenchmark implements Callable<Integer> {
         List<Member> members = IntStream.range(0, servers)
                 .mapToObj(id -> new Member(id, "127.0.0.1", port + 2 * id, port + 2 * id + 1))
                 .toList();
-        var config = new ClusterConfig(ClusterConfig.FORMAT, "benchmark", members, 1, 60, SCHEDULE, "cost");
+        var config = new ClusterConfig(ClusterConfig.FORMAT, "benchmark", members, 2 * servers, 60, SCHEDULE, "cost");
         var random = new SplittableRandom();
+        fleet = new Fleet(names ? vehicles : 0, stayTicks);
         List<Query> all = IntStream.range(0, queries)
                 .mapToObj(i -> new Query(
                         random.nextLong(Long.MAX_VALUE),
@@ -71,17 +82,18 @@ public final class DeliveryBenchmark implements Callable<Integer> {
                         List.of(),
                         Query.AT_ONCE,
                         Query.FOREVER))
+                .map(fleet::named)
                 .toList();
         var authority = CertificateAuthority.create(data, config.clusterId());
         var steps = new StepTimes();
         var book = FixedQueries.of(all);
         List<DeliveringServer> cluster = members.stream()
-                .map(member -> new DeliveringServer(config, member, authority, data, book, steps))
+                .map(member -> new DeliveringServer(config, member, authority, data, book, fleet, steps))
                 .toList();
         while (!cluster.stream().allMatch(DeliveringServer::seesAll)) {
             Thread.sleep(100);
         }
-        var subscribers = new Subscribers(data.resolve(CertificateAuthority.CERT_FILE), steps);
+        var subscribers = new Subscribers(data.resolve(CertificateAuthority.CERT_FILE), fleet, steps);
         long firstTick = SCHEDULE.tickAt(System.currentTimeMillis()) + 4 + streams / 1000;
         all.stream()
                 .limit(streams)
@@ -105,7 +117,7 @@ public final class DeliveryBenchmark implements Callable<Integer> {
             long now = tick;
             List<List<Result>> byRegion = IntStream.range(0, servers)
                     .mapToObj(region -> IntStream.iterate(region, i -> i < queries, i -> i + servers)
-                            .mapToObj(i -> resultOf(all.get(i).id(), now))
+                            .mapToObj(i -> fleet.resultOf(all.get(i).id(), now))
                             .toList())
                     .toList();
             sleepUntil(SCHEDULE.closeMillis(tick) + SEARCH_MILLIS);
@@ -115,18 +127,6 @@ public final class DeliveryBenchmark implements Callable<Integer> {
             }
         }
         Thread.sleep(SCHEDULE.tickMillis() / 2);
-    }
-
-    /** With ids of 63 bits, and scores some tens of metres a position apart. */
-    static Result resultOf(long query, long tick) {
-        var random = new SplittableRandom(query ^ tick);
-        long[] vehicles = new long[Query.DEFAULT_K];
-        long[] scores = new long[Query.DEFAULT_K];
-        for (int i = 0; i < vehicles.length; i++) {
-            vehicles[i] = random.nextLong(Long.MAX_VALUE);
-            scores[i] = (i == 0 ? 0 : scores[i - 1]) + random.nextLong(20_000);
-        }
-        return new Result(query, tick, Status.EXACT, 0, vehicles, scores, new int[vehicles.length]);
     }
 
     private static void sleepUntil(long millis) throws InterruptedException {

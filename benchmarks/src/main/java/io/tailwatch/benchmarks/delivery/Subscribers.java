@@ -30,6 +30,7 @@ final class Subscribers {
     private final Vertx vertx =
             Vertx.vertx(new VertxOptions().setPreferNativeTransport(true).setEventLoopPoolSize(8));
     private final HttpClientOptions options;
+    private final Fleet fleet;
     private final StepTimes steps;
     private final LongAdder events = new LongAdder();
 
@@ -41,7 +42,8 @@ final class Subscribers {
 
     private boolean keptAreJson;
 
-    Subscribers(Path authority, StepTimes steps) {
+    Subscribers(Path authority, Fleet fleet, StepTimes steps) {
+ this.fleet = fleet;
         this.steps = steps;
         options = new HttpClientOptions()
                 .setSsl(true)
@@ -79,7 +81,7 @@ final class Subscribers {
                 .map(this::decode)
                 .filter(event -> event.results().stream()
                         .allMatch(result -> result.status() != Status.INCOMPLETE
-                                && result.sameAnswer(DeliveryBenchmark.resultOf(result.query(), event.tick()))))
+                                && fleet.isRight(result)))
                 .count();
         long due = (long) ticks * clients.size();
         System.out.printf(

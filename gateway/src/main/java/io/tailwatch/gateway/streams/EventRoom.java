@@ -50,16 +50,23 @@ final class EventRoom {
     }
 
     private boolean refuses(Order.Share share, boolean lost) {
-        Order.Kind kind = share.kind();
         for (Order.Line line : share.lines()) {
             if (share.bytesOf(line, lost) > mostEventBytes) {
-                long tick = line.tick();
-                tooLargeAt.put(kind, tick);
-                loop.after(REFUSED_FOR, () -> tooLargeAt.remove(kind, tick));
+                noteTooLarge(share.kind(), line.tick());
                 return true;
             }
         }
         return false;
+    }
+
+    void noteTooLarge(Order.Kind kind, long tick) {
+        tooLargeAt.put(kind, tick);
+        loop.after(REFUSED_FOR, () -> tooLargeAt.remove(kind, tick));
+    }
+
+    /** For any thread. */
+    long mostEventBytes() {
+        return mostEventBytes;
     }
 
     /** A feed that was too large long ago is no reason to refuse its present. */

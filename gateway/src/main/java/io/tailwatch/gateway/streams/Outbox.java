@@ -85,6 +85,10 @@ final class Outbox {
         streams.end(stream, Ending.NO_TICKS);
     }
 
+    void refuseAsTooLarge(Subscriber stream) {
+        streams.end(stream, Ending.TOO_LARGE);
+    }
+
     boolean isWriting(Subscriber stream) {
         return writes.containsKey(stream);
     }

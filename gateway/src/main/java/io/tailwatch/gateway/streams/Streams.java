@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.streams.StreamMeters.Ending;
+import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
@@ -53,6 +54,7 @@ public final class Streams {
     private final Parts parts;
     private final Outbox outbox;
     private final EventRoom room;
+    private final NameLookups names;
     private final Dispatcher dispatcher;
     private final List<Subscriber> all = new ArrayList<>();
     private final AtomicInteger places = new AtomicInteger();
@@ -69,16 +71,31 @@ public final class Streams {
             Liveness liveness,
             QueryBook book,
             ResultSource source,
+            PositionLog log,
+            int shards,
             MeterRegistry registry) {
         StreamMeters meters = new StreamMeters(registry, schedule, platform.trace(), this::unsentBytes);
         parts = new Parts(platform, loop, schedule, liveness, book, source, meters);
         outbox = new Outbox(parts, this);
         room = new EventRoom(parts, outbox);
-        dispatcher = new Dispatcher(parts, outbox, room, stream -> end(stream, Ending.TOO_LARGE));
+        names = new NameLookups(parts, log, shards);
+        Gauge.builder("tailwatch.name.cache.bytes", this::nameBytes)
+                .description("Memory held by the names of vehicles that results have listed")
+                .register(registry);
+        dispatcher = new Dispatcher(parts, outbox, room, names);
         streamRoom = new StreamRoom(parts, places);
         Gauge.builder("tailwatch.streams.room", streamRoom::left)
                 .description("New streams that the cluster can take, and still hold all after a loss")
                 .register(registry);
+    }
+
+    /** What a server with that heap keeps of vehicles' names at most. A GB has room for 300,000 UUIDs. */
+    public static long mostNameBytes(long heapBytes) {
+        return Math.min(heapBytes / 32, 512L << 20);
+    }
+
+    public long nameBytes() {
+        return names.cache().bytes();
     }
 
     public StreamRoom room() {

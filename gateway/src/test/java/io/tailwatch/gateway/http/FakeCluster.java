@@ -150,6 +150,9 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     private void fill(TickResults gathering) {
         long tick = gathering.tick();
+        if (!vehicleNames.isEmpty()) {
+            gathering.noteNames();
+        }
         for (long id : gathering.queries()) {
             for (StandingQuery life : book.lives(id)) {
                 if (life.covers(tick) && (schedule.manual() || tick >= computedThrough - Schedule.RESUMABLE_TICKS)) {

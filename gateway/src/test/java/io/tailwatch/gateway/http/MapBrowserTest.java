@@ -136,8 +136,8 @@ class MapBrowserTest extends MapInBrowser {
     @Test
     void addsAQueryForAPickedRiderAndEndsItOnLeaving() {
         api = new TestGateway(Schedule.MANUAL);
-        open("/?rider=%3Cb%3Ex%3C/b%3E");
-        awaitText("#error", "“<b>x</b>”");
+        open("/?rider=");
+        awaitText("#error", "names no rider");
         browser.findElement(By.id("rider")).sendKeys("5", Keys.ENTER);
         await("the page has subscribed", () -> api.gauge("tailwatch.streams") == 1);
         api.cluster.book.close(0).join();

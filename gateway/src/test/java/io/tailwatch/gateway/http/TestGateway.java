@@ -113,7 +113,7 @@ public final class TestGateway implements AutoCloseable {
                 cluster,
                 cluster,
                 cluster.book,
-                new Streams(platform, loop, cluster.schedule, cluster, cluster.book, cluster, registry),
+                new Streams(platform, loop, cluster.schedule, cluster, cluster.book, cluster, cluster, 2, registry),
                 () -> cluster.ready,
                 cluster::status,
                 () -> Optional.of(RegionMap.even(1, new int[] {0, 1})),

@@ -73,7 +73,7 @@ class DeliveryTest {
         Client feed = gateway.feed("a", START + 1);
         for (long tick = START + 1; tick <= START + 4; tick++) {
             gateway.tick(tick, 0, 1);
-            var _ = gateway.stores.get(2).begin(new RegionView(tick, 0, MAP), 1, true, 0);
+            var _ = gateway.stores.get(2).begin(new RegionView(tick, 0, MAP), 1, true, 0, false);
         }
         gateway.run(START + 5, START + 5);
         assertThat(elsewhere.statuses()).isEqualTo("eeeee");
@@ -90,7 +90,7 @@ class DeliveryTest {
         begin(1);
         Client feed = gateway.feed("a", START + 1);
         gateway.tick(START + 1, 0);
-        var _ = gateway.stores.get(1).begin(new RegionView(START + 1, 0, MAP), 1, true, 0);
+        var _ = gateway.stores.get(1).begin(new RegionView(START + 1, 0, MAP), 1, true, 0, false);
         gateway.pass(WALL.searchMillis());
         assertThat(feed.events).isEmpty();
         gateway.publish(START + 1, 1);

@@ -37,6 +37,7 @@ class StalledResumeTest {
                 gateway.cluster,
                 gateway.cluster.book,
                 stalled,
+ stalled, 1,
                 new SimpleMeterRegistry());
         SteppedGateway.Client client = gateway.new Client();
 

@@ -46,6 +46,7 @@ import java.util.stream.LongStream;
 final class SteppedGateway {
     static final Schedule WALL = Schedule.WALL;
     static final int REGIONS = 3;
+    static final int SHARDS = 4;
     static final RegionMap MAP = RegionMap.even(1, IntStream.range(0, REGIONS).toArray());
 
     /** It starts as this tick closes. */
@@ -66,6 +67,13 @@ final class SteppedGateway {
 
     /** Servers that are running, but that have not been heard from since a start. */
     final Set<Integer> unmet = new HashSet<>();
+
+    /** By shard, how long its names take, in milliseconds. */
+    final Map<Integer, Long> nameDelays = new HashMap<>();
+
+    final Set<Integer> absentShards = new HashSet<>();
+    long renewedAt;
+    int nameQuestions;
 
     final FakeCluster cluster;
     final Streams streams;
@@ -134,6 +142,25 @@ final class SteppedGateway {
                     }
 
                     @Override
+                    public CompletableFuture<HeldNames> names(int shard, long tick, long[] vehicles) {
+                        nameQuestions++;
+                        var reply = new CompletableFuture<HeldNames>();
+                        long delay = nameDelays.getOrDefault(shard, 1L);
+                        network.after(Duration.ofMillis(delay), () -> reply.complete(super.names(shard, tick, vehicles).join()));
+                        return reply;
+                    }
+
+                    @Override
+                    public boolean isAbsent(int shard, long tick) {
+                        return absentShards.contains(shard);
+                    }
+
+                    @Override
+                    public long generationStart(int shard, long tick) {
+                        return tick >= renewedAt ? renewedAt : 0;
+                    }
+
+                    @Override
                     public boolean isUp(int server) {
                         return verdict(server) == Verdict.UP;
                     }
@@ -157,7 +184,7 @@ final class SteppedGateway {
         Loop loop = time.newLoop("streams");
         ResultCollector collector =
                 new ResultCollector(loop, schedule, gateway, cluster, () -> published, rewound::add);
-        streams = new Streams(platform, loop, schedule, cluster, cluster.book, collector, new SimpleMeterRegistry());
+        streams = new Streams(platform, loop, schedule, cluster, cluster.book, collector, cluster, SHARDS, new SimpleMeterRegistry());
         cluster.book.fix(START - 200);
     }
 
@@ -221,14 +248,14 @@ final class SteppedGateway {
 
     void publish(long tick, int... regions) {
         for (int region : regions) {
-            stores.get(region).add(new RegionView(tick, 0, MAP), results(region, tick), true, true);
+            stores.get(region).add(new RegionView(tick, 0, MAP), results(region, tick), true, true, !cluster.vehicleNames.isEmpty());
         }
     }
 
     List<Result> results(int region, long tick) {
         return queries.stream()
                 .filter(query -> query.id() % REGIONS == region)
-                .map(query -> FakeCluster.usualResult(query, tick))
+                .map(query -> cluster.answers.answer(query, tick))
                 .toList();
     }
 
@@ -265,7 +292,7 @@ final class SteppedGateway {
 
     private Client open(Subject subject, long from) {
         Client client = new Client();
-        var _ = streams.open(new Subscription(subject, Format.BINARY, OptionalLong.of(from), 15_000), client)
+        var _ = streams.open(new Subscription(subject, Format.BINARY, OptionalLong.of(from), 15_000, true), client)
                 .orElseThrow();
         return client;
     }

@@ -34,7 +34,7 @@ class StreamedPartsTest {
         gateway.add("a", 2, LongStream.rangeClosed(0, OWN).map(i -> 2 + REGIONS * i));
         gateway.begin(1);
         results = gateway.results(2, TICK);
-        outlet = gateway.stores.get(2).begin(new RegionView(TICK, 0, MAP), OWN, true, POSITIONS);
+        outlet = gateway.stores.get(2).begin(new RegionView(TICK, 0, MAP), OWN, true, POSITIONS, false);
     }
 
     private void giveOut(int from, int to) {

@@ -2,6 +2,7 @@ package io.tailwatch.model.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailwatch.model.Names;
 import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.ResultNames;
@@ -35,6 +36,22 @@ public record EventNames(List<QueryNames> queries, byte[] vehicles) {
                         new QueryNames(result.names().query(), result.names().rider(), List.of()))
                 .toList();
         return new EventNames(queries, vehicles.toArray());
+    }
+
+    /** Whether they may take over so many bytes as JSON, which escapes all but ASCII. Few events need counting. */
+    public boolean mayExceed(long bytes) {
+        if (JsonText.MOST_GROWTH * (vehicles.length + 2L * Names.MAX_BYTES * queries.size()) <= bytes) {
+            return false;
+        }
+        long most = JsonText.mostBytes(vehicles);
+        for (QueryNames names : queries) {
+            most += mostBytes(names.query()) + mostBytes(names.rider());
+        }
+        return most > bytes;
+    }
+
+    private static long mostBytes(@Nullable String name) {
+        return name == null ? 0 : JsonText.mostBytes(name.getBytes(UTF_8));
     }
 
     QueryNames ofResult(int result) {

@@ -19,6 +19,14 @@ final class JsonText {
 
     private JsonText() {}
 
+    static long mostBytes(byte[] text) {
+        long bytes = 0;
+        for (byte next : text) {
+            bytes += next < 0 ? MOST_GROWTH / 2 : next < ' ' ? MOST_GROWTH : next == '"' || next == '\\' ? 2 : 1;
+        }
+        return bytes;
+    }
+
     /** Says where it ends in {@code json}, which must have room. */
     static int put(byte[] text, int from, int length, byte[] json, int start) {
         int end = from + length;

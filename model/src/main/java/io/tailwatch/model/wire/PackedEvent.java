@@ -3,6 +3,7 @@ package io.tailwatch.model.wire;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -51,6 +52,11 @@ public record PackedEvent(
         return ResultCodec.statusOf(records, starts[result]);
     }
 
+    /** As {@link ResultCodec#hasRider}. */
+    public boolean hasRider(int result) {
+        return ResultCodec.hasRider(records, starts[result]);
+    }
+
     public long query(int result) {
         return new ByteReader(records, starts[result]).id();
     }
@@ -89,6 +95,16 @@ public record PackedEvent(
             ResultCodec.markLate(late, start);
         }
         return new PackedEvent(tick, deadlineMillis, late, starts, started, partial, positions, names);
+    }
+
+    /** With these results incomplete, and their matches kept. */
+    public PackedEvent incomplete(BitSet results) {
+        if (results.isEmpty()) {
+            return this;
+        }
+        byte[] marked = records.clone();
+        results.stream().forEach(result -> ResultCodec.markIncomplete(marked, starts[result]));
+        return new PackedEvent(tick, deadlineMillis, marked, starts, started, partial, positions, names);
     }
 
     /** With what only a feed is told. */

@@ -108,6 +108,12 @@ public final class ResultCodec {
         }
     }
 
+    @SuppressWarnings("EnumOrdinal")
+    static void markIncomplete(byte[] records, int start) {
+        int at = statusAt(records, start);
+        records[at] = (byte) (Status.INCOMPLETE.ordinal() | (records[at] & LAGS));
+    }
+
     private static int statusAt(byte[] records, int start) {
         int at = start;
         while (records[at] < 0) {

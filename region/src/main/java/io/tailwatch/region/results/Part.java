@@ -22,6 +22,7 @@ final class Part {
      * @param coverage in the last part, for all of them together
      * @param whole whether the region had every position, so that a rider whom it did not find is not there
      * @param positions as {@link io.tailwatch.model.FeedEvent#positions}
+     * @param hasNames whether any vehicle has a name in the tick. If none has, no gateway asks the shards.
      */
     record Label(
             long tick,
@@ -32,12 +33,12 @@ final class Part {
             float share,
             Coverage coverage,
             boolean whole,
-            long positions) {
+            long positions, boolean hasNames) {
         ByteWriter write(ByteWriter out) {
             out.signed(tick).unsigned(origin).signed(search).unsigned(index);
             out.unsigned(last ? 1 : 0).unsigned(Float.floatToIntBits(share));
             out.unsigned(coverage.map).signed(coverage.epoch).unsigned(coverage.regions);
-            return out.unsigned(whole ? 1 : 0).signed(positions);
+            return out.unsigned(whole ? 1 : 0).signed(positions).unsigned(hasNames ? 1 : 0);
         }
 
         static Label read(ByteReader in) {
@@ -50,7 +51,7 @@ final class Part {
                     Float.intBitsToFloat(in.unsignedInt()),
                     new Coverage(in.unsigned(), in.signed(), in.unsignedInt()),
                     in.unsignedInt() == 1,
-                    in.signed());
+                    in.signed(), in.unsignedInt() == 1);
         }
     }
 

@@ -23,6 +23,7 @@ public final class ResultOutlet {
     private final int queries;
     private final boolean whole;
     private final long positions;
+    private final boolean hasNames;
     private final Keeper keeper;
     private List<ResultRun> runs = new ArrayList<>();
     private int results;
@@ -31,13 +32,14 @@ public final class ResultOutlet {
     private int partsAtLastFlush;
 
     ResultOutlet(
-            RegionView searched, int origin, long search, int queries, boolean whole, long positions, Keeper keeper) {
+            RegionView searched, int origin, long search, int queries, boolean whole, long positions, boolean hasNames, Keeper keeper) {
         this.searched = searched;
         this.origin = origin;
         this.search = search;
         this.queries = queries;
         this.whole = whole;
         this.positions = positions;
+        this.hasNames = hasNames;
         this.keeper = keeper;
     }
 
@@ -77,7 +79,7 @@ public final class ResultOutlet {
     private void cut(boolean last, Coverage coverage) {
         float share = queries == 0 ? 1 : (float) results / queries;
         keeper.keep(
-                new Part.Label(searched.tick(), origin, search, parts++, last, share, coverage, whole, positions),
+                new Part.Label(searched.tick(), origin, search, parts++, last, share, coverage, whole, positions, hasNames),
                 runs);
         runs = new ArrayList<>();
         results = 0;

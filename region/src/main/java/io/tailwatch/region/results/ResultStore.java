@@ -97,7 +97,7 @@ public final class ResultStore {
      * @param whole whether the region has every position that the tick needs
      * @param positions as {@link FeedEvent#positions}
      */
-    public ResultOutlet begin(RegionView searched, int queries, boolean whole, long positions) {
+    public ResultOutlet begin(RegionView searched, int queries, boolean whole, long positions, boolean hasNames) {
         loop.execute(() -> expectedTick = searched.tick());
         return new ResultOutlet(
                 searched,
@@ -106,12 +106,17 @@ public final class ResultStore {
                 queries,
                 whole,
                 positions,
+ hasNames,
                 (label, runs) -> loop.execute(() -> keep(label, runs)));
     }
 
     /** For a search that is over already. */
     public void add(RegionView searched, List<Result> results, boolean complete, boolean whole) {
-        ResultOutlet outlet = begin(searched, results.size(), whole, FeedEvent.UNCOUNTED);
+        add(searched, results, complete, whole, false);
+    }
+
+    public void add(RegionView searched, List<Result> results, boolean complete, boolean whole, boolean hasNames) {
+        ResultOutlet outlet = begin(searched, results.size(), whole, FeedEvent.UNCOUNTED, hasNames);
         results.stream()
                 .gather(Gatherers.windowFixed(RESULTS_A_RUN))
                 .map(ResultRun::of)
@@ -213,7 +218,7 @@ public final class ResultStore {
                         1,
                         Coverage.SILENCE,
                         silence.getValue().isWhole.test(tick),
-                        0);
+ 0, false);
                 parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_TWIN));
             }
         }

@@ -60,6 +60,7 @@ public final class TickResults {
     private boolean ended;
     private boolean putOff;
     private volatile long positions = FeedEvent.UNCOUNTED;
+    private volatile boolean hasNames;
 
     public TickResults(long tick, WantedQueries queries) {
         this.tick = tick;
@@ -76,6 +77,15 @@ public final class TickResults {
         return positions;
     }
 
+    /** Whether any vehicle may have a name, by the regions whose results are here. For any thread. */
+    public boolean hasNames() {
+        return hasNames;
+    }
+
+    public void noteNames() {
+        hasNames = true;
+    }
+
     public long[] queries() {
         return IntStream.range(0, queries.size()).mapToLong(queries::idAt).toArray();
     }
@@ -85,6 +95,9 @@ public final class TickResults {
         if (part.positions() != FeedEvent.UNCOUNTED) {
             positions = part.positions();
         }
+        if (part.hasNames()) {
+ noteNames();
+ }
         arrays.add(in.array());
         long[] ids = new long[LOOKED_UP_TOGETHER];
         long[] found = new long[LOOKED_UP_TOGETHER];
