@@ -139,8 +139,7 @@ final class Odometer {
         boolean isLeast = (gap != null && gap.getValue() < lastTick)
                 || fixes.isEmpty()
                 || fixes.getLast().tick() + MOST_TICKS_APART < lastTick;
-        return new Route(
-driven + unfinishedLeg(startTick, lastTick), (int) turned,                isLeast);
+        return new Route(driven + unfinishedLeg(startTick, lastTick), (int) turned, isLeast);
     }
 
     /** The latest fixes have no median yet and may be wild, so they count only as far as the last pace explains them. */

@@ -79,7 +79,8 @@ final class DeliveringServer {
                 liveness,
                 log,
                 book,
-                new Streams(platform, loop, config.schedule(), liveness, book, collector, log, config.shards(), registry),
+                new Streams(
+                        platform, loop, config.schedule(), liveness, book, collector, log, config.shards(), registry),
                 () -> true,
                 Map::of,
                 Optional::empty,
@@ -96,7 +97,8 @@ final class DeliveringServer {
     }
 
     void finish(long tick, List<Result> results) {
-        platform.workers(Priority.LIVE).execute(() -> store.add(new RegionView(tick, 0, map), results, true, true, hasNames));
+        platform.workers(Priority.LIVE)
+                .execute(() -> store.add(new RegionView(tick, 0, map), results, true, true, hasNames));
     }
 
     private static Peers timed(Network network, StepTimes steps) {

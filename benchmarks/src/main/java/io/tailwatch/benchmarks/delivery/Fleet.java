@@ -55,7 +55,14 @@ final class Fleet {
         }
         String name = UUID.randomUUID().toString();
         long rider = numbers[(int) (query.rider() % numbers.length)];
-        return new Query(Names.number(name), rider, query.k(), query.feed(), List.of(), query.fromTick(), query.untilTick())
+        return new Query(
+                        Names.number(name),
+                        rider,
+                        query.k(),
+                        query.feed(),
+                        List.of(),
+                        query.fromTick(),
+                        query.untilTick())
                 .named(new QueryNames(name, nameOf(rider), List.of()));
     }
 
@@ -84,15 +91,18 @@ final class Fleet {
                 && (!hasNames()
                         || (Names.number(Objects.requireNonNull(result.names().query())) == result.query()
                                 && IntStream.range(0, vehicles.length)
-                                        .allMatch(i -> nameOf(vehicles[i]).equals(result.names().vehicle(i)))));
+                                        .allMatch(i -> nameOf(vehicles[i])
+                                                .equals(result.names().vehicle(i)))));
     }
 
     /** It answers only for names, over the real links. */
     PositionLog asLog(Peers peers, int servers) {
         peers.serve(Topic.READ_PATHS, (_, request) -> CompletableFuture.completedFuture(answer(request)));
-        return FixedQueries.stub(PositionLog.class, (log, method, arguments) -> method.getName().equals("names")
-                ? ask(peers, (int) arguments[0] % servers, (long) arguments[1], (long[]) arguments[2])
-                : InvocationHandler.invokeDefault(log, method, arguments));
+        return FixedQueries.stub(
+                PositionLog.class,
+                (log, method, arguments) -> method.getName().equals("names")
+                        ? ask(peers, (int) arguments[0] % servers, (long) arguments[1], (long[]) arguments[2])
+                        : InvocationHandler.invokeDefault(log, method, arguments));
     }
 
     private static CompletableFuture<HeldNames> ask(Peers peers, int server, long tick, long[] vehicles) {

@@ -43,7 +43,7 @@ final class Subscribers {
     private boolean keptAreJson;
 
     Subscribers(Path authority, Fleet fleet, StepTimes steps) {
- this.fleet = fleet;
+        this.fleet = fleet;
         this.steps = steps;
         options = new HttpClientOptions()
                 .setSsl(true)
@@ -80,8 +80,7 @@ final class Subscribers {
         long right = kept.stream()
                 .map(this::decode)
                 .filter(event -> event.results().stream()
-                        .allMatch(result -> result.status() != Status.INCOMPLETE
-                                && fleet.isRight(result)))
+                        .allMatch(result -> result.status() != Status.INCOMPLETE && fleet.isRight(result)))
                 .count();
         long due = (long) ticks * clients.size();
         System.out.printf(

@@ -45,7 +45,14 @@ final class DeliveryBatch {
     private int steps = 1;
 
     /** @param onEnd is run when all of the batch's writes have begun */
-    DeliveryBatch(Streams.Parts parts, Outbox outbox, EventRoom room, NameLookups names, Executor workers, long fromTick, Runnable onEnd) {
+    DeliveryBatch(
+            Streams.Parts parts,
+            Outbox outbox,
+            EventRoom room,
+            NameLookups names,
+            Executor workers,
+            long fromTick,
+            Runnable onEnd) {
         this.workers = workers;
         this.parts = parts;
         this.outbox = outbox;
@@ -81,7 +88,9 @@ final class DeliveryBatch {
     /** An event that waits for its slowest query until the cutoff would have no time left for the names of all the others. */
     private void lookUpNamesEarly() {
         Schedule schedule = parts.schedule();
-        long wait = schedule.deadlineMillis(fromTick) - schedule.tickMillis() / 3 - parts.liveness().nowMillis();
+        long wait = schedule.deadlineMillis(fromTick)
+                - schedule.tickMillis() / 3
+                - parts.liveness().nowMillis();
         if (schedule.manual() || wait <= 0 || pending.isEmpty()) {
             return;
         }
@@ -93,7 +102,8 @@ final class DeliveryBatch {
                     PackedEvent soFar = pack(share, line);
                     drafts.add(() -> draft(soFar, share, line));
                 }));
-                workers.execute(() -> names.fill(drafts.stream().map(Supplier::get).toList(), namesUntilMillis(), workers, () -> {}));
+                workers.execute(() ->
+                        names.fill(drafts.stream().map(Supplier::get).toList(), namesUntilMillis(), workers, () -> {}));
             }
         });
     }
@@ -163,7 +173,8 @@ final class DeliveryBatch {
             steps++;
             workers.execute(() -> {
                 List<EventDraft> drafts = new ArrayList<>(group.size());
-                group.forEach(share -> share.lines().forEach(line -> drafts.add(draft(pack(share, line), share, line))));
+                group.forEach(share ->
+                        share.lines().forEach(line -> drafts.add(draft(pack(share, line), share, line))));
                 names.fill(drafts, namesUntilMillis(), workers, () -> encode(group, drafts));
             });
         }
@@ -174,7 +185,9 @@ final class DeliveryBatch {
         long deadline = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(line.tick());
         TickResults results = resultsOf(line);
         PackedEvent event = results.pack(line.places(), deadline, line.started());
-        return share.kind().subject() instanceof Subject.Feed ? event.ofFeed(line.partial(), results.positions()) : event;
+        return share.kind().subject() instanceof Subject.Feed
+                ? event.ofFeed(line.partial(), results.positions())
+                : event;
     }
 
     private EventDraft draft(PackedEvent event, Order.Share share, Order.Line line) {
@@ -187,7 +200,8 @@ final class DeliveryBatch {
         List<EncodedEvents> encoded = new ArrayList<>(group.size());
         int from = 0;
         for (Order.Share share : group) {
-            List<PackedEvent> events = finish(drafts.subList(from, from + share.lines().size()));
+            List<PackedEvent> events =
+                    finish(drafts.subList(from, from + share.lines().size()));
             from += share.lines().size();
             if (!events.isEmpty() || share.lines().isEmpty()) {
                 encoded.add(new EncodedEvents(events, share.streams()));

@@ -228,9 +228,15 @@ final class EventDraft {
             Result own = other.status() == Status.INCOMPLETE
                     ? Result.incomplete(other.query(), other.tick())
                     : Result.noPath(other.query(), other.tick());
-            all[i] = own.named(new ResultNames(other.names().query(), other.names().rider(), new String[0]));
+            all[i] = own.named(
+                    new ResultNames(other.names().query(), other.names().rider(), new String[0]));
         });
         return PackedEvent.of(new FeedEvent(
-                event.tick(), event.deadlineMillis(), Arrays.asList(all), event.started(), event.partial(), event.positions()));
+                event.tick(),
+                event.deadlineMillis(),
+                Arrays.asList(all),
+                event.started(),
+                event.partial(),
+                event.positions()));
     }
 }

@@ -61,7 +61,7 @@ final class NameCache {
                 int first = known.firstPlaceOf(numbers[i]);
                 int place = first;
                 for (int way = 1; way < WAYS; way++) {
-                    place += way & ~(int) (mismatch(known.numbers[first + way], numbers[i]));
+                    place += way & ~(int) mismatch(known.numbers[first + way], numbers[i]);
                 }
                 found[i] = known.entries.getAcquire(Math.min(place, first + WAYS - 1));
             }

@@ -71,7 +71,8 @@ final class NameLookups {
                 lacking.computeIfAbsent(draft.tick(), _ -> new ArrayList<>()).add(draft);
             }
         }
-        // An answer for one tick mostly holds for the later ones, so a stream that catches up first asks each number once.
+        // An answer for one tick mostly holds for the later ones, so a stream that catches up first asks each number
+        // once.
         Runnable rest = lacking.size() > 1 ? () -> ask(lacking, false, untilMillis, workers, task) : task;
         ask(lacking, true, untilMillis, workers, rest);
     }
@@ -83,11 +84,18 @@ final class NameLookups {
             task.run();
             return;
         }
-        parts.loop().execute(() -> new Round(questions, untilMillis, replies -> workers.execute(() -> {
-            Long2ObjectMap<List<byte[]>> answers = takeIn(questions, replies);
-            byTick.values().forEach(drafts -> drafts.forEach(draft -> draft.fillFrom(number -> answers.getOrDefault(number, List.of()))));
-            task.run();
-        })).review());
+        parts.loop()
+                .execute(() -> new Round(
+                                questions,
+                                untilMillis,
+                                replies -> workers.execute(() -> {
+                                    Long2ObjectMap<List<byte[]>> answers = takeIn(questions, replies);
+                                    byTick.values()
+                                            .forEach(drafts -> drafts.forEach(draft ->
+                                                    draft.fillFrom(number -> answers.getOrDefault(number, List.of()))));
+                                    task.run();
+                                }))
+                        .review());
     }
 
     private List<Question> questions(Map<Long, List<EventDraft>> byTick, boolean once) {
@@ -99,11 +107,13 @@ final class NameLookups {
             }
             LongArrayList[] byShard = new LongArrayList[shards];
             Arrays.setAll(byShard, _ -> new LongArrayList());
-            drafts.stream().filter(EventDraft::lacksNames).forEach(draft -> draft.forEachMissing(number -> {
-                if (asked.add(number)) {
-                    byShard[ShardHash.shardOf(number, shards)].add(number);
-                }
-            }));
+            drafts.stream()
+                    .filter(EventDraft::lacksNames)
+                    .forEach(draft -> draft.forEachMissing(number -> {
+                        if (asked.add(number)) {
+                            byShard[ShardHash.shardOf(number, shards)].add(number);
+                        }
+                    }));
             for (int shard = 0; shard < shards; shard++) {
                 LongArrayList numbers = byShard[shard];
                 for (int from = 0; from < numbers.size(); from += MOST_A_QUESTION) {
@@ -124,7 +134,8 @@ final class NameLookups {
                 byte[][] entries = entriesOf(questions.get(i), replies.get(i).resultNow());
                 cache.put(entries);
                 for (byte[] entry : entries) {
-                    answers.computeIfAbsent(CachedName.number(entry), _ -> new ArrayList<>(1)).add(entry);
+                    answers.computeIfAbsent(CachedName.number(entry), _ -> new ArrayList<>(1))
+                            .add(entry);
                 }
             }
         }
@@ -134,13 +145,15 @@ final class NameLookups {
     private static byte[][] entriesOf(Question question, HeldNames held) {
         VehicleNames names = held.names();
         byte[][] entries = new byte[question.numbers.length][];
-        Arrays.setAll(entries, i -> CachedName.of(
-                question.numbers[i],
-                held.fromTick(),
-                names.has(i) ? held.throughTicks()[i] : question.tick,
-                names.array(),
-                names.start(i),
-                names.length(i)));
+        Arrays.setAll(
+                entries,
+                i -> CachedName.of(
+                        question.numbers[i],
+                        held.fromTick(),
+                        names.has(i) ? held.throughTicks()[i] : question.tick,
+                        names.array(),
+                        names.start(i),
+                        names.length(i)));
         return entries;
     }
 
@@ -148,15 +161,18 @@ final class NameLookups {
     private void sweepLater() {
         if (!isSweepDue) {
             isSweepDue = true;
-            parts.loop().after(SWEEP, () -> parts.platform().workers(Priority.BACKGROUND).execute(() -> {
-                cache.dropBefore(parts.book().fixedThrough() - Schedule.RESUMABLE_TICKS);
-                parts.loop().execute(() -> {
-                    isSweepDue = false;
-                    if (cache.bytes() > 0) {
-                        sweepLater();
-                    }
-                });
-            }));
+            parts.loop()
+                    .after(
+                            SWEEP,
+                            () -> parts.platform().workers(Priority.BACKGROUND).execute(() -> {
+                                cache.dropBefore(parts.book().fixedThrough() - Schedule.RESUMABLE_TICKS);
+                                parts.loop().execute(() -> {
+                                    isSweepDue = false;
+                                    if (cache.bytes() > 0) {
+                                        sweepLater();
+                                    }
+                                });
+                            }));
         }
     }
 
@@ -173,11 +189,13 @@ final class NameLookups {
             replies = questions.stream()
                     .map(question -> log.names(question.shard, question.tick, question.numbers))
                     .toList();
-            Futures.when(Futures.all(replies), (_, _) -> parts.loop().execute(() -> {
-                nextReview.cancel();
-                sweepLater();
-                onEnd.accept(replies);
-            }));
+            Futures.when(
+                    Futures.all(replies),
+                    (_, _) -> parts.loop().execute(() -> {
+                        nextReview.cancel();
+                        sweepLater();
+                        onEnd.accept(replies);
+                    }));
         }
 
         /** A shard without a leader may still have a replica that answers, so each gets until the first review. */
@@ -189,7 +207,8 @@ final class NameLookups {
             nextReview = parts.loop().after(Duration.ofMillis(Math.clamp(left, 0, REVIEW_MILLIS)), () -> {
                 boolean isOver = parts.liveness().nowMillis() >= untilMillis;
                 for (int i = 0; i < questions.size(); i++) {
-                    if (!replies.get(i).isDone() && (isOver || log.isAbsent(questions.get(i).shard, questions.get(i).tick))) {
+                    if (!replies.get(i).isDone()
+                            && (isOver || log.isAbsent(questions.get(i).shard, questions.get(i).tick))) {
                         replies.get(i).cancel(false);
                     }
                 }

@@ -43,8 +43,10 @@ class NamedDeliveryTest {
 
     private void list(BiFunction<Query, Long, List<String>> ids) {
         gateway.cluster.answers = (query, tick) -> {
-            long[] vehicles = ids.apply(query, tick).stream().mapToLong(Names::number).toArray();
-            return new Result(query.id(), tick, Status.EXACT, 0, vehicles, new long[vehicles.length], new int[vehicles.length]);
+            long[] vehicles =
+                    ids.apply(query, tick).stream().mapToLong(Names::number).toArray();
+            return new Result(
+                    query.id(), tick, Status.EXACT, 0, vehicles, new long[vehicles.length], new int[vehicles.length]);
         };
     }
 
@@ -145,7 +147,8 @@ class NamedDeliveryTest {
 
         assertThat(feed.statuses()).isEqualTo("ie");
         assertThat(last(feed).vehicles()).containsExactly(Names.number("taxi"));
-        assertThat(feed.receivedMillis.getFirst()).isLessThan(knownToBeAway ? WALL.closeMillis(START + 1) + 100 : WALL.deadlineMillis(START + 1));
+        assertThat(feed.receivedMillis.getFirst())
+                .isLessThan(knownToBeAway ? WALL.closeMillis(START + 1) + 100 : WALL.deadlineMillis(START + 1));
     }
 
     @Test
@@ -186,8 +189,10 @@ class NamedDeliveryTest {
         gateway.pass(800);
 
         assertThat(resumed.statuses()).hasSize(60).doesNotContain("i");
-        assertThat(resumed.events).allSatisfy(event -> assertThat(event.results().getFirst().names().vehicles())
-                .containsExactly("follower", "car " + event.tick() % 3));
+        assertThat(resumed.events)
+                .allSatisfy(
+                        event -> assertThat(event.results().getFirst().names().vehicles())
+                                .containsExactly("follower", "car " + event.tick() % 3));
         assertThat(gateway.nameQuestions).isLessThanOrEqualTo(4);
     }
 
@@ -200,7 +205,8 @@ class NamedDeliveryTest {
         Client feed = gateway.feed("default", START + 1);
         Client phone = gateway.new Client();
         var subject = Subject.Single.of(gateway.cluster.book.find(1).orElseThrow());
-        var _ = gateway.streams.open(new Subscription(subject, Format.BINARY_V3, OptionalLong.of(START + 1), 15_000), phone);
+        var _ = gateway.streams.open(
+                new Subscription(subject, Format.BINARY_V3, OptionalLong.of(START + 1), 15_000), phone);
         gateway.run(START + 1, START + 1);
 
         assertThat(feed.statuses()).isEqualTo("nee");
@@ -216,7 +222,8 @@ class NamedDeliveryTest {
         List<List<String>> excluded = List.of(List.of(CLASH.second()), List.of(CLASH.first()), List.of("absent"));
         for (int id = 0; id < excluded.size(); id++) {
             List<Long> numbers = List.of(CLASH.number(), Names.number("absent"));
-            add(new Query(id, 5, 1, "a", numbers, Query.AT_ONCE, Query.FOREVER).named(new QueryNames(null, null, excluded.get(id))));
+            add(new Query(id, 5, 1, "a", numbers, Query.AT_ONCE, Query.FOREVER)
+                    .named(new QueryNames(null, null, excluded.get(id))));
         }
         bind(CLASH.first());
         gateway.begin(1);
@@ -248,7 +255,8 @@ class NamedDeliveryTest {
                 .peek(this::bind)
                 .mapToLong(Names::number)
                 .toArray();
-        gateway.cluster.answers = (query, tick) -> new Result(query.id(), tick, Status.EXACT, 0, vehicles, new long[100], new int[100]);
+        gateway.cluster.answers =
+                (query, tick) -> new Result(query.id(), tick, Status.EXACT, 0, vehicles, new long[100], new int[100]);
         gateway.begin(0);
         Client feed = gateway.feed("a", START + 1);
         Client rider = gateway.single(0, START + 1);
@@ -257,14 +265,17 @@ class NamedDeliveryTest {
 
         assertThat(feed.ended).isTrue();
         assertThat(feed.events).isEmpty();
-        assertThat(gateway.streams.isTooLarge(new Subscription(new Subject.Feed("a"), Format.BINARY, OptionalLong.empty(), 15_000, true))).isTrue();
+        assertThat(gateway.streams.isTooLarge(
+                        new Subscription(new Subject.Feed("a"), Format.BINARY, OptionalLong.empty(), 15_000, true)))
+                .isTrue();
         assertThat(rider.statuses()).isEqualTo("e");
     }
 
     @Test
     void theCacheStaysWithinItsBytesAndGivesNoNumberAnothersName() {
         var cache = new NameCache(100_000);
-        long[] numbers = LongStream.range(0, 5000).map(i -> Names.number("car " + i)).toArray();
+        long[] numbers =
+                LongStream.range(0, 5000).map(i -> Names.number("car " + i)).toArray();
         for (long number : numbers) {
             byte[] name = new byte[1 + (int) (number % Names.MAX_BYTES)];
             cache.put(new byte[][] {CachedName.of(number, 0, 9, name, 0, name.length)});
@@ -274,7 +285,9 @@ class NamedDeliveryTest {
         cache.find(numbers, found);
 
         var tick = new TickNames(gateway.cluster, SHARDS, 5);
-        int[] hits = IntStream.range(0, found.length).filter(i -> found[i] != null && tick.fits(found[i], numbers[i])).toArray();
+        int[] hits = IntStream.range(0, found.length)
+                .filter(i -> found[i] != null && tick.fits(found[i], numbers[i]))
+                .toArray();
         assertThat(hits).hasSizeGreaterThan(100);
         assertThat(Arrays.stream(hits)).allMatch(i -> CachedName.length(found[i]) == 1 + numbers[i] % Names.MAX_BYTES);
     }

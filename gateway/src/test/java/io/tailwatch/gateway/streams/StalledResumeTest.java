@@ -37,7 +37,8 @@ class StalledResumeTest {
                 gateway.cluster,
                 gateway.cluster.book,
                 stalled,
- stalled, 1,
+                stalled,
+                1,
                 new SimpleMeterRegistry());
         SteppedGateway.Client client = gateway.new Client();
 

@@ -146,7 +146,10 @@ final class SteppedGateway {
                         nameQuestions++;
                         var reply = new CompletableFuture<HeldNames>();
                         long delay = nameDelays.getOrDefault(shard, 1L);
-                        network.after(Duration.ofMillis(delay), () -> reply.complete(super.names(shard, tick, vehicles).join()));
+                        network.after(
+                                Duration.ofMillis(delay),
+                                () -> reply.complete(
+                                        super.names(shard, tick, vehicles).join()));
                         return reply;
                     }
 
@@ -184,7 +187,8 @@ final class SteppedGateway {
         Loop loop = time.newLoop("streams");
         ResultCollector collector =
                 new ResultCollector(loop, schedule, gateway, cluster, () -> published, rewound::add);
-        streams = new Streams(platform, loop, schedule, cluster, cluster.book, collector, cluster, SHARDS, new SimpleMeterRegistry());
+        streams = new Streams(
+                platform, loop, schedule, cluster, cluster.book, collector, cluster, SHARDS, new SimpleMeterRegistry());
         cluster.book.fix(START - 200);
     }
 
@@ -248,7 +252,13 @@ final class SteppedGateway {
 
     void publish(long tick, int... regions) {
         for (int region : regions) {
-            stores.get(region).add(new RegionView(tick, 0, MAP), results(region, tick), true, true, !cluster.vehicleNames.isEmpty());
+            stores.get(region)
+                    .add(
+                            new RegionView(tick, 0, MAP),
+                            results(region, tick),
+                            true,
+                            true,
+                            !cluster.vehicleNames.isEmpty());
         }
     }
 

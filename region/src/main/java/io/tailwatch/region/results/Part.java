@@ -33,7 +33,8 @@ final class Part {
             float share,
             Coverage coverage,
             boolean whole,
-            long positions, boolean hasNames) {
+            long positions,
+            boolean hasNames) {
         ByteWriter write(ByteWriter out) {
             out.signed(tick).unsigned(origin).signed(search).unsigned(index);
             out.unsigned(last ? 1 : 0).unsigned(Float.floatToIntBits(share));
@@ -51,7 +52,8 @@ final class Part {
                     Float.intBitsToFloat(in.unsignedInt()),
                     new Coverage(in.unsigned(), in.signed(), in.unsignedInt()),
                     in.unsignedInt() == 1,
-                    in.signed(), in.unsignedInt() == 1);
+                    in.signed(),
+                    in.unsignedInt() == 1);
         }
     }
 

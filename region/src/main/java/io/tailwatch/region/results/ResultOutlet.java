@@ -32,7 +32,14 @@ public final class ResultOutlet {
     private int partsAtLastFlush;
 
     ResultOutlet(
-            RegionView searched, int origin, long search, int queries, boolean whole, long positions, boolean hasNames, Keeper keeper) {
+            RegionView searched,
+            int origin,
+            long search,
+            int queries,
+            boolean whole,
+            long positions,
+            boolean hasNames,
+            Keeper keeper) {
         this.searched = searched;
         this.origin = origin;
         this.search = search;
@@ -79,7 +86,8 @@ public final class ResultOutlet {
     private void cut(boolean last, Coverage coverage) {
         float share = queries == 0 ? 1 : (float) results / queries;
         keeper.keep(
-                new Part.Label(searched.tick(), origin, search, parts++, last, share, coverage, whole, positions, hasNames),
+                new Part.Label(
+                        searched.tick(), origin, search, parts++, last, share, coverage, whole, positions, hasNames),
                 runs);
         runs = new ArrayList<>();
         results = 0;

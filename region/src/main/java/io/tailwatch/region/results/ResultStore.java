@@ -106,7 +106,7 @@ public final class ResultStore {
                 queries,
                 whole,
                 positions,
- hasNames,
+                hasNames,
                 (label, runs) -> loop.execute(() -> keep(label, runs)));
     }
 
@@ -218,7 +218,8 @@ public final class ResultStore {
                         1,
                         Coverage.SILENCE,
                         silence.getValue().isWhole.test(tick),
- 0, false);
+                        0,
+                        false);
                 parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_TWIN));
             }
         }

@@ -96,8 +96,8 @@ public final class TickResults {
             positions = part.positions();
         }
         if (part.hasNames()) {
- noteNames();
- }
+            noteNames();
+        }
         arrays.add(in.array());
         long[] ids = new long[LOOKED_UP_TOGETHER];
         long[] found = new long[LOOKED_UP_TOGETHER];
