@@ -108,7 +108,7 @@ final class DeliveringServer {
                 steps.passed(Step.PACKED);
             }
             Object result = method.invoke(network, arguments);
-            if (result instanceof CompletableFuture<?> reply) {
+            if (result instanceof CompletableFuture<?> reply && arguments[1] != Topic.READ_PATHS) {
                 return reply.whenComplete((_, _) -> steps.passed(isCopy ? Step.COPIED : Step.COLLECTED));
             }
             return result;

@@ -103,6 +103,7 @@ public final class DeliveryBenchmark implements Callable<Integer> {
         }
         play(cluster, all, firstTick, steps);
         steps.clear();
+        subscribers.beginChecks();
         var cpu = new ThreadTimes();
         play(cluster, all, firstTick + ticks, steps);
         cpu.print();

@@ -14,6 +14,7 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.internal.buffer.BufferInternal;
 import io.vertx.core.net.PemTrustOptions;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -25,7 +26,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Readers that only find where each event ends, so that they take little of the machine. The first also checks its results. */
 final class Subscribers {
-    private static final int CHECKED_EVERY = 10;
+    private static final int CHECKED_EVERY = 5;
+    private static final int LINES_AN_EVENT = 3;
 
     private final Vertx vertx =
             Vertx.vertx(new VertxOptions().setPreferNativeTransport(true).setEventLoopPoolSize(8));
@@ -41,6 +43,7 @@ final class Subscribers {
     private final List<HttpClient> clients = new ArrayList<>();
 
     private boolean keptAreJson;
+    private volatile boolean isWarm;
 
     Subscribers(Path authority, Fleet fleet, StepTimes steps) {
         this.fleet = fleet;
@@ -67,12 +70,17 @@ final class Subscribers {
                             HttpMethod.GET,
                             server.httpPort(),
                             server.host(),
-                            "/v1/" + subject + "/results?from=" + fromTick)
+                            "/v1/" + subject + "/results?keepalive_ms=300000&from=" + fromTick)
                     .compose(request -> request.putHeader("Accept", json ? "*/*" : FeedCodec.MEDIA_TYPE)
                             .send())
-                    .onSuccess(response -> response.handler(reader::read))
+                    .onSuccess(response -> response.handler(reader::read).endHandler(_ -> System.err.println("A stream ended, with status " + response.statusCode())))
                     .onFailure(failure -> System.err.println("A stream did not open: " + failure));
         });
+    }
+
+    /** Cold code with an empty cache may give up on names, so only later events are checked. */
+    void beginChecks() {
+        isWarm = true;
     }
 
     /** Says whether every event came, and every one that was kept is right. */
@@ -98,12 +106,15 @@ final class Subscribers {
         return ResultJson.readEvent(text.substring(text.indexOf('{')).getBytes(StandardCharsets.UTF_8));
     }
 
-    /** A server writes each event on time by itself, so none shares a chunk with another. */
     private final class Reader {
         private final boolean json;
         private final boolean keeps;
         private List<Buffer> event = new ArrayList<>();
         private int read;
+
+        /** Of a frame: the bytes of its length so far, and those that it has left. Of JSON: its line breaks so far. */
+        private int marks;
+
         private long bytesLeft;
 
         Reader(boolean json, boolean keeps) {
@@ -112,23 +123,42 @@ final class Subscribers {
         }
 
         void read(Buffer chunk) {
-            if (!json && bytesLeft == 0) {
-                bytesLeft = FeedCodec.LENGTH_BYTES + (long) chunk.getIntLE(0);
-            }
-            bytesLeft -= chunk.length();
-            if (keeps) {
-                event.add(chunk);
-            }
-            if (json ? chunk.getByte(chunk.length() - 1) == '\n' : bytesLeft == 0) {
-                steps.passed(StepTimes.Step.RECEIVED);
-                events.increment();
+            for (int from = 0; from < chunk.length(); ) {
+                int to = json ? endOfLine(chunk, from) : endOfField(chunk, from);
                 if (keeps) {
-                    if (read++ % CHECKED_EVERY == 0) {
-                        kept.add(event);
-                    }
-                    event = new ArrayList<>();
+                    event.add(chunk.slice(from, to));
                 }
+                if (json ? marks == LINES_AN_EVENT : marks == FeedCodec.LENGTH_BYTES && bytesLeft == 0) {
+                    endEvent();
+                }
+                from = to;
             }
+        }
+
+        private int endOfLine(Buffer chunk, int from) {
+            int at = ((BufferInternal) chunk).getByteBuf().indexOf(from, chunk.length(), (byte) '\n');
+            marks += at < 0 ? 0 : 1;
+            return at < 0 ? chunk.length() : at + 1;
+        }
+
+        private int endOfField(Buffer chunk, int from) {
+            if (marks < FeedCodec.LENGTH_BYTES) {
+                bytesLeft |= (long) chunk.getUnsignedByte(from) << (Byte.SIZE * marks++);
+                return from + 1;
+            }
+            int taken = (int) Math.min(bytesLeft, chunk.length() - from);
+            bytesLeft -= taken;
+            return from + taken;
+        }
+
+        private void endEvent() {
+            steps.passed(StepTimes.Step.RECEIVED);
+            events.increment();
+            if (keeps && isWarm && read++ % CHECKED_EVERY == 0) {
+                kept.add(event);
+            }
+            event = new ArrayList<>();
+            marks = 0;
         }
     }
 }

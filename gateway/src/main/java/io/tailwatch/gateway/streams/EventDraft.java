@@ -55,13 +55,6 @@ final class EventDraft {
         matches = vehicles.length;
         numbers = tick == null || this.queries.isEmpty() ? vehicles : withThoseOfQueries(vehicles);
         names = new byte[numbers.length][];
-        for (int i = 0; i < numbers.length; i++) {
-            if (Names.mayHaveName(numbers[i])) {
-                missing++;
-            } else {
-                names[i] = CachedName.NONE;
-            }
-        }
     }
 
     private static boolean anyHasNames(List<StandingQuery> queries) {
@@ -112,15 +105,17 @@ final class EventDraft {
         }
     }
 
+    /** The first step. */
     void fillFrom(NameCache cache) {
-        if (tick == null || missing == 0) {
+        if (tick == null || numbers.length == 0) {
             return;
         }
         cache.find(numbers, names);
-        missing = 0;
         for (int i = 0; i < numbers.length; i++) {
             byte[] name = names[i];
-            if (name == null || (Names.mayHaveName(numbers[i]) && !tick.fits(name, numbers[i]))) {
+            if (!Names.mayHaveName(numbers[i])) {
+                names[i] = CachedName.NONE;
+            } else if (name == null || !tick.fits(name, numbers[i])) {
                 names[i] = null;
                 missing++;
             }

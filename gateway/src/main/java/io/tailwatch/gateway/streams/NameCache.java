@@ -8,21 +8,59 @@ import org.jspecify.annotations.Nullable;
  * name that expires first gives way. Readers take no lock. It holds no memory until it has a name.
  */
 final class NameCache {
-    /** Their numbers fill one cache line. */
-    private static final int WAYS = 8;
+    private static final int WAYS = Long.BYTES;
+    private static final long ONES = 0x0101_0101_0101_0101L;
+    private static final long TOP_BITS = ONES << 7;
 
-    private static final int PLACE_BYTES = 16;
+    /** A tag, and a reference in any heap. */
+    private static final int PLACE_BYTES = 9;
+
     private static final int ARRAY_HEADER_BYTES = 20;
 
-    /** A UUID and its place, with as many places again to spare. */
+    /** A UUID and two places. */
     private static final int USUAL_BYTES = 80 + 2 * PLACE_BYTES;
 
-    /** @param numbers only a hint, since a writer may be at work. An entry has its own. */
+    /**
+     * A name's number is a hash already. Its low bits choose a set of places, and others are its tag.
+     *
+     * @param tags a byte for each place, 0 if it is free. It is only a hint, since a writer may be at work.
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Table(long[] numbers, AtomicReferenceArray<byte @Nullable []> entries) {
-        /** A name's number is a hash already. */
-        int firstPlaceOf(long number) {
-            return (int) number & (numbers.length - WAYS);
+    private record Table(long[] tags, AtomicReferenceArray<byte @Nullable []> entries) {
+        int setOf(long number) {
+            return (int) number & (tags.length - 1);
+        }
+
+        /** The top bit of each of the set's bytes that may equal the tag. The lowest does. */
+        long waysWith(int set, long tag) {
+            long differences = tags[set] ^ (tag * ONES);
+            return (differences - ONES) & ~differences & TOP_BITS;
+        }
+
+        /** Negative if the number has none. */
+        int placeOf(long number) {
+            int set = setOf(number);
+            for (long ways = waysWith(set, tagOf(number)); ways != 0; ways &= ways - 1) {
+                byte[] entry = entries.getAcquire(firstOf(set, ways));
+                if (entry != null && CachedName.number(entry) == number) {
+                    return firstOf(set, ways);
+                }
+            }
+            return -1;
+        }
+
+        /** Any place of the set, if there is no way. */
+        static int firstOf(int set, long ways) {
+            return set * WAYS + ((Long.numberOfTrailingZeros(ways) >> 3) & (WAYS - 1));
+        }
+
+        static long tagOf(long number) {
+            return Math.max(1, (number >>> Integer.SIZE) & 0xFF);
+        }
+
+        long throughTickAt(int place) {
+            byte[] entry = entries.getAcquire(place);
+            return entry == null ? Long.MAX_VALUE : CachedName.throughTick(entry);
         }
     }
 
@@ -48,30 +86,28 @@ final class NameCache {
     }
 
     /**
-     * Fills the empty places of {@code found} with what it has, which may be of another number or other ticks. The caller
-     * checks that in a pass of its own, so that many cache misses are under way at once.
+     * For each number its entry, for whatever ticks, or null. Each step is a short loop of its own over all of them, so that
+     * many cache misses are under way at once.
      */
     void find(long[] numbers, byte[] @Nullable [] found) {
         Table known = table;
         if (known == null) {
             return;
         }
+        int[] places = new int[numbers.length];
         for (int i = 0; i < numbers.length; i++) {
-            if (found[i] == null) {
-                int first = known.firstPlaceOf(numbers[i]);
-                int place = first;
-                for (int way = 1; way < WAYS; way++) {
-                    place += way & ~(int) mismatch(known.numbers[first + way], numbers[i]);
-                }
-                found[i] = known.entries.getAcquire(Math.min(place, first + WAYS - 1));
+            int set = known.setOf(numbers[i]);
+            places[i] = Table.firstOf(set, known.waysWith(set, Table.tagOf(numbers[i])));
+        }
+        for (int i = 0; i < numbers.length; i++) {
+            found[i] = known.entries.getAcquire(places[i]);
+        }
+        for (int i = 0; i < numbers.length; i++) {
+            if (found[i] == null || CachedName.number(found[i]) != numbers[i]) {
+                int place = known.placeOf(numbers[i]);
+                found[i] = place < 0 ? null : known.entries.getAcquire(place);
             }
         }
-    }
-
-    /** All ones unless the two are equal. A branch would be mispredicted at every match. */
-    private static long mismatch(long one, long other) {
-        long difference = one ^ other;
-        return (difference | -difference) >> 63;
     }
 
     /** It keeps the later of two answers for a number, since most streams are at the present. */
@@ -79,7 +115,7 @@ final class NameCache {
         Table known = table;
         if (known == null) {
             int places = Math.max(WAYS, Integer.highestOneBit((int) (2 * mostBytes / USUAL_BYTES)));
-            known = new Table(new long[places], new AtomicReferenceArray<>(places));
+            known = new Table(new long[places / WAYS], new AtomicReferenceArray<>(places));
             table = known;
         }
         for (byte[] entry : entries) {
@@ -92,40 +128,24 @@ final class NameCache {
 
     private void put(Table known, byte[] entry) {
         long number = CachedName.number(entry);
-        int place = placeFor(known, number);
-        byte[] old = known.entries.getPlain(place);
-        if (old != null && CachedName.number(old) == number && CachedName.fromTick(old) > CachedName.fromTick(entry)) {
-            return;
+        int place = known.placeOf(number);
+        byte[] old = place < 0 ? null : known.entries.getPlain(place);
+        if (old == null || CachedName.fromTick(old) <= CachedName.fromTick(entry)) {
+            set(known, place < 0 ? newPlace(known, known.setOf(number)) : place, entry);
         }
-        set(known, place, entry);
         while (heldBytes(known) > mostBytes && names > 0) {
-            hand = (hand + 1) % known.numbers.length;
+            hand = (hand + 1) % known.entries.length();
             set(known, hand, null);
         }
     }
 
-    private static int placeFor(Table known, long number) {
-        int first = known.firstPlaceOf(number);
-        int free = -1;
-        for (int place = first; place < first + WAYS; place++) {
-            if (known.numbers[place] == number) {
-                return place;
-            }
-            free = known.numbers[place] == 0 ? place : free;
-        }
-        if (free >= 0) {
-            return free;
-        }
-        int soonest = first;
-        for (int place = first + 1; place < first + WAYS; place++) {
-            soonest = throughTickAt(known, place) < throughTickAt(known, soonest) ? place : soonest;
+    private static int newPlace(Table known, int set) {
+        long free = known.waysWith(set, 0);
+        int soonest = Table.firstOf(set, free);
+        for (int place = set * WAYS; free == 0 && place < (set + 1) * WAYS; place++) {
+            soonest = known.throughTickAt(place) < known.throughTickAt(soonest) ? place : soonest;
         }
         return soonest;
-    }
-
-    private static long throughTickAt(Table known, int place) {
-        byte[] entry = known.entries.getPlain(place);
-        return entry == null ? Long.MAX_VALUE : CachedName.throughTick(entry);
     }
 
     private void set(Table known, int place, byte @Nullable [] entry) {
@@ -133,30 +153,31 @@ final class NameCache {
         names += (entry == null ? 0 : 1) - (old == null ? 0 : 1);
         nameBytes += (entry == null ? 0 : CachedName.length(entry)) - (old == null ? 0 : CachedName.length(old));
         known.entries.setRelease(place, entry);
-        known.numbers[place] = entry == null ? 0 : CachedName.number(entry);
+        int shift = Byte.SIZE * (place % WAYS);
+        long tag = entry == null ? 0 : Table.tagOf(CachedName.number(entry));
+        known.tags[place / WAYS] = (known.tags[place / WAYS] & ~(0xFFL << shift)) | (tag << shift);
     }
 
-    /** Forgets the names that hold no tick from this one on, and says whether any is left. */
-    boolean dropBefore(long tick) {
+    /** Forgets the names that hold no tick from this one on. */
+    void dropBefore(long tick) {
         Table known = table;
-        for (int place = 0; known != null && place < known.numbers.length; place++) {
-            if (throughTickAt(known, place) < tick) {
+        for (int place = 0; known != null && place < known.entries.length(); place++) {
+            if (known.throughTickAt(place) < tick) {
                 dropIfBefore(known, place, tick);
             }
         }
-        return freeIfEmpty();
+        freeIfEmpty();
     }
 
     private synchronized void dropIfBefore(Table known, int place, long tick) {
-        if (throughTickAt(known, place) < tick) {
+        if (known.throughTickAt(place) < tick) {
             set(known, place, null);
         }
     }
 
-    private synchronized boolean freeIfEmpty() {
+    private synchronized void freeIfEmpty() {
         table = names == 0 ? null : table;
         publish(table);
-        return names > 0;
     }
 
     private void publish(@Nullable Table known) {
@@ -165,7 +186,7 @@ final class NameCache {
     }
 
     private long heldBytes(Table known) {
-        return (long) PLACE_BYTES * known.numbers.length
+        return (long) PLACE_BYTES * known.entries.length()
                 + (long) (ARRAY_HEADER_BYTES + CachedName.NAME_AT) * names
                 + nameBytes;
     }

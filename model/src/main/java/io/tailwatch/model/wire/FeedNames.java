@@ -14,6 +14,11 @@ final class FeedNames {
     /** The count of vehicles is known last, so it is padded to this width, as such an integer may be. */
     private static final int COUNT_BYTES = 4;
 
+    private static final int ID_BYTES = 9;
+
+    /** With two UUIDs. */
+    private static final int USUAL_QUERY_BYTES = 83;
+
     private FeedNames() {}
 
     static void write(PackedEvent event, ByteWriter out) {
@@ -31,6 +36,7 @@ final class FeedNames {
         byte[] names = event.names().vehicles();
         Places seen = new Places(vehicles.length);
         ByteReader in = new ByteReader(names);
+        out.reserve(names.length + ID_BYTES * vehicles.length + USUAL_QUERY_BYTES * event.results());
         int countAt = out.extend(COUNT_BYTES);
         int count = 0;
         for (long vehicle : vehicles) {
