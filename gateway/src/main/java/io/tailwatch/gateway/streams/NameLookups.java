@@ -33,6 +33,7 @@ final class NameLookups {
     private static final int MOST_A_QUESTION = 8192;
 
     private static final long REVIEW_MILLIS = 30;
+    private static final Duration LAST_ANSWER = Duration.ofSeconds(2);
     private static final Duration SWEEP = Duration.ofSeconds(30);
 
     @SuppressWarnings("ArrayRecordComponent")
@@ -95,7 +96,7 @@ final class NameLookups {
                                                     draft.fillFrom(number -> answers.getOrDefault(number, List.of()))));
                                     task.run();
                                 }))
-                        .review());
+                        .begin());
     }
 
     private List<Question> questions(Map<Long, List<EventDraft>> byTick, boolean once) {
@@ -181,39 +182,62 @@ final class NameLookups {
         private final List<Question> questions;
         private final List<CompletableFuture<HeldNames>> replies;
         private final long untilMillis;
+        private final Consumer<List<CompletableFuture<HeldNames>>> onEnd;
         private Loop.Timer nextReview = () -> {};
+        private boolean hasEnded;
 
         Round(List<Question> questions, long untilMillis, Consumer<List<CompletableFuture<HeldNames>>> onEnd) {
             this.questions = questions;
             this.untilMillis = untilMillis;
+            this.onEnd = onEnd;
             replies = questions.stream()
                     .map(question -> log.names(question.shard, question.tick, question.numbers))
                     .toList();
-            Futures.when(
-                    Futures.all(replies),
-                    (_, _) -> parts.loop().execute(() -> {
-                        nextReview.cancel();
-                        sweepLater();
-                        onEnd.accept(replies);
-                    }));
+        }
+
+        void begin() {
+            parts.loop().when(Futures.all(replies), (_, _) -> end());
+            if (untilMillis != NO_LIMIT) {
+                reviewLater();
+            }
         }
 
         /** A shard without a leader may still have a replica that answers, so each gets until the first review. */
-        void review() {
-            if (untilMillis == NO_LIMIT) {
-                return;
-            }
-            long left = untilMillis - parts.liveness().nowMillis();
-            nextReview = parts.loop().after(Duration.ofMillis(Math.clamp(left, 0, REVIEW_MILLIS)), () -> {
-                boolean isOver = parts.liveness().nowMillis() >= untilMillis;
+        private void reviewLater() {
+            long left = Math.clamp(untilMillis - parts.liveness().nowMillis(), 0, REVIEW_MILLIS);
+            nextReview = parts.loop().after(Duration.ofMillis(left), () -> {
                 for (int i = 0; i < questions.size(); i++) {
-                    if (!replies.get(i).isDone()
-                            && (isOver || log.isAbsent(questions.get(i).shard, questions.get(i).tick))) {
+                    if (!replies.get(i).isDone() && log.isAbsent(questions.get(i).shard, questions.get(i).tick)) {
                         replies.get(i).cancel(false);
                     }
                 }
-                review();
+                if (parts.liveness().nowMillis() >= untilMillis) {
+                    end();
+                } else {
+                    reviewLater();
+                }
             });
+        }
+
+        private void end() {
+            if (hasEnded) {
+                return;
+            }
+            hasEnded = true;
+            nextReview.cancel();
+            sweepLater();
+            for (int i = 0; i < questions.size(); i++) {
+                if (!replies.get(i).isDone()) {
+                    keepForLater(questions.get(i), replies.get(i));
+                }
+            }
+            onEnd.accept(replies);
+        }
+
+        /** Otherwise a shard that is slow to fill an empty cache would be asked for all of it again at every tick. */
+        private void keepForLater(Question question, CompletableFuture<HeldNames> reply) {
+            parts.loop().after(LAST_ANSWER, () -> reply.cancel(false));
+            Futures.ifSucceeds(reply, held -> parts.platform().workers(Priority.LIVE).execute(() -> cache.put(entriesOf(question, held))));
         }
     }
 }

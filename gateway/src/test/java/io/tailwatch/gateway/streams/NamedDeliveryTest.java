@@ -152,6 +152,16 @@ class NamedDeliveryTest {
     }
 
     @Test
+    void aNameThatComesTooLateServesLaterTicks() {
+        gateway.nameDelays.put(twoShards("taxi"), 1500L);
+        gateway.begin(1);
+        Client feed = gateway.feed("a", START + 1);
+        gateway.run(START + 1, START + 4);
+
+        assertThat(feed.statuses()).startsWith("ie").endsWith("ee ee");
+    }
+
+    @Test
     void oneSlowQueryCostsNoOtherItsNames() {
         int shard = twoShards("taxi");
         gateway.nameDelays.put(shard, 150L);
