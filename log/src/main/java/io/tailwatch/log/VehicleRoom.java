@@ -20,9 +20,17 @@ public record VehicleRoom(LongSupplier perShard, LongPredicate isRider, Runnable
     /** A leader has room for one sender's ration of conflicts for each vehicle, of this size. */
     public static final int RATION_BYTES = 80;
 
+    /** So many bytes of names on each replica take one vehicle's room. No cluster charges a vehicle less for each replica. */
+    public static final int NAME_BYTES = 400;
+
     public static final VehicleRoom UNLIMITED = new VehicleRoom(() -> Long.MAX_VALUE / 2, _ -> false, () -> {});
 
-    /** How many of those a shard's leader has room for. */
+    /** The vehicles whose room so many bytes of names take. */
+    public static long ofNames(long bytes) {
+        return Math.ceilDiv(bytes, NAME_BYTES);
+    }
+
+    /** How many rations of conflicts a shard's leader has room for. */
     public long rations() {
         return (long) ((1 + RESERVE) * (double) perShard.getAsLong());
     }

@@ -229,7 +229,7 @@ public final class ShardedLog implements PositionLog {
 
     @Override
     public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names) {
-        var save = new Save(tick, vehicles, points);
+        var save = new Save(tick, vehicles, points, names);
         if (save.count() > PackedPositions.MAX_COUNT) {
             throw new IllegalArgumentException(save.count() + " positions in one request");
         }
@@ -264,14 +264,13 @@ public final class ShardedLog implements PositionLog {
 
     @Override
     public CompletableFuture<List<Saved>> recent(long vehicle, @Nullable String name) {
-        return vehicleReads.recent(vehicle);
+        return vehicleReads.recent(vehicle, name);
     }
 
     @Override
     public CompletableFuture<HeldNames> names(int shard, long tick, long[] vehicles) {
-        long[] through = new long[vehicles.length];
-        java.util.Arrays.fill(through, tick);
-        return CompletableFuture.completedFuture(new HeldNames(VehicleNames.NONE, tick, through));
+        PathQuestion question = PathQuestion.names(shard, tick, vehicles);
+        return ask(question, reader::read, body -> question.namesIn(body, generationStart(shard, tick)));
     }
 
     @Override
@@ -300,15 +299,21 @@ public final class ShardedLog implements PositionLog {
 
     @Override
     public CompletableFuture<TickPositions> readTick(int shard, long tick, long namedSince) {
-        return ask(PathQuestion.positions(shard, tick), reader::read, PathQuestion::positionsIn);
+        return ask(
+                PathQuestion.positions(shard, tick, PathQuestion.Kind.POSITIONS, namedSince),
+                reader::read,
+                PathQuestion::positionsIn);
     }
 
     @Override
     public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick, long namedSince) {
-        PathQuestion question = priorityOfReading(tick) == Priority.LIVE
-                ? PathQuestion.newestPositions(shard, tick)
-                : PathQuestion.positions(shard, tick);
-        return ask(question, reader::readUnlessAway, PathQuestion::positionsIn);
+        PathQuestion.Kind kind = priorityOfReading(tick) == Priority.LIVE
+                ? PathQuestion.Kind.NEWEST_POSITIONS
+                : PathQuestion.Kind.POSITIONS;
+        return ask(
+                PathQuestion.positions(shard, tick, kind, namedSince),
+                reader::readUnlessAway,
+                PathQuestion::positionsIn);
     }
 
     @Override
@@ -378,6 +383,14 @@ public final class ShardedLog implements PositionLog {
     public int liveliestShard() {
         return replicas.open().stream()
                 .mapToInt(machine -> machine.table().liveCount())
+                .max()
+                .orElse(0);
+    }
+
+    /** The most vehicles whose room a replica's names take here. */
+    public long roomOfNames() {
+        return replicas.open().stream()
+                .mapToLong(machine -> VehicleRoom.ofNames(machine.table().nameBytes()))
                 .max()
                 .orElse(0);
     }

@@ -1,7 +1,9 @@
 package io.tailwatch.log.batch;
 
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.paths.store.LoggedNames;
 import io.tailwatch.paths.store.NumberedVehicles;
 import io.tailwatch.paths.store.PositionTable;
 import java.util.Arrays;
@@ -20,6 +22,9 @@ import java.util.List;
  * the columns of edges and offsets, as in the plain form
  * </pre>
  *
+ * <p>Names follow as in the plain form, but without those that the span has had, and then comes the column that flags those.
+ * See {@link LoggedNames}.
+ *
  * @param origins for each of its positions, where that was in the batches laid end to end
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -37,8 +42,11 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
         NumberedVehicles vehicles = table.number(tick, space.vehicles, count, space.numbers);
         if (vehicles == null) {
             Arrays.setAll(origins, i -> i);
-            return new NumberedPositions(PackedPositions.pack(tick, space.vehicles, space.points, count), origins);
+            return new NumberedPositions(
+                    PackedPositions.pack(tick, space.vehicles, space.points, count, PackedPositions.namesOf(batches)),
+                    origins);
         }
+        LoggedNames names = shortenNames(batches, table, space);
         NumberSort.toGaps(space.numbers, count, vehicles.given(), space.values, origins);
         ByteWriter out = space.writer();
         out.unsigned(SORTED).unsigned(vehicles.given()).unsigned(vehicles.digest());
@@ -49,7 +57,38 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
         }
         gather(space.points, origins, space.numbers);
         PackedPositions.packPoints(out, space.numbers, count);
-        return new NumberedPositions(new PackedPositions(tick, count, out.array(), 0, out.size()).copy(), origins);
+        var numbered = new PackedPositions(tick, count, out.array(), 0, out.size());
+        if (names.isEmpty()) {
+            return new NumberedPositions(numbered.copy(), origins);
+        }
+        VehicleNames written = names.written().select(origins);
+        gather(names.hasSpanName(), origins, space.numbers);
+        return new NumberedPositions(
+                numbered.followedBy(
+                        written.bytes() + count,
+                        rest -> BitColumn.write(written.write(rest), space.numbers, count, space.bytes)),
+                origins);
+    }
+
+    /** In the batches' order, like the workspace's numbers. */
+    private static LoggedNames shortenNames(List<PackedPositions> batches, PositionTable table, Workspace space) {
+        if (batches.stream().noneMatch(PackedPositions::hasNames)) {
+            return LoggedNames.NONE;
+        }
+        long[] flags = space.flags();
+        var written = new VehicleNames.Builder();
+        int from = 0;
+        for (PackedPositions batch : batches) {
+            VehicleNames own = batch.names();
+            table.findSpanNames(batch.tick(), own, batch.count(), space.numbers, flags, from);
+            for (int i = 0; i < batch.count(); i++) {
+                if (flags[from + i] == 0) {
+                    written.set(from + i, own, i);
+                }
+            }
+            from += batch.count();
+        }
+        return new LoggedNames(written.build(), flags);
     }
 
     private static void gather(long[] values, int[] origins, long[] into) {
@@ -65,13 +104,14 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
 
     /** Stores a batch of any form. */
     public static Outcomes store(PackedPositions batch, PositionTable table) {
-        byte form = batch.source()[batch.from()];
+        int from = batch.withoutNames().from();
+        byte form = batch.source()[from];
         if (form < UNSORTED) {
             return batch.storeIn(table);
         }
         int count = batch.count();
         Workspace space = Workspace.ofThisThread(count);
-        var in = new ByteReader(batch.source(), batch.from() + 1);
+        var in = new ByteReader(batch.source(), from + 1);
         int given = in.unsignedInt();
         long digest = in.unsigned();
         BitColumn.read(in, space.numbers, 0, count);
@@ -84,7 +124,17 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
         }
         batch.unpackPoints(in, space.points, 0);
         var vehicles = new NumberedVehicles(space.numbers, count, space.vehicles, idCount, given, digest);
-        table.store(batch.tick(), vehicles, space.points, space.bytes);
+        table.store(batch.tick(), vehicles, space.points, namesOf(batch, space), space.bytes);
         return Outcomes.decided(space.bytes, count);
+    }
+
+    private static LoggedNames namesOf(PackedPositions batch, Workspace space) {
+        if (!batch.hasNames()) {
+            return LoggedNames.NONE;
+        }
+        ByteReader in = batch.atNames();
+        VehicleNames written = VehicleNames.read(in);
+        BitColumn.read(in, space.flags(), 0, batch.count());
+        return new LoggedNames(written, space.flags());
     }
 }

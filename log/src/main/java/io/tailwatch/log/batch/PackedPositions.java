@@ -1,5 +1,6 @@
 package io.tailwatch.log.batch;
 
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.store.PositionTable;
@@ -7,6 +8,7 @@ import io.tailwatch.roads.Point;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Positions of one tick as they travel and as the log stores them. It is a view of {@code length} bytes of the message
@@ -14,9 +16,18 @@ import java.util.List;
  *
  * <p>Vehicles, edges and offsets are a {@link BitColumn} each. Rising vehicle ids are stored as gaps. The city takes 7
  * bytes a position, or 12 with 63-bit ids, and nothing takes more than 125 bits, so the largest request takes under 1 MiB.
+ *
+ * <p>A batch with names is a 4, a block with the same batch without them, and then its {@link VehicleNames}.
  */
 public record PackedPositions(long tick, int count, byte[] source, int from, int length) {
     public static final int MAX_COUNT = 65_536;
+
+    private static final byte NAMED = 4;
+
+    public static PackedPositions pack(long tick, long[] vehicles, long[] points, int count, VehicleNames names) {
+        PackedPositions packed = pack(tick, vehicles, points, count);
+        return names.isEmpty() ? packed : packed.followedBy(names.bytes() + 2 * count, names::write);
+    }
 
     /** Packs the first {@code count} positions, of which there is at least one. */
     public static PackedPositions pack(long tick, long[] vehicles, long[] points, int count) {
@@ -49,6 +60,59 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
             values[i] = Point.offset(points[i]);
         }
         BitColumn.write(out, values, count, space.bytes);
+    }
+
+    /** The same positions with names, in any form. */
+    PackedPositions followedBy(int expectedBytes, Consumer<ByteWriter> names) {
+        ByteWriter out = new ByteWriter(length + expectedBytes + 32)
+                .unsigned(NAMED)
+                .unsigned(length)
+                .raw(source, from, length);
+        names.accept(out);
+        return new PackedPositions(tick, count, out.array(), 0, out.size());
+    }
+
+    public boolean hasNames() {
+        return source[from] == NAMED;
+    }
+
+    public PackedPositions withoutNames() {
+        if (!hasNames()) {
+            return this;
+        }
+        var in = new ByteReader(source, from + 1);
+        int innerLength = in.unsignedInt();
+        return new PackedPositions(tick, count, source, in.skip(innerLength), innerLength);
+    }
+
+    /** What the names add to its length. */
+    public int nameBytes() {
+        return length - withoutNames().length;
+    }
+
+    /** A view, like this batch. */
+    public VehicleNames names() {
+        return hasNames() ? VehicleNames.read(atNames()) : VehicleNames.NONE;
+    }
+
+    ByteReader atNames() {
+        PackedPositions positions = withoutNames();
+        return new ByteReader(source, positions.from + positions.length);
+    }
+
+    /** End to end. */
+    public static VehicleNames namesOf(List<PackedPositions> batches) {
+        var all = new VehicleNames.Builder(
+                0, batches.stream().mapToInt(PackedPositions::nameBytes).sum());
+        int to = 0;
+        for (PackedPositions batch : batches) {
+            VehicleNames own = batch.names();
+            for (int i = 0; i < batch.count && !own.isEmpty(); i++) {
+                all.set(to + i, own, i);
+            }
+            to += batch.count;
+        }
+        return all.build();
     }
 
     public static int countOf(List<PackedPositions> batches) {
@@ -97,7 +161,7 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
     public Outcomes storeIn(PositionTable table) {
         Workspace space = Workspace.ofThisThread(count);
         unpack(space.vehicles, space.points, 0);
-        table.store(tick, space.vehicles, space.points, count, space.bytes);
+        table.store(tick, space.vehicles, space.points, count, names(), space.bytes);
         return Outcomes.decided(space.bytes, count);
     }
 
@@ -112,7 +176,7 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
 
     /** Fills the arrays from index {@code to} on. */
     void unpack(long[] vehicles, long[] points, int to) {
-        var in = new ByteReader(source, from);
+        var in = new ByteReader(source, withoutNames().from);
         boolean rising = in.unsigned() == 1;
         long first = rising ? in.unsigned() : 0;
         BitColumn.read(in, vehicles, to, count);

@@ -13,6 +13,8 @@ public final class PendingEntry {
     /** No position takes 20 bytes, so an entry stays well below the most that a group takes. */
     private static final int MOST_POSITIONS = 150_000;
 
+    private static final int BYTES_A_POSITION = 20;
+
     /** A batch's header takes no more than this many positions. */
     private static final int HEADER_POSITIONS = 4;
 
@@ -26,14 +28,19 @@ public final class PendingEntry {
     }
 
     public boolean hasRoomFor(PackedPositions batch) {
-        return positions + batch.count() <= MOST_POSITIONS;
+        return positions + sizeOf(batch) <= MOST_POSITIONS;
+    }
+
+    /** Names count as the positions that would take their bytes. */
+    private static int sizeOf(PackedPositions batch) {
+        return batch.count() + batch.nameBytes() / BYTES_A_POSITION;
     }
 
     public CompletableFuture<Outcomes> add(PackedPositions batch) {
         Tick tick = ticks.computeIfAbsent(batch.tick(), _ -> new Tick(new ArrayList<>(), new CompletableFuture<>()));
         int from = PackedPositions.countOf(tick.batches);
         tick.batches.add(batch);
-        positions += batch.count() + HEADER_POSITIONS;
+        positions += sizeOf(batch) + HEADER_POSITIONS;
         return tick.outcomes.thenApply(all -> all.slice(from, batch.count()));
     }
 

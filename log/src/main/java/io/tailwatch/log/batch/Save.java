@@ -3,15 +3,16 @@ package io.tailwatch.log.batch;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.VehicleNames;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 
 /** Positions of one tick, as {@link PositionLog#save} takes them. */
-public record Save(long tick, long[] vehicles, long[] points) {
+public record Save(long tick, long[] vehicles, long[] points, VehicleNames names) {
     private static final byte WITHHELD = Overload.TOO_MANY_CONFLICTS.code();
 
     public static Save unpack(PackedPositions batch) {
-        var save = new Save(batch.tick(), new long[batch.count()], new long[batch.count()]);
+        var save = new Save(batch.tick(), new long[batch.count()], new long[batch.count()], batch.names());
         batch.unpack(save.vehicles, save.points, 0);
         return save;
     }
@@ -21,7 +22,8 @@ public record Save(long tick, long[] vehicles, long[] points) {
     }
 
     public PackedPositions pack(int[] indexes) {
-        return PackedPositions.pack(tick, select(vehicles, indexes), select(points, indexes), indexes.length);
+        return PackedPositions.pack(
+                tick, select(vehicles, indexes), select(points, indexes), indexes.length, names.select(indexes));
     }
 
     private static long[] select(long[] values, int[] indexes) {

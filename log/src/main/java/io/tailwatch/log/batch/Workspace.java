@@ -16,6 +16,7 @@ final class Workspace {
     final long[] values;
     final byte[] bytes;
     private final ByteWriter packed = new ByteWriter(0);
+    private long[] flags = {};
 
     private Workspace(int positions) {
         vehicles = new long[positions];
@@ -23,6 +24,12 @@ final class Workspace {
         points = new long[positions];
         values = new long[positions];
         bytes = new byte[Long.BYTES * (positions + 1)];
+    }
+
+    /** Only batches with names need it. */
+    long[] flags() {
+        flags = flags.length > 0 ? flags : new long[values.length];
+        return flags;
     }
 
     /** Empty. What is written lasts until the next call. */

@@ -5,6 +5,7 @@ import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.batch.Save;
 import io.tailwatch.log.shards.Shards;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.VehicleNames;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,15 +15,21 @@ import java.util.stream.Stream;
 
 /** Deals requests' valid positions to their shards, in order, and gives the shards' outcomes back. Not thread-safe. */
 final class Splitter {
+    /** A batch ends once its names take this much, so that it fits in an entry. */
+    private static final int NAME_BYTES = 1 << 20;
+
     private final Shards shards;
     private final long[][] vehicles;
     private final long[][] points;
+    private final VehicleNames.Builder[] names;
     private final int[] counts;
 
     Splitter(Shards shards) {
         this.shards = shards;
         vehicles = new long[shards.count()][1];
         points = new long[shards.count()][1];
+        names = new VehicleNames.Builder[shards.count()];
+        Arrays.setAll(names, _ -> new VehicleNames.Builder());
         counts = new int[shards.count()];
     }
 
@@ -72,6 +79,7 @@ final class Splitter {
     }
 
     private void deal(Save save, List<List<PackedPositions>> batches) {
+        boolean named = !save.names().isEmpty();
         for (int i = 0; i < save.count(); i++) {
             if (save.isValid(i)) {
                 int shard = shards.of(save.vehicles()[i]);
@@ -81,6 +89,12 @@ final class Splitter {
                 int at = counts[shard]++;
                 vehicles[shard][at] = save.vehicles()[i];
                 points[shard][at] = save.points()[i];
+                if (named) {
+                    names[shard].set(at, save.names(), i);
+                    if (names[shard].bytes() >= NAME_BYTES) {
+                        cut(shard, save.tick(), batches);
+                    }
+                }
             }
         }
     }
@@ -96,7 +110,10 @@ final class Splitter {
 
     private void cut(int shard, long tick, List<List<PackedPositions>> batches) {
         if (counts[shard] > 0) {
-            batches.get(shard).add(PackedPositions.pack(tick, vehicles[shard], points[shard], counts[shard]));
+            batches.get(shard)
+                    .add(PackedPositions.pack(
+                            tick, vehicles[shard], points[shard], counts[shard], names[shard].build()));
+            names[shard].clear();
             counts[shard] = 0;
         }
     }

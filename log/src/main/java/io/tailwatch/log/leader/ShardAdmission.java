@@ -18,7 +18,7 @@ import java.util.function.LongSupplier;
 /**
  * Decides, at one shard's leader, which positions are refused: new vehicles that memory has no room for or that come too suddenly, and a flood of
  * repeats. A known vehicle's next position always passes, and so does a rider's. Telling these apart takes a lookup for each position, so it is
- * done only within reach of a limit. On its loop only.
+ * done only within reach of a limit. Room is counted in vehicles, and a new name takes a part of one's. On its loop only.
  */
 final class ShardAdmission {
     /** A second's ration of repeats is this many, and two for each vehicle: all can be sent again after a fault. */
@@ -71,23 +71,27 @@ final class ShardAdmission {
             boolean sealed,
             PositionTable table,
             Function<PackedPositions, CompletableFuture<Outcomes>> save) {
-        long vehicles = table.vehicleCount();
-        long ration = LEAST_REPEATS + 2 * vehicles;
+        long vehicles = table.vehicleCount() + VehicleRoom.ofNames(table.nameBytes());
+        long ration = LEAST_REPEATS + 2L * table.vehicleCount();
         int count = batch.count();
+        long mostRoom = count
+                + (batch.hasNames()
+                        ? VehicleRoom.ofNames(batch.nameBytes() + (long) count * PositionTable.bytesForName(0))
+                        : 0);
         long limit = room.perShard().getAsLong();
         renewRations(limit, vehicles);
         boolean apart = (sender & PositionLog.APART) != 0;
         boolean paced = apart && hasDeadlines;
         // Half of the room stays for what has been examined, so that a guess never keeps a vehicle out.
-        if (unexamined < ration && (sealed || (!paced && 2 * (maybeNew + count) <= limit - vehicles))) {
+        if (unexamined < ration && (sealed || (!paced && 2 * (maybeNew + mostRoom) <= limit - vehicles))) {
             unexamined += count;
-            return withRoomFor(sealed ? 0 : count, save.apply(batch));
+            return withRoomFor(sealed ? 0 : mostRoom, save.apply(batch));
         }
         Save positions = Save.unpack(batch);
         Novelty[] novelties = sealed ? new Novelty[0] : table.novelties(batch.tick(), positions.vehicles());
         long free = Math.max(0, limit - vehicles - maybeNew);
-        long newcomers =
-                Arrays.stream(novelties).filter(Novelty.NEW_VEHICLE::equals).count();
+        int[] needs = sealed ? new int[count] : needs(positions, novelties, table);
+        long newcomers = VehicleRoom.ofNames(Arrays.stream(needs).asLongStream().sum());
         long wanted = paced && free > 0 ? pace.take(newcomers, limit, nanos.getAsLong()) : newcomers;
         long freshAllowed = Math.min(wanted, free + takeFromReserve(wanted - free, apart));
         Overload whyNot = freshAllowed < wanted ? Overload.NO_MEMORY : Overload.TOO_SUDDEN;
@@ -95,12 +99,12 @@ final class ShardAdmission {
         byte[] codes = new byte[count];
         int[] kept = new int[count];
         int keptCount = 0;
-        int fresh = 0;
+        long freshBytes = 0;
         int repeated = 0;
         for (int i = 0; i < count; i++) {
             Novelty novelty = sealed ? Novelty.REPEAT : novelties[i];
-            if (novelty == Novelty.NEW_VEHICLE
-                    && fresh >= freshAllowed
+            if (needs[i] > 0
+                    && VehicleRoom.ofNames(freshBytes + needs[i]) > freshAllowed
                     && !room.isRider().test(positions.vehicles()[i])) {
                 codes[i] = whyNot.code();
                 if (whyNot == Overload.NO_MEMORY) {
@@ -109,12 +113,13 @@ final class ShardAdmission {
             } else if (novelty == Novelty.REPEAT && repeated >= repeatsAllowed) {
                 codes[i] = Overload.TOO_MANY_REPEATS.code();
             } else {
-                fresh += novelty == Novelty.NEW_VEHICLE ? 1 : 0;
+                freshBytes += needs[i];
                 repeated += novelty == Novelty.REPEAT ? 1 : 0;
                 kept[keptCount++] = i;
             }
         }
         repeats += repeated;
+        long fresh = VehicleRoom.ofNames(freshBytes);
         if (keptCount == count) {
             return withRoomFor(fresh, save.apply(batch));
         }
@@ -126,7 +131,17 @@ final class ShardAdmission {
                 .thenApply(verdict -> verdict.spread(indexes, codes));
     }
 
-    private CompletableFuture<Outcomes> withRoomFor(int vehicles, CompletableFuture<Outcomes> verdict) {
+    /** The room that each position would take, in bytes of names. */
+    private static int[] needs(Save positions, Novelty[] novelties, PositionTable table) {
+        int[] needs = new int[novelties.length];
+        Arrays.setAll(needs, i -> novelties[i] == Novelty.NEW_VEHICLE ? VehicleRoom.NAME_BYTES : 0);
+        table.newNames(positions.vehicles(), positions.names()).stream()
+                .forEach(i ->
+                        needs[i] += PositionTable.bytesForName(positions.names().length(i)));
+        return needs;
+    }
+
+    private CompletableFuture<Outcomes> withRoomFor(long vehicles, CompletableFuture<Outcomes> verdict) {
         maybeNew += vehicles;
         return Futures.after(verdict, (_, _) -> maybeNew -= vehicles);
     }

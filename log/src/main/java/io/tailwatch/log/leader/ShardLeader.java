@@ -41,6 +41,17 @@ public final class ShardLeader {
     /** @param timely whether it reached its gateway before its tick closed */
     private record Offer(long sender, PackedPositions batch, boolean timely, CompletableFuture<Outcomes> outcomes) {}
 
+    /** What becomes of an offer. */
+    private enum Verdict {
+        /** Its tick is open, so it goes into an entry as far as there is room. */
+        STORE,
+        /** Its tick is closed, so it only learns what is saved. */
+        LOOK_UP,
+        /** Its tick is another generation's, or is not this sender's to fill. */
+        NOT_HERE,
+        NO_DISK
+    }
+
     /** Publishing alone is worth an entry once it lets this many ticks go. */
     private static final long RELEASE_TICKS = 8;
 
@@ -171,32 +182,44 @@ public final class ShardLeader {
         boolean noDisk = disks.mustRefuse(group);
         var tooLate = new ArrayList<Offer>();
         for (Offer offer : offered) {
-            long tick = offer.batch.tick();
-            if (!parts.clock().manual() && !parts.clock().isLeased(lease, group, tick)) {
-                offer.outcomes.complete(Outcomes.NOT_PROPOSED);
-            } else if (tick <= Math.max(sealed, table.sealed()) || (!offer.timely && tick <= closed)) {
-                tooLate.add(offer);
-            } else if (!parts.clock().manual() && lease.tenure().owns(tick) == (offer.sender == PositionLog.COPIER)) {
-                offer.outcomes.complete(Outcomes.NOT_PROPOSED);
-            } else if (noDisk) {
-                offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
-            } else {
-                spend(entries, offer, () -> disclosed(offer, admit(offer.sender, offer.batch, table)));
+            switch (judge(offer, lease, closed, table.sealed(), noDisk)) {
+                case STORE -> spend(entries, offer, () -> disclosed(offer, admit(offer.sender, offer.batch, table)));
+                case LOOK_UP -> tooLate.add(offer);
+                case NOT_HERE -> offer.outcomes.complete(Outcomes.NOT_PROPOSED);
+                case NO_DISK -> offer.outcomes.complete(Outcomes.all(Overload.NO_DISK.code()));
             }
         }
-        if (sealing && lease.tenure().copy() != null) {
+        if (sealing) {
+            seal(closed, lease, table);
+        } else if (!pending.isEmpty()) {
+            propose(sealed, table);
+        }
+        // After the seal is proposed, since these wait for it.
+        tooLate.forEach(offer -> lookUp(offer, table));
+    }
+
+    /** It changes nothing. */
+    private Verdict judge(Offer offer, Lease lease, long closed, long appliedSeal, boolean noDisk) {
+        long tick = offer.batch.tick();
+        boolean leased = !parts.clock().manual();
+        if (leased && !parts.clock().isLeased(lease, group, tick)) {
+            return Verdict.NOT_HERE;
+        }
+        if (tick <= Math.max(sealed, appliedSeal) || (!offer.timely && tick <= closed)) {
+            return Verdict.LOOK_UP;
+        }
+        if (leased && lease.tenure().owns(tick) == (offer.sender == PositionLog.COPIER)) {
+            return Verdict.NOT_HERE;
+        }
+        return noDisk ? Verdict.NO_DISK : Verdict.STORE;
+    }
+
+    /** The entry takes what is pending along. */
+    private void seal(long closed, Lease lease, PositionTable table) {
+        if (lease.tenure().copy() != null) {
             sealHeldTicks(closed, lease.tenure().firstTick(), table);
         }
-        if (sealing || !pending.isEmpty()) {
-            propose(sealing ? closed : sealed, table);
-        }
-        for (Offer offer : tooLate) {
-            spend(
-                    lookups,
-                    offer,
-                    () -> disclosed(
-                            offer, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))));
-        }
+        propose(closed, table);
     }
 
     /** A seal that is due goes ahead of what a stall has left for the open ticks. */
@@ -295,6 +318,14 @@ public final class ShardLeader {
         }
         published = entry.published();
         return reply;
+    }
+
+    private void lookUp(Offer offer, PositionTable table) {
+        spend(
+                lookups,
+                offer,
+                () -> disclosed(
+                        offer, admission.admit(offer.sender, offer.batch, true, table, few -> lookUp(few, table))));
     }
 
     /** A sealed tick never changes, so storing in it only finds the outcomes. */

@@ -94,10 +94,7 @@ public final class PartReads {
         if (part.tick() != tick) {
             throw new AwayException("no server that answers has positions of tick " + tick, part.tick() - 1);
         }
-        int count = PackedPositions.countOf(part.batches());
-        var all = new TickPositions(new long[count], new long[count]);
-        PackedPositions.unpackAll(part.batches(), all.vehicles(), all.points());
-        return all;
+        return PathQuestion.joined(part.batches(), false);
     }
 
     private static byte[] write(Part part) {

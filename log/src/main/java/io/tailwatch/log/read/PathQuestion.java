@@ -12,6 +12,7 @@ import io.tailwatch.paths.handoff.PathServer;
 import io.tailwatch.paths.handoff.PathServer.Purpose;
 import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.runtime.Priority;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -31,7 +32,8 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         CENSUS,
         NEWEST_POSITIONS,
         TRAILS,
-        KEYS
+        KEYS,
+        NAMES
     }
 
     public static PathQuestion firstNotSilent(int shard, long from, long closed) {
@@ -45,11 +47,53 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
     }
 
     public static PathQuestion positions(int shard, long tick) {
-        return new PathQuestion(shard, tick, Kind.POSITIONS, new byte[0]);
+        return positions(shard, tick, Kind.POSITIONS, PositionLog.WITHOUT_NAMES);
     }
 
-    public static PathQuestion newestPositions(int shard, long tick) {
-        return new PathQuestion(shard, tick, Kind.NEWEST_POSITIONS, new byte[0]);
+    /** See {@link PositionLog#readTick}. */
+    public static PathQuestion positions(int shard, long tick, Kind kind, long namedSince) {
+        return new PathQuestion(
+                shard, tick, kind, new ByteWriter(0).unsigned(namedSince).toArray());
+    }
+
+    public static PathQuestion names(int shard, long tick, long[] vehicles) {
+        var out = new ByteWriter(9 * vehicles.length + 4).unsigned(vehicles.length);
+        for (long vehicle : vehicles) {
+            out.unsigned(vehicle);
+        }
+        return new PathQuestion(shard, tick, Kind.NAMES, out.toArray());
+    }
+
+    /** The answer to {@link #names}, from a generation that starts at that tick. */
+    public PositionLog.HeldNames namesIn(byte[] body, long generationStart) {
+        var in = new ByteReader(body, 1);
+        long fromTick = Math.max(in.unsigned(), generationStart);
+        long[] through = new long[in.unsignedInt()];
+        Arrays.setAll(through, _ -> tick + in.unsigned());
+        return new PositionLog.HeldNames(VehicleNames.read(in), fromTick, through);
+    }
+
+    private byte[] namesFrom(PositionTable table) {
+        var in = new ByteReader(request);
+        long[] vehicles = new long[in.unsignedInt()];
+        Arrays.setAll(vehicles, _ -> in.id());
+        PositionTable.Holders held = table.holders(tick, vehicles);
+        var out = new ByteWriter(held.names().bytes() + 4 * vehicles.length + 16)
+                .unsigned(1)
+                .unsigned(held.fromTick())
+                .unsigned(vehicles.length);
+        for (long through : held.throughTicks()) {
+            out.unsigned(through - tick);
+        }
+        return held.names().write(out).toArray();
+    }
+
+    private long namedSince() {
+        return new ByteReader(request).unsigned();
+    }
+
+    private boolean needsNames() {
+        return kind == Kind.NAMES || (isExport() && namedSince() != PositionLog.WITHOUT_NAMES);
     }
 
     static PathQuestion keys(int shard, Window window, long epoch) {
@@ -67,9 +111,13 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
 
     /** The answer to an export. */
     public static PositionLog.TickPositions positionsIn(byte[] body) {
-        List<PackedPositions> batches = PackedPositions.readAll(new ByteReader(body, 1));
+        return joined(PackedPositions.readAll(new ByteReader(body, 1)), body[0] == LEAPT);
+    }
+
+    static PositionLog.TickPositions joined(List<PackedPositions> batches, boolean leapt) {
         int count = PackedPositions.countOf(batches);
-        var all = new PositionLog.TickPositions(new long[count], new long[count], body[0] == LEAPT, VehicleNames.NONE);
+        var all = new PositionLog.TickPositions(
+                new long[count], new long[count], leapt, PackedPositions.namesOf(batches));
         PackedPositions.unpackAll(batches, all.vehicles(), all.points());
         return all;
     }
@@ -102,7 +150,8 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
 
     /** A replica that closes drops its ticks, which says nothing of the others'. */
     private PathAnswer answerFrom(ShardMachine machine, UnaryOperator<byte[]> paths) {
-        if (kind == Kind.KEYS && !machine.paths().keysCheaply(new ByteReader(request).signed())) {
+        if ((kind == Kind.KEYS && !machine.paths().keysCheaply(new ByteReader(request).signed()))
+                || (needsNames() && machine.isReplaying())) {
             return PathAnswer.of(PathAnswer.Kind.ELSEWHERE);
         }
         PathAnswer answer;
@@ -155,6 +204,7 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
             case PATHS -> paths.apply(request);
             case KEYS -> machine.paths().keys(new ByteReader(request).signed());
             case TRAILS -> machine.paths().trails(tick, request);
+            case NAMES -> namesFrom(machine.table());
             case CENSUS -> machine.paths().census(tick);
             case FIRST_NOT_SILENT ->
                 new ByteWriter(1)
@@ -167,8 +217,10 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
                 machine.table()
                         .export(
                                 tick,
+                                namedSince(),
                                 PackedPositions.MAX_COUNT,
-                                (vehicles, points) -> PackedPositions.pack(tick, vehicles, points, points.length)
+                                (vehicles, points, names) -> PackedPositions.pack(
+                                                tick, vehicles, points, points.length, names)
                                         .write(out));
                 yield out.toArray();
             }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one vehicle's positions from the leader of each generation that has some of the window, after an entry has proved
@@ -25,8 +26,8 @@ import java.util.stream.LongStream;
  */
 public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int window) {
     /** Fails if some leader does not answer within about a second. */
-    public CompletableFuture<List<PositionLog.Saved>> recent(long vehicle) {
-        return ask(vehicle, parts.nanos() + Rounds.PATIENCE.toNanos());
+    public CompletableFuture<List<PositionLog.Saved>> recent(long vehicle, @Nullable String name) {
+        return ask(vehicle, name == null ? "" : name, parts.nanos() + Rounds.PATIENCE.toNanos());
     }
 
     /** The window of the last closed tick, and whatever is saved for ticks still open. */
@@ -35,12 +36,13 @@ public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int win
         int group = in.unsignedInt();
         long vehicle = in.unsigned();
         parts.clock().hearOfClose(in.signed());
+        String name = in.text();
         return leaders.get(group)
                 .provenReplica()
-                .thenApplyAsync(machine -> positions(machine, vehicle), parts.lookups());
+                .thenApplyAsync(machine -> positions(machine, vehicle, name), parts.lookups());
     }
 
-    private byte[] positions(ShardMachine machine, long vehicle) {
+    private byte[] positions(ShardMachine machine, long vehicle, String name) {
         var out = new ByteWriter(16 * window);
         machine.table()
                 .positions(vehicle, machine.table().sealed() - window + 1)
@@ -48,19 +50,19 @@ public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int win
         if (machine.isClosed()) {
             throw new IllegalStateException("the replica is gone");
         }
-        return out.toArray();
+        return machine.table().isHeldByAnother(vehicle, name) ? new byte[0] : out.toArray();
     }
 
-    private CompletableFuture<List<PositionLog.Saved>> ask(long vehicle, long giveUpAt) {
-        return askEachGeneration(vehicle)
+    private CompletableFuture<List<PositionLog.Saved>> ask(long vehicle, String name, long giveUpAt) {
+        return askEachGeneration(vehicle, name)
                 .exceptionallyComposeAsync(
                         failure -> parts.nanos() - giveUpAt < 0
-                                ? ask(vehicle, giveUpAt)
+                                ? ask(vehicle, name, giveUpAt)
                                 : CompletableFuture.failedFuture(failure),
                         retry -> parts.loop().after(Rounds.POLL.multipliedBy(2), retry));
     }
 
-    private CompletableFuture<List<PositionLog.Saved>> askEachGeneration(long vehicle) {
+    private CompletableFuture<List<PositionLog.Saved>> askEachGeneration(long vehicle, String name) {
         TickClock clock = parts.clock();
         Shards shards = parts.shards();
         int shard = shards.of(vehicle);
@@ -75,12 +77,12 @@ public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int win
         return Futures.all(LongStream.rangeClosed(first, last)
                         .mapToInt(tick -> shards.groupAt(shard, tick))
                         .distinct()
-                        .mapToObj(group -> call(group, vehicle))
+                        .mapToObj(group -> call(group, vehicle, name))
                         .toList())
                 .thenApply(replies -> savedFrom(first, replies));
     }
 
-    private CompletableFuture<byte[]> call(int group, long vehicle) {
+    private CompletableFuture<byte[]> call(int group, long vehicle, String name) {
         int leader = group == Shards.FORGOTTEN ? Shards.NOBODY : parts.shards().leader(group);
         if (leader == Shards.NOBODY) {
             return CompletableFuture.failedFuture(
@@ -90,6 +92,7 @@ public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int win
                 .unsigned(group)
                 .unsigned(vehicle)
                 .signed(parts.clock().toldClosed())
+                .text(name)
                 .toArray();
         return parts.peers().call(leader, Topic.READ_VEHICLE, request, Rounds.PATIENCE);
     }

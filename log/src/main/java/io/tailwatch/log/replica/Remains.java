@@ -98,8 +98,10 @@ public final class Remains {
             shortcut.ifPresent(checkpoint -> starts.put(tick, checkpoint));
             table.export(
                     tick,
+                    tick,
                     PackedPositions.MAX_COUNT,
-                    (vehicles, points) -> batches.add(PackedPositions.pack(tick, vehicles, points, points.length)));
+                    (vehicles, points, names) ->
+                            batches.add(PackedPositions.pack(tick, vehicles, points, points.length, names)));
         }
         return new Part(tick, end, batches);
     }

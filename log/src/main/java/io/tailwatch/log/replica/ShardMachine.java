@@ -82,6 +82,7 @@ public final class ShardMachine implements Machine {
     private long retentionIndex = -1;
 
     private long strayBytes;
+    private volatile boolean replaying;
     private volatile boolean closed;
 
     public ShardMachine(
@@ -127,6 +128,11 @@ public final class ShardMachine implements Machine {
                 : Math.max(retained, Math.min(table.firstNotSilent(retained), first.getKey()) - ticksKept);
     }
 
+    /** Whether it has yet to get back to where its checkpoint was taken. Until then it may lack names. */
+    public boolean isReplaying() {
+        return replaying;
+    }
+
     /** Nothing may be served from it any more. */
     public boolean isClosed() {
         return closed || damage().isPresent();
@@ -143,6 +149,7 @@ public final class ShardMachine implements Machine {
         // An entry after the seal, when the tick's reads no longer need the cores.
         table.offload();
         Entry entry = read(bytes);
+        table.enter(index);
         var before = new Mark(applied, table.sealed());
         if (!manual && entry.sealThrough() > before.sealed() + 1) {
             leaps.put(entry.sealThrough(), before.sealed() + 1);
@@ -171,6 +178,7 @@ public final class ShardMachine implements Machine {
         seal(entry.sealThrough());
         requireRoom();
         applied = index;
+        replaying = applied < retentionIndex;
         return Outcomes.writeAll(verdicts);
     }
 
@@ -190,8 +198,12 @@ public final class ShardMachine implements Machine {
     }
 
     /** Only what is new to the table is kept. That is charged as part of its open tick, and repeats have no bound. */
-    private Outcomes storeStray(long index, PackedPositions batch) {
-        Outcomes outcomes = batch.storeIn(table);
+    private Outcomes storeStray(long index, PackedPositions named) {
+        Outcomes outcomes = named.storeIn(table);
+        if (named.hasNames()) {
+            keepNames(Save.unpack(named), outcomes);
+        }
+        PackedPositions batch = named.withoutNames();
         int[] stored = IntStream.range(0, batch.count())
                 .filter(i -> outcomes.outcome(i) == Outcome.ACCEPTED.code())
                 .toArray();
@@ -202,6 +214,17 @@ public final class ShardMachine implements Machine {
             strayBytes += strays.getLast().batch().bytes();
         }
         return outcomes;
+    }
+
+    /** The table has one copy of each, however many ticks the strays have. */
+    private void keepNames(Save strays, Outcomes outcomes) {
+        table.keepNamesInCheckpoints(
+                strays.tick(),
+                IntStream.range(0, strays.count())
+                        .filter(i -> strays.names().has(i)
+                                && (outcomes.outcome(i) == Outcome.ACCEPTED.code()
+                                        || outcomes.outcome(i) == PositionTable.REPEATED))
+                        .mapToLong(i -> strays.vehicles()[i]));
     }
 
     private void seal(long tick) {
@@ -227,6 +250,7 @@ public final class ShardMachine implements Machine {
                 .signed(mark.sealed())
                 .signed(retentionIndex);
         retention.write(out);
+        table.writeNames(out, mark.index());
         strays.stream()
                 .filter(stray -> stray.index() <= mark.index())
                 .forEach(stray -> stray.batch().write(out));
@@ -237,12 +261,16 @@ public final class ShardMachine implements Machine {
     @Override
     public void restore(Checkpoint checkpoint) {
         var in = new ByteReader(checkpoint.state());
-        Entry.checkFormat(in);
+        long format = Entry.checkFormat(in);
         applied = checkpoint.index();
         long sealed = in.signed();
         retentionIndex = in.signed();
         retention.read(in);
+        replaying = applied < retentionIndex;
         dropExpired();
+        if (format >= 4) {
+            table.readNames(in);
+        }
         for (PackedPositions stray : PackedPositions.readAll(in)) {
             var _ = storeStray(applied, stray);
             if (!hasRoom()) {

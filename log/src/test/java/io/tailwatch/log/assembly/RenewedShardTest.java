@@ -143,20 +143,11 @@ class RenewedShardTest {
     }
 
     private void renew() {
-        int group = Groups.of(0, 1);
-        List.of(0, 1)
-                .forEach(id -> cluster.servers
-                        .get(id)
-                        .machines
-                        .put(group - 1, cluster.log(id).newMachine(group)));
-        List.of(0, 1, 2).forEach(id -> show(id, SUCCEEDED));
+        cluster.renew(SUCCEEDED);
     }
 
     private void show(int server, ShardLine line) {
-        cluster.servers
-                .get(server)
-                .clock
-                .grant(new Lease(2 * FIRST, Generations.FIRST.changing(0, _ -> line), Tenure.FOUNDER));
+        cluster.show(server, line);
     }
 
     private void goTo(long tick) {

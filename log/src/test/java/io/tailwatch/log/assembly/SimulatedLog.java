@@ -8,6 +8,7 @@ import io.tailwatch.log.batch.SaveRequest;
 import io.tailwatch.log.leader.DiskWatch;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.model.Schedule;
@@ -149,6 +150,20 @@ public final class SimulatedLog {
                 leaders[shard] = leaders[shard] == server ? (server + 1) % servers.size() : leaders[shard];
             }
         });
+    }
+
+    /** Starts the second generation of shard 0, which the line has, and tells every server. */
+    void renew(ShardLine line) {
+        int group = Groups.of(0, 1);
+        List.of(0, 1).forEach(id -> servers.get(id).machines.put(group - 1, log(id).newMachine(group)));
+        servers.forEach(server -> show(server.id, line));
+    }
+
+    /** Gives the server this view of shard 0. */
+    void show(int server, ShardLine line) {
+        servers.get(server)
+                .clock
+                .grant(new Lease(2 * FIRST_TICK, Generations.FIRST.changing(0, _ -> line), Tenure.FOUNDER));
     }
 
     void elect(int shard, int server) {

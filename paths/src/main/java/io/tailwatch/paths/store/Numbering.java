@@ -73,6 +73,11 @@ final class Numbering {
         }
     }
 
+    /** {@link VehicleSlots#ABSENT} for 0. */
+    int slotOf(long number) {
+        return number == 0 ? VehicleSlots.ABSENT : slotByNumber[(int) number];
+    }
+
     void addSlotsTo(BitSet set) {
         set.or(numbered);
     }

@@ -63,8 +63,8 @@ final class HttpFeed implements OtherCluster.Feed {
 
     private Open connect(URI server) throws IOException {
         Duration patience = LONGEST_DELAY.plusMillis(cluster.tickMs() + cluster.closeDelayMs());
-        Exchange exchange =
-                envoy.call(server, new Request("/v1/log/shards/" + shard + "?from=" + nextTick, null, patience));
+        String path = "/v1/log/shards/" + shard + "?from=" + nextTick + (cluster.names() ? "&names=true" : "");
+        Exchange exchange = envoy.call(server, new Request(path, null, patience));
         exchange.require(ApiNames.CLUSTER_HEADER, cluster.cluster());
         exchange.require(ApiNames.HISTORY_HEADER, cluster.history());
         exchange.require(ApiNames.TENURE_HEADER, cluster.tenure().name());

@@ -6,6 +6,7 @@ import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.ShardTick;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.runtime.Futures;
@@ -24,7 +25,7 @@ final class ShardCopier {
     /** Each tick in the range is saved here, but for some up to {@code lostThrough}. Of those, {@code offMapTick} is the newest to have a road that this graph lacks. */
     record Progress(String source, int shard, long from, long through, long lostThrough, long offMapTick) {}
 
-    private record Batch(long[] vehicles, long[] points, boolean leavesTheMap) {}
+    private record Batch(long[] vehicles, long[] points, VehicleNames names, boolean leavesTheMap) {}
 
     /** Outlasts an election or a restart. A tick that is given up costs two windows of results. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -122,7 +123,7 @@ final class ShardCopier {
             }
         }
         onPlaced.accept(points);
-        return new Batch(batch.vehicles(), points, leavesTheMap);
+        return new Batch(batch.vehicles(), points, VehicleNames.of(batch.names()), leavesTheMap);
     }
 
     private void save(long tick, List<Batch> batches) {
@@ -147,7 +148,7 @@ final class ShardCopier {
     /** Gives what is left to save, if anything is. It never fails. */
     private CompletableFuture<List<Batch>> save(long tick, Batch batch) {
         return parts.log()
-                .save(PositionLog.COPIER, tick, batch.vehicles(), batch.points())
+                .save(PositionLog.COPIER, tick, batch.vehicles(), batch.points(), batch.names())
                 .thenApplyAsync(
                         outcomes -> unsaved(batch, outcomes), parts.platform().workers(Priority.SAVING))
                 .exceptionally(_ -> List.of(batch));
@@ -164,7 +165,9 @@ final class ShardCopier {
                 left[i] = batch.points()[i];
             }
         }
-        return left == null ? List.of() : List.of(new Batch(batch.vehicles(), left, batch.leavesTheMap()));
+        return left == null
+                ? List.of()
+                : List.of(new Batch(batch.vehicles(), left, batch.names(), batch.leavesTheMap()));
     }
 
     /** A standby that gives a tick up only puts the switch off. A successor would lose it, so it waits while it has a place for it. */
