@@ -54,7 +54,7 @@ final class NamesByNumber {
     }
 
     private int placeOf(long number) {
-        int at = (int) (number * 0x9E3779B97F4A7C15L >>> Integer.SIZE) & (numbers.length - 1);
+        int at = (int) ((number * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & (numbers.length - 1);
         while (names[at] != null && numbers[at] != number) {
             at = (at + 1) & (numbers.length - 1);
         }

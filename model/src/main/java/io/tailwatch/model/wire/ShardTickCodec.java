@@ -80,8 +80,9 @@ public final class ShardTickCodec {
                 .filter(names::has)
                 .toArray();
         int frames = (named.length + PositionBatch.MAX_SIZE - 1) / PositionBatch.MAX_SIZE;
-        ByteBuffer out = littleEndian(
-                (FRAME_BYTES + Integer.BYTES) * frames + (Long.BYTES + Short.BYTES) * named.length + names.bytes());
+        byte[] bytes = new byte
+                [(FRAME_BYTES + Integer.BYTES) * frames + (Long.BYTES + Short.BYTES) * named.length + names.bytes()];
+        ByteBuffer out = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         for (int i = 0; i < named.length; i++) {
             if (i % PositionBatch.MAX_SIZE == 0) {
                 out.putLong(tick).putInt(NAMES).putInt(Math.min(PositionBatch.MAX_SIZE, named.length - i));
@@ -89,7 +90,7 @@ public final class ShardTickCodec {
             int length = names.length(named[i]);
             out.putLong(vehicles[named[i]]).putShort((short) length).put(names.array(), names.start(named[i]), length);
         }
-        return out.array();
+        return bytes;
     }
 
     private static ByteBuffer batches(long tick, int count, Positions positions, int spareBytes) {
