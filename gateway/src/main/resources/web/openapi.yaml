@@ -17,6 +17,7 @@ paths:
         - {name: from, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
         - {name: until, in: query, description: The last tick., schema: {type: integer, format: int64, minimum: 0}}
         - {name: partial, in: query, description: "Also gives what surviving servers hold of a lost generation's ticks. Each such tick ends with the count 0xFFFFFFFC.", schema: {type: boolean, default: false}}
+        - {name: names, in: query, description: "Adds vehicles' names before the batches that need them: int64 tick, uint32 0xFFFFFFFB, uint32 count, then for each uint64 vehicle, uint16 bytes and UTF-8. A name holds until the next tick that is a multiple of 16.", schema: {type: boolean, default: false}}
       responses:
         '200':
           description: >
@@ -79,6 +80,7 @@ paths:
                   tenure: {$ref: '#/components/schemas/Tenure'}
                   servers: {type: array, items: {type: string}}
                   leaders: {type: array, items: {type: [string, 'null']}, description: The URL of each shard's leader.}
+                  names: {type: boolean, description: Whether its streams take the parameter names.}
                   copies:
                     type: [object, 'null']
                     description: What a cluster that has been a standby has from before its first tick.
@@ -96,6 +98,7 @@ paths:
         - {name: from, in: query, required: true, schema: {type: integer, format: int64, minimum: 0}}
         - {name: until, in: query, description: The last tick., schema: {type: integer, format: int64, minimum: 0}}
         - {name: partial, in: query, description: "Also gives what surviving servers hold of a lost generation's ticks. Each such tick ends with the count 0xFFFFFFFC.", schema: {type: boolean, default: false}}
+        - {name: names, in: query, description: "Adds vehicles' names before the batches that need them: int64 tick, uint32 0xFFFFFFFB, uint32 count, then for each uint64 vehicle, uint16 bytes and UTF-8. A name holds until the next tick that is a multiple of 16.", schema: {type: boolean, default: false}}
       responses:
         '200':
           description: >

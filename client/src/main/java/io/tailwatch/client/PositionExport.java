@@ -1,18 +1,17 @@
 package io.tailwatch.client;
 
-import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.model.wire.PositionBatchCodec;
-import java.io.EOFException;
+import io.tailwatch.model.wire.ShardTickCodec;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +31,22 @@ public final class PositionExport implements AutoCloseable {
     private Endpoint endpoint;
     private @Nullable StreamConnection connection;
 
+    /** Of the connection. */
+    private @Nullable ShardTickCodec ticks;
+
+    private boolean takesNames;
+
     PositionExport(Router router, long fromTick, long untilTick) {
         this.router = router;
         this.untilTick = untilTick;
         nextTick = fromTick;
         endpoint = router.best(nextTick);
+    }
+
+    /** Makes the batches have their vehicles' names. Call it first. Release 0.6.0 refuses such an export. */
+    public PositionExport withNames() {
+        takesNames = true;
+        return this;
     }
 
     /** Waits until the next tick has closed. A tick that has left the log is a {@link ClientException} with 404. */
@@ -64,7 +74,8 @@ public final class PositionExport implements AutoCloseable {
                 reply = router.judgeTrust(endpoint, open.reply(endpoint.url));
                 router.learnOfOwner(endpoint, nextTick, reply);
                 if (open.status() == 200) {
-                    PositionBatch whole = readTick(open.body());
+                    ticks = ticks == null ? new ShardTickCodec(open.body()) : ticks;
+                    PositionBatch whole = readTick();
                     source = open.text(ApiNames.CLUSTER_HEADER) + " " + open.text(ApiNames.HISTORY_HEADER);
                     return Optional.of(whole);
                 }
@@ -121,28 +132,19 @@ public final class PositionExport implements AutoCloseable {
         if (connection == null) {
             String until = untilTick == Query.FOREVER ? "" : "&until=" + untilTick;
             connection = router.http.openExport(
-                    endpoint.url.resolve("/v1/positions?from=" + nextTick + until), LONGEST_SILENCE);
+                    endpoint.url.resolve("/v1/positions?from=" + nextTick + until + (takesNames ? "&names=true" : "")),
+                    LONGEST_SILENCE);
         }
         return connection;
     }
 
-    /** An empty batch ends the tick, so one that was cut off is read again from its start. */
-    private PositionBatch readTick(InputStream in) throws IOException {
-        List<PositionBatch> batches = new ArrayList<>();
-        try {
-            while (true) {
-                PositionBatch batch = PositionBatchCodec.read(in).orElseThrow(() -> new EOFException("it ended"));
-                if (batch.tick() != nextTick) {
-                    throw new IOException("it sent tick " + batch.tick() + " in place of " + nextTick);
-                }
-                if (batch.size() == 0) {
-                    return PositionBatch.join(nextTick++, batches);
-                }
-                batches.add(batch);
-            }
-        } catch (BadInputException cutOff) {
-            throw new IOException(cutOff);
+    /** A mark ends the tick, so one that was cut off is read again from its start. */
+    private PositionBatch readTick() throws IOException {
+        ShardTick tick = Objects.requireNonNull(ticks).read(nextTick);
+        if (!tick.mark().isWhole()) {
+            throw new IOException("it marked tick " + nextTick + " as " + tick.mark());
         }
+        return PositionBatch.join(nextTick++, tick.batches());
     }
 
     @Override
@@ -150,6 +152,7 @@ public final class PositionExport implements AutoCloseable {
         if (connection != null) {
             connection.close();
             connection = null;
+            ticks = null;
         }
     }
 }

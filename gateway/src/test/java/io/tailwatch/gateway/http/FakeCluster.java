@@ -268,7 +268,12 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
                 vehicles,
                 LongStream.of(vehicles).map(id -> saved.get(id).get(tick)).toArray(),
                 false,
-                namedSince == WITHOUT_NAMES ? VehicleNames.NONE : namesOf(vehicles));
+                namedSince == WITHOUT_NAMES
+                        ? VehicleNames.NONE
+                        : namesOf(LongStream.of(vehicles)
+                                .map(id ->
+                                        saved.get(id).subMap(namedSince, tick).isEmpty() ? id : -1)
+                                .toArray()));
     }
 
     @Override

@@ -57,7 +57,7 @@ public final class MemoryAccount {
         this.config = config;
         this.edges = edges;
         this.heapBytes = heapBytes;
-        limits = divide(0, 0, false, QueryLoad.NONE, Set.of());
+        limits = divide(0, 0, 0, false, QueryLoad.NONE, Set.of());
     }
 
     /** Refuses a heap in which a server could not even start. */
@@ -75,9 +75,11 @@ public final class MemoryAccount {
      *
      * @param fullestShard the most vehicles in a replica here
      * @param liveliestShard the most live ones
+     * @param roomOfNames the most vehicles whose room a replica's names take
      * @param retiring servers whose heaps no longer count
      */
-    public void update(long fullestShard, long liveliestShard, QueryLoad queries, Set<Integer> retiring) {
+    public void update(
+            long fullestShard, long liveliestShard, long roomOfNames, QueryLoad queries, Set<Integer> retiring) {
         if (refused) {
             refused = false;
             refusingUntilMillis = liveness.nowMillis() + REFUSAL_MILLIS;
@@ -90,8 +92,9 @@ public final class MemoryAccount {
                         .unsigned(rounded(fullestShard))
                         .unsigned(rounded(liveliestShard))
                         .unsigned(refusing ? 1 : 0)
+                        .unsigned(rounded(roomOfNames))
                         .toArray());
-        limits = divide(fullestShard, liveliestShard, refusing, queries, retiring);
+        limits = divide(fullestShard, liveliestShard, roomOfNames, refusing, queries, retiring);
     }
 
     /** From any thread. */
@@ -111,12 +114,14 @@ public final class MemoryAccount {
     private Limits divide(
             long ownFullestShard,
             long ownLiveliestShard,
+            long ownRoomOfNames,
             boolean refusingHere,
             QueryLoad queries,
             Set<Integer> retiring) {
         long heap = heapBytes;
         long fullestShard = ownFullestShard;
         long liveliestShard = ownLiveliestShard;
+        long roomOfNames = ownRoomOfNames;
         boolean refusing = refusingHere;
         List<Member> counted = new ArrayList<>();
         List<Member> members = liveness.members();
@@ -134,18 +139,21 @@ public final class MemoryAccount {
                 long theirLive = said.get().unsigned();
                 liveliestShard = Math.max(liveliestShard, liveness.isUp(member.id()) ? theirLive : 0);
                 refusing |= said.get().unsigned() > 0 && liveness.isUp(member.id());
+                roomOfNames = Math.max(
+                        roomOfNames, liveness.isUp(member.id()) ? said.get().unsigned() : 0);
             }
         }
         Footprint footprint = Footprint.of(counted.isEmpty() ? config.members().subList(0, 1) : counted, config, edges);
         double pool = pool(heap, footprint);
         long vehicles = fullestShard * config.shards();
+        long withNames = vehicles + roomOfNames * config.shards();
         // No region holds a vehicle that is no longer live. Any may return, so this counts only so many that they would
         // fit then.
         long departed = Math.clamp(
                 vehicles - liveliestShard * config.shards(), 0, (long) (footprint.spareShare() * (double) vehicles));
         long unusedBytes = departed * footprint.regionBytesPerVehicle();
         double forQueries = pool
-                - Math.max(KEPT_FOR_VEHICLES * pool, (double) (vehicles * footprint.bytesPerVehicle() - unusedBytes));
+                - Math.max(KEPT_FOR_VEHICLES * pool, (double) (withNames * footprint.bytesPerVehicle() - unusedBytes));
         QueryLimit queryLimit =
                 new QueryLimit((long) Math.max(0, forQueries), footprint.bytesPerQuery(), footprint.bytesPerK());
         double forVehicles = pool - Math.max(KEPT_FOR_QUERIES * pool, (double) queryLimit.bytesOf(queries));
@@ -160,7 +168,8 @@ public final class MemoryAccount {
         long regionPaths = (long) (Math.max(0, withReserve - (double) departed) * footprint.regionShare());
         double leftHere = pool(heapBytes, footprint)
                 - (double) queryLimit.bytesOf(queries)
-                - (double) (vehicles * footprint.logBytesPerVehicle());
+                - (double) (vehicles * footprint.logBytesPerVehicle())
+                - (double) ((withNames - vehicles) * footprint.bytesPerVehicle());
         int pathBytes = PredictingEngine.mostBytesPerPath(config.window());
         // What was admitted under a larger heap comes out of the region's room.
         double excess = Math.max(0, (double) vehicles - withReserve) * (double) footprint.logBytesPerVehicle();
@@ -175,7 +184,8 @@ public final class MemoryAccount {
                 queryLimit,
                 new Headroom(
                         vehicles,
-                        Math.max(0, vehicleLimit - vehicles),
+                        // For vehicles with names like those that it has.
+                        (long) (Math.max(0, vehicleLimit - withNames) * ((vehicles + 1.0) / (withNames + 1.0))),
                         queries.standing(),
                         queryLimit.roomFor(USUAL_K, queries),
                         heap),

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,7 +46,7 @@ class MemoryAccountTest {
 
     private MemoryAccount account(int server, long heap, long vehicles, QueryLoad queries) {
         MemoryAccount account = new MemoryAccount(network.ends.get(server), foundedByThree, CITY_EDGES, heap);
-        account.update(vehicles / SHARDS, vehicles / SHARDS, queries, Set.of());
+        account.update(vehicles / SHARDS, vehicles / SHARDS, 0, queries, Set.of());
         return account;
     }
 
@@ -54,18 +55,34 @@ class MemoryAccountTest {
         MemoryAccount account = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES);
         assertThat(account.headroom().roomForVehicles()).isBetween(400_000L, 4_000_000L);
 
-        account.update(2_600_000 / SHARDS, 2_200_000 / SHARDS, CITY_QUERIES, Set.of());
+        account.update(2_600_000 / SHARDS, 2_200_000 / SHARDS, 0, CITY_QUERIES, Set.of());
         Headroom headroom = account.headroom();
 
         assertThat(headroom.roomForVehicles()).isBetween(1L, 3_400_000L);
         assertThat(headroom.roomForQueries()).isPositive();
     }
 
+    @Test
+    void namesTakeRoomFromVehiclesAndQueriesOnEveryServerButAreNotCountedAsVehicles() {
+        MemoryAccount holder = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES);
+        Headroom numeric = holder.headroom();
+
+        holder.update(2_000_000 / SHARDS, 2_000_000 / SHARDS, 360_000 / SHARDS, CITY_QUERIES, Set.of());
+        time.advance(Duration.ofSeconds(2));
+
+        for (Headroom named : List.of(
+                holder.headroom(), account(1, SMALL_MACHINE, 0, CITY_QUERIES).headroom())) {
+            assertThat(named.vehicles()).isCloseTo(numeric.vehicles(), Percentage.withPercentage(2));
+            assertThat(named.roomForVehicles()).isBetween(1L, numeric.roomForVehicles() - 360_000);
+            assertThat(named.roomForQueries()).isLessThan(numeric.roomForQueries() * 9 / 10);
+        }
+    }
+
     /** Five machines of 16 GiB, of which the kernel keeps a little. */
     private MemoryAccount country(long inTheLog, long live, long queries) {
         var config = new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, 5, 60, Schedule.WALL, "cost");
         var account = new MemoryAccount(network.ends.getFirst(), config, 2_300_000, (16_000L << 20) * 60 / 100);
-        account.update(inTheLog / 5, live / 5, new QueryLoad(queries * 5 / 4, queries, 10 * queries), Set.of());
+        account.update(inTheLog / 5, live / 5, 0, new QueryLoad(queries * 5 / 4, queries, 10 * queries), Set.of());
         return account;
     }
 
@@ -189,7 +206,7 @@ class MemoryAccountTest {
         assertThat(account(0, SMALL_MACHINE, 0, QueryLoad.NONE).problems()).isEmpty();
 
         leader.refusedAVehicle();
-        leader.update(1_000_000, 1_000_000, QueryLoad.NONE, Set.of());
+        leader.update(1_000_000, 1_000_000, 0, QueryLoad.NONE, Set.of());
         assertThat(account(0, SMALL_MACHINE, 0, QueryLoad.NONE).problems())
                 .isEqualTo(leader.problems())
                 .singleElement()
@@ -197,7 +214,7 @@ class MemoryAccountTest {
                 .contains("new vehicles get in only slowly");
 
         time.advance(Duration.ofSeconds(21));
-        leader.update(1_000_000, 1_000_000, QueryLoad.NONE, Set.of());
+        leader.update(1_000_000, 1_000_000, 0, QueryLoad.NONE, Set.of());
         assertThat(account(0, SMALL_MACHINE, 0, QueryLoad.NONE).problems()).isEmpty();
         assertThat(leader.headroom().roomForVehicles()).isZero();
     }
@@ -217,9 +234,9 @@ class MemoryAccountTest {
         long ofThree = account.shardVehicles();
         var _ = account(3, SMALL_MACHINE, 0, QueryLoad.NONE);
         var _ = account(4, SMALL_MACHINE, 0, QueryLoad.NONE);
-        account.update(0, 0, QueryLoad.NONE, Set.of());
+        account.update(0, 0, 0, QueryLoad.NONE, Set.of());
         assertThat(account.shardVehicles()).isGreaterThan(ofThree * 3 / 2);
-        account.update(0, 0, QueryLoad.NONE, Set.of(3, 4));
+        account.update(0, 0, 0, QueryLoad.NONE, Set.of(3, 4));
         assertThat(account.shardVehicles()).isEqualTo(ofThree);
     }
 

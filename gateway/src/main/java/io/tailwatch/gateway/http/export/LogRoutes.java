@@ -74,7 +74,7 @@ public final class LogRoutes {
                 List.copyOf(urls.values()),
                 leaders,
                 copy == null ? null : new LogDescription.Copies(tenure.firstKnownFrom(0), copy.alike()),
-                false));
+                true));
     }
 
     private Tenure knownTenure() {

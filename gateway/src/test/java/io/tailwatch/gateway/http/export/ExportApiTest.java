@@ -5,11 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.LogReader;
+import io.tailwatch.client.PositionExport;
+import io.tailwatch.client.ShardStream;
+import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.gateway.http.TestGateway;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -47,6 +54,36 @@ class ExportApiTest {
             api.cluster.book.fix(9);
             assertThat(List.of(next(in), next(in))).containsExactly("7 [2][3][40]", "7 [][][]");
             assertThat(in.read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void givesEachNameOnceInSixteenTicksAndOnlyIfItIsAskedFor() throws IOException, InterruptedException {
+        long van = Names.number("van 🚐");
+        for (long tick = 13; tick < 19; tick++) {
+            api.cluster
+                    .save(PositionLog.TRUSTED, tick, new long[] {van, 1}, new long[2], VehicleNames.of("van 🚐"))
+                    .join();
+        }
+        api.cluster.book.fix(18);
+
+        try (InputStream plain = export("from=14&until=18");
+                InputStream named = export("from=14&until=18&names=true")) {
+            assertThat(plain.readAllBytes()).hasSize(5 * (12 + 2 * 16 + 12));
+            assertThat(named.readAllBytes()).hasSize(5 * (12 + 2 * 16 + 12) + 2 * (16 + 10 + 8));
+        }
+        ClientOptions options = ClientOptions.of(List.of(api.uri("")));
+        try (var client = new TailwatchClient(options);
+                PositionExport whole = client.export(14, 18).withNames();
+                var reader = new LogReader(options);
+                ShardStream shard = reader.open(reader.describe(), 0, 14, 18)) {
+            for (long tick = 14; tick <= 18; tick++) {
+                for (PositionBatch batch : List.of(
+                        whole.next(), shard.next().orElseThrow().batches().getFirst())) {
+                    assertThat(batch.names()).containsExactlyInAnyOrder("van 🚐", null);
+                    assertThat(batch.vehicles()[batch.name(0) == null ? 1 : 0]).isEqualTo(van);
+                }
+            }
         }
     }
 
