@@ -1,7 +1,5 @@
 package io.tailwatch.model;
 
-import io.tailwatch.model.wire.ByteReader;
-import io.tailwatch.model.wire.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +14,7 @@ public final class VehicleNames {
 
     private final byte[] utf8;
 
-    /** Where each name starts, and then where the last ends. No vehicle from {@link #size} on has a name. */
+    /** Where each name starts, and then where the last ends. */
     private final int[] starts;
 
     private final int size;
@@ -36,27 +34,14 @@ public final class VehicleNames {
         return all.build();
     }
 
-    /** Reads what {@link #write} wrote. The names stay in the reader's array. */
-    public static VehicleNames read(ByteReader in) {
-        int size = in.unsignedInt();
-        int[] starts = new int[size + 1];
-        for (int i = 0; i < size; i++) {
-            starts[i + 1] = starts[i] + in.unsignedInt();
-        }
-        int first = in.skip(starts[size]);
-        for (int i = 0; i <= size; i++) {
-            starts[i] += first;
-        }
-        return size == 0 ? NONE : new VehicleNames(in.array(), starts, size);
+    /** A view. Each name runs from its start to the next one's, and the last start is the end of a name that is not empty. */
+    public static VehicleNames within(byte[] utf8, int[] starts) {
+        return starts.length == 1 ? NONE : new VehicleNames(utf8, starts, starts.length - 1);
     }
 
-    /** A count, that many lengths, and the names. */
-    public ByteWriter write(ByteWriter out) {
-        out.unsigned(size);
-        for (int i = 0; i < size; i++) {
-            out.unsigned(length(i));
-        }
-        return out.raw(utf8, starts[0], bytes());
+    /** No vehicle from this index on has a name. */
+    public int size() {
+        return size;
     }
 
     /** Whether no vehicle has a name. */

@@ -3,6 +3,7 @@ package io.tailwatch.log.batch;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.VehicleNamesCodec;
 import io.tailwatch.paths.store.LoggedNames;
 import io.tailwatch.paths.store.NumberedVehicles;
 import io.tailwatch.paths.store.PositionTable;
@@ -66,7 +67,8 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
         return new NumberedPositions(
                 numbered.followedBy(
                         written.bytes() + count,
-                        rest -> BitColumn.write(written.write(rest), space.numbers, count, space.bytes)),
+                        rest -> BitColumn.write(
+                                VehicleNamesCodec.write(written, rest), space.numbers, count, space.bytes)),
                 origins);
     }
 
@@ -133,7 +135,7 @@ public record NumberedPositions(PackedPositions batch, int[] origins) {
             return LoggedNames.NONE;
         }
         ByteReader in = batch.atNames();
-        VehicleNames written = VehicleNames.read(in);
+        VehicleNames written = VehicleNamesCodec.read(in);
         BitColumn.read(in, space.flags(), 0, batch.count());
         return new LoggedNames(written, space.flags());
     }

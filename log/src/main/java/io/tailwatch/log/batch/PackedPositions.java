@@ -3,6 +3,7 @@ package io.tailwatch.log.batch;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.VehicleNamesCodec;
 import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.roads.Point;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
  * <p>Vehicles, edges and offsets are a {@link BitColumn} each. Rising vehicle ids are stored as gaps. The city takes 7
  * bytes a position, or 12 with 63-bit ids, and nothing takes more than 125 bits, so the largest request takes under 1 MiB.
  *
- * <p>A batch with names is a 4, a block with the same batch without them, and then its {@link VehicleNames}.
+ * <p>A batch with names is a 4, a block with the same batch without them, and then its {@link VehicleNamesCodec names}.
  */
 public record PackedPositions(long tick, int count, byte[] source, int from, int length) {
     public static final int MAX_COUNT = 65_536;
@@ -26,7 +27,9 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
 
     public static PackedPositions pack(long tick, long[] vehicles, long[] points, int count, VehicleNames names) {
         PackedPositions packed = pack(tick, vehicles, points, count);
-        return names.isEmpty() ? packed : packed.followedBy(names.bytes() + 2 * count, names::write);
+        return names.isEmpty()
+                ? packed
+                : packed.followedBy(names.bytes() + 2 * count, out -> VehicleNamesCodec.write(names, out));
     }
 
     /** Packs the first {@code count} positions, of which there is at least one. */
@@ -92,7 +95,7 @@ public record PackedPositions(long tick, int count, byte[] source, int from, int
 
     /** A view, like this batch. */
     public VehicleNames names() {
-        return hasNames() ? VehicleNames.read(atNames()) : VehicleNames.NONE;
+        return hasNames() ? VehicleNamesCodec.read(atNames()) : VehicleNames.NONE;
     }
 
     ByteReader atNames() {

@@ -4,9 +4,9 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.replica.ShardMachine;
-import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.VehicleNamesCodec;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.PathServer;
 import io.tailwatch.paths.handoff.PathServer.Purpose;
@@ -70,7 +70,7 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         long fromTick = Math.max(in.unsigned(), generationStart);
         long[] through = new long[in.unsignedInt()];
         Arrays.setAll(through, _ -> tick + in.unsigned());
-        return new PositionLog.HeldNames(VehicleNames.read(in), fromTick, through);
+        return new PositionLog.HeldNames(VehicleNamesCodec.read(in), fromTick, through);
     }
 
     private byte[] namesFrom(PositionTable table) {
@@ -85,7 +85,7 @@ public record PathQuestion(int shard, long tick, Kind kind, byte[] request) {
         for (long through : held.throughTicks()) {
             out.unsigned(through - tick);
         }
-        return held.names().write(out).toArray();
+        return VehicleNamesCodec.write(held.names(), out).toArray();
     }
 
     private long namedSince() {
