@@ -21,16 +21,20 @@ record Call(String method, String path, String contentType, byte[] body, long ti
         return new Call(method, path, JSON, Json.write(body), OwnedTicks.PRESENT);
     }
 
-    static String queryPath(long id) {
-        return "/v1/queries/" + id;
-    }
-
     static String feedPath(String feed) {
         // Half of a surrogate pair would be sent as '?', which is another feed's name.
         if (!StandardCharsets.UTF_8.newEncoder().canEncode(feed)) {
             throw new ClientException(ClientException.NO_REPLY, "a feed's name must be valid Unicode");
         }
-        return "/v1/feeds/" + URLEncoder.encode(feed, StandardCharsets.UTF_8).replace("+", "%20");
+        return "/v1/feeds/" + encoded(feed);
+    }
+
+    static String encoded(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    static String with(String path, String parameter, long value) {
+        return path + (path.contains("?") ? "&" : "?") + parameter + "=" + value;
     }
 
     private boolean savesPositions() {
@@ -39,11 +43,13 @@ record Call(String method, String path, String contentType, byte[] body, long ti
 
     /** Any cluster shows its status, or takes an operator's order. */
     boolean needsTheOwner() {
-        return savesPositions() || path.startsWith("/v1/queries") || path.startsWith("/v1/feeds");
+        return savesPositions()
+                || path.startsWith("/v1/queries")
+                || path.startsWith("/v1/feeds")
+                || path.startsWith("/v1/changes");
     }
 
     Call with(String parameter, long value) {
-        return new Call(
-                method, path + (path.contains("?") ? "&" : "?") + parameter + "=" + value, contentType, body, tick);
+        return new Call(method, with(path, parameter, value), contentType, body, tick);
     }
 }

@@ -224,7 +224,7 @@ public final class Subscription implements AutoCloseable {
 
     private Leg startLeg(Endpoint endpoint, Credential credential, long now) {
         Long version = query == null ? null : query.addedVersion();
-        String target = path + "/results?keepalive_ms=" + keepAliveMillis
+        String target = Call.with(path, "keepalive_ms", keepAliveMillis)
                 + (version == null ? "" : "&" + Queries.ADDED_VERSION + "=" + version)
                 + (cursor.nextTick() == FROM_NOW ? "" : "&from=" + cursor.nextTick());
         Leg leg = new Leg(

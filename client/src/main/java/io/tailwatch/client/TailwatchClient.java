@@ -1,6 +1,9 @@
 package io.tailwatch.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.model.AsOf;
+import io.tailwatch.model.Change;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
@@ -10,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TailwatchClient implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    private static final String RESULTS = "/results";
 
     private static final Pattern CHANGES_QUERIES =
-            Pattern.compile("/v1/(queries(/[0-9]+)?|feeds/[^/]+/queries)(\\?.*)?");
+            Pattern.compile("/v1/(queries(/[^/?]+)?|feeds/[^/]+/queries)(\\?.*)?");
 
     private final Router router;
 
@@ -96,16 +101,36 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Starts any number of queries, and returns them in the same order with the ticks they will cover. */
     public List<StandingQuery> addQueries(List<Query> wanted) throws InterruptedException {
-        List<StandingQuery> standing = new ArrayList<>(wanted.size());
-        for (int from = 0; from < wanted.size(); from += Query.MAX_PER_REQUEST) {
+        return inRequests(wanted, queries::add);
+    }
+
+    /**
+     * Applies any number of changes, in order and each by itself, and returns a receipt for each. Sending them again is
+     * always safe.
+     */
+    public List<ChangeReceipt> applyChanges(List<Change> changes) throws InterruptedException {
+        return inRequests(changes, queries::apply);
+    }
+
+    /** From now on the feed takes no start that is this old or older. Its queries that have no time get this one. */
+    public void raiseFloor(String feed, Instant asOf) throws InterruptedException {
+        queries.raiseFloor(feed, AsOf.of(asOf));
+    }
+
+    private interface Request<T, R> {
+        List<R> make(List<T> part) throws InterruptedException;
+    }
+
+    private static <T, R> List<R> inRequests(List<T> all, Request<T, R> request) throws InterruptedException {
+        List<R> answers = new ArrayList<>(all.size());
+        for (int from = 0; from < all.size(); from += Query.MAX_PER_REQUEST) {
             try {
-                standing.addAll(
-                        queries.add(wanted.subList(from, Math.min(wanted.size(), from + Query.MAX_PER_REQUEST))));
+                answers.addAll(request.make(all.subList(from, Math.min(all.size(), from + Query.MAX_PER_REQUEST))));
             } catch (ClientException failure) {
                 throw from == 0 ? failure : failure.afterAnEffect();
             }
         }
-        return standing;
+        return answers;
     }
 
     public StandingQuery addQuery(Query query) throws InterruptedException {
@@ -122,7 +147,7 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** Ends a query that was added, and never a later one with its id. Returns its last tick. */
     public long endQuery(StandingQuery standing) throws InterruptedException {
-        return end(standing.query().id(), standing.addedVersion());
+        return end(QueryId.of(standing.query()), standing.addedVersion());
     }
 
     /**
@@ -130,11 +155,16 @@ public final class TailwatchClient implements AutoCloseable {
      * If the id is changed meanwhile it fails with 412, and a query may stand.
      */
     public long endQuery(long id) throws InterruptedException {
-        return end(id, null);
+        return end(QueryId.of(id), null);
     }
 
-    private long end(long id, @Nullable Long addedVersion) throws InterruptedException {
-        List<Subscription> followers = subscriptions.ofQuery(id);
+    /** The same for a name or a plain number. */
+    public long endQuery(String id) throws InterruptedException {
+        return end(QueryId.of(id), null);
+    }
+
+    private long end(QueryId id, @Nullable Long addedVersion) throws InterruptedException {
+        List<Subscription> followers = subscriptions.ofQuery(id.number());
         boolean wasNewest = addedVersion == null
                 || (!followers.stream().allMatch(Subscription::knowsItsQuery) && queries.isNewest(id, addedVersion));
         Queries.Life ended = queries.end(id, addedVersion);
@@ -151,7 +181,7 @@ public final class TailwatchClient implements AutoCloseable {
     public Subscription subscribeToQuery(StandingQuery standing, ResultListener listener) {
         FollowedQuery query = new FollowedQuery(standing.query().id(), standing.addedVersion());
         Cursor cursor = new Cursor(standing.firstTick(), standing.lastTick());
-        return subscriptions.open(Call.queryPath(query.id), query, cursor, listener);
+        return subscriptions.open(QueryId.of(standing.query()).path(RESULTS), query, cursor, listener);
     }
 
     /** Follows the query that has this id at a tick, usually its first, until it ends. It fails if that could be another rider's. */
@@ -161,13 +191,25 @@ public final class TailwatchClient implements AutoCloseable {
 
     /** With the last tick known, the stream's end needs no second request to tell it from a fault. */
     public Subscription subscribeToQuery(long id, long fromTick, long untilTick, ResultListener listener) {
-        return subscriptions.open(
-                Call.queryPath(id), new FollowedQuery(id, null), new Cursor(fromTick, untilTick), listener);
+        return subscribe(QueryId.of(id), new Cursor(fromTick, untilTick), listener);
+    }
+
+    /** The same for a name or a plain number. */
+    public Subscription subscribeToQuery(String id, long fromTick, ResultListener listener) {
+        return subscribeToQuery(id, fromTick, Query.FOREVER, listener);
+    }
+
+    public Subscription subscribeToQuery(String id, long fromTick, long untilTick, ResultListener listener) {
+        return subscribe(QueryId.of(id), new Cursor(fromTick, untilTick), listener);
+    }
+
+    private Subscription subscribe(QueryId id, Cursor cursor, ResultListener listener) {
+        return subscriptions.open(id.path(RESULTS), new FollowedQuery(id.number(), null), cursor, listener);
     }
 
     /** Follows all queries of a feed over these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
     public Subscription subscribeToFeed(String feed, long fromTick, long untilTick, ResultListener listener) {
-        return subscriptions.open(Call.feedPath(feed), null, new Cursor(fromTick, untilTick), listener);
+        return subscriptions.open(Call.feedPath(feed) + RESULTS, null, new Cursor(fromTick, untilTick), listener);
     }
 
     /** Reads the saved positions of these ticks, both inclusive. The last may be {@link Query#FOREVER}. */
@@ -187,7 +229,7 @@ public final class TailwatchClient implements AutoCloseable {
         if (!CHANGES_QUERIES.matcher(path).matches() || path.contains(ApiNames.UNCHANGED_SINCE)) {
             return Json.read(router.settle(call), JsonNode.class);
         }
-        QueryChange change = new QueryChange(router);
+        VersionedChange change = new VersionedChange(router);
         boolean endsById = method.equals("DELETE") && path.startsWith("/v1/queries/");
         return Json.read(endsById ? change.makeOnce(call) : change.make(call), JsonNode.class);
     }

@@ -1,6 +1,6 @@
 package io.tailwatch.model.wire;
 
-/** The HTTP API's own headers, and a parameter, for servers and clients alike. */
+/** The HTTP API's own headers, and some parameters, for servers and clients alike. */
 public final class ApiNames {
     public static final String CLUSTER_HEADER = "Tailwatch-Cluster";
     public static final String HISTORY_HEADER = "Tailwatch-History";
@@ -19,6 +19,10 @@ public final class ApiNames {
     public static final String FIRST_TICK_HEADER = "Tailwatch-First-Tick";
 
     public static final String UNCHANGED_SINCE = "unchanged_since";
+    public static final String AS_OF = "as_of";
+
+    /** Beside a query's number in a path. */
+    public static final String QUERY_NAME = "query_name";
 
     private ApiNames() {}
 }

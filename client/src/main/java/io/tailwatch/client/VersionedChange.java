@@ -8,7 +8,7 @@ import io.tailwatch.model.wire.Json;
  * One change of queries. Every copy names the version from before the first, so the cluster turns away one
  * that comes after a later change.
  */
-final class QueryChange {
+final class VersionedChange {
 
     private record Version(long version) {}
 
@@ -16,7 +16,7 @@ final class QueryChange {
     private final Router router;
     private long version;
 
-    QueryChange(Router router) throws InterruptedException {
+    VersionedChange(Router router) throws InterruptedException {
         this.router = router;
         backoff = router.newBackoff();
         readVersion();
