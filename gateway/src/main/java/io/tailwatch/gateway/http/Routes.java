@@ -24,6 +24,7 @@ import io.tailwatch.gateway.http.request.Parameters;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.gateway.http.request.RequestMemory;
+import io.tailwatch.gateway.http.request.UrlPaths;
 import io.tailwatch.gateway.http.results.EventSources;
 import io.tailwatch.gateway.http.results.GrantedQuery;
 import io.tailwatch.gateway.http.results.StreamRoutes;
@@ -107,6 +108,7 @@ final class Routes {
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
+        router.route().handler(UrlPaths::admit);
         Api api = new Api(router);
         api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
         api.get("/v1/positions", "from", "until", "partial")

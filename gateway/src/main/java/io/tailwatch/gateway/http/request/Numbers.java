@@ -57,7 +57,11 @@ public final class Numbers {
 
     /** A client's text, cut short for a message. */
     public static String quote(String text) {
-        return "'" + (text.length() > MAX_QUOTED_CHARS ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text) + "'";
+        if (text.length() <= MAX_QUOTED_CHARS) {
+            return "'" + text + "'";
+        }
+        boolean splitsPair = Character.isHighSurrogate(text.charAt(MAX_QUOTED_CHARS - 1));
+        return "'" + text.substring(0, MAX_QUOTED_CHARS - (splitsPair ? 1 : 0)) + "...'";
     }
 
     static Refusal outOfRange(String name, String text, long min, long max) {
