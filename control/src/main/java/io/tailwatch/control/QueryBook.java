@@ -1,15 +1,27 @@
 package io.tailwatch.control;
 
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.Change;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The standing queries. Reads are local and may lag the latest change briefly. Thread-safe. */
 public interface QueryBook {
+    /**
+     * As {@code unchangedSince}: the sender names no version. Unless the change names an added version, it then reaches
+     * only its id's first query, and otherwise fails with {@code NEEDS_VERSION}.
+     */
+    long PLAIN = -1;
+
+    /** As the feed of an ordered end: whichever the id's query is in. */
+    String ANY_FEED = "";
+
     /** A change that did not, or may not, take effect. */
     final class ChangeException extends RuntimeException {
         /** Nothing changed, unless the kind is {@code UNKNOWN}. */
@@ -23,6 +35,8 @@ public interface QueryBook {
             /** It names no version, and could be a delayed copy or mean another query. */
             NEEDS_VERSION,
             TOO_MANY,
+            /** It does not fit one entry of the control log. */
+            TOO_LARGE,
             UNAVAILABLE,
             /** The cluster has not taken over, or has handed over. */
             NOT_OWNER,
@@ -88,6 +102,48 @@ public interface QueryBook {
 
     /** Ends the query with that added version, or else the newest. It stays known while its results can be resumed. */
     CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince);
+
+    /** The same for an id that may have been given by name. It is a {@code CONFLICT} if another name holds the id. */
+    default CompletableFuture<StandingQuery> end(
+            long id, @Nullable String name, OptionalLong addedVersion, long unchangedSince) {
+        return end(id, addedVersion, unchangedSince);
+    }
+
+    /** Applies the changes in order, each by itself, and gives a receipt for each. All of them have a time. */
+    default CompletableFuture<List<ChangeReceipt>> apply(List<Change> changes) {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Applies all of the starts or none. Those whose time is {@link StandingQuery#NO_TIME} are {@link #add added} under
+     * the version. One that is superseded or too old fails with {@code OVERTAKEN}.
+     */
+    default CompletableFuture<List<StandingQuery>> startAll(List<Change> starts, long unchangedSince) {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Raises a feed's floor to that time, or to the present if that is earlier, and gives the time to the feed's
+     * queries that have none. It completes with the floor, which may have been higher already.
+     */
+    default CompletableFuture<Long> raiseFloor(String feed, long asOf) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** Whether more than one query has had the id, so that a request with no version cannot mean its newest. */
+    default boolean isReused(long id) {
+        return lives(id).size() > 1;
+    }
+
+    /** Whether the id belongs to another name with the same number. */
+    default boolean hasOtherName(long id, String name) {
+        return false;
+    }
+
+    /** The first tick after the latest restore, or 0. It stays through a switch. */
+    default long restoredAt() {
+        return 0;
+    }
 
     /** Ends a feed's queries, but for those that have been added since that version. */
     CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince);

@@ -1,9 +1,11 @@
 package io.tailwatch.model.wire;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tailwatch.model.AsOf;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;
 import java.util.Objects;
@@ -25,16 +27,26 @@ public record WireQuery(
         @Nullable Long untilTick,
         @Nullable Long firstTick,
         @Nullable Long lastTick,
-        @Nullable Long addedVersion) {
+        @Nullable Long addedVersion,
+        @Nullable String queryName,
+        @Nullable String riderName,
+        @Nullable List<String> excludeNames,
+        @Nullable String asOf) {
 
     /** As a request states it. */
     public static WireQuery stated(Query query) {
-        return of(query, /* texts= */ false, null, Query.FOREVER, null);
+        return of(query, /* texts= */ false, StandingQuery.UNSETTLED, Query.FOREVER, null, StandingQuery.NO_TIME);
     }
 
     /** As it was stated, and its identity. It can be posted again. */
     public static WireQuery listed(StandingQuery standing) {
-        return of(standing.query(), /* texts= */ true, null, Query.FOREVER, standing.addedVersion());
+        return of(
+                standing.query(),
+                /* texts= */ true,
+                StandingQuery.UNSETTLED,
+                Query.FOREVER,
+                standing.addedVersion(),
+                standing.asOf());
     }
 
     /** With all that is known of it. */
@@ -44,16 +56,24 @@ public record WireQuery(
                 /* texts= */ true,
                 standing.firstTick(),
                 standing.lastTick(),
-                standing.addedVersion());
+                standing.addedVersion(),
+                standing.asOf());
     }
 
     /** An archive knows a query by its id and first tick. */
     public static WireQuery archived(StandingQuery standing) {
-        return of(standing.query(), /* texts= */ false, standing.firstTick(), standing.lastTick(), null);
+        return of(
+                standing.query(),
+                /* texts= */ false,
+                standing.firstTick(),
+                standing.lastTick(),
+                null,
+                StandingQuery.NO_TIME);
     }
 
     private static WireQuery of(
-            Query query, boolean texts, @Nullable Long firstTick, long lastTick, @Nullable Long addedVersion) {
+            Query query, boolean texts, long firstTick, long lastTick, @Nullable Long addedVersion, long asOf) {
+        QueryNames names = query.names();
         return new WireQuery(
                 query.id(),
                 texts ? LargeIds.text(query.id()) : null,
@@ -66,9 +86,13 @@ public record WireQuery(
                 texts ? LargeIds.texts(query.exclude()) : null,
                 query.fromTick() == Query.AT_ONCE ? null : query.fromTick(),
                 query.untilTick() == Query.FOREVER ? null : query.untilTick(),
-                firstTick,
+                firstTick == StandingQuery.UNSETTLED ? null : firstTick,
                 lastTick == Query.FOREVER ? null : lastTick,
-                addedVersion);
+                addedVersion,
+                names.query(),
+                names.rider(),
+                names.exclude().isEmpty() ? null : names.exclude(),
+                asOf == StandingQuery.NO_TIME ? null : AsOf.format(asOf));
     }
 
     /** It checks no limits, so it is only for what a server or this class has written. */
@@ -84,15 +108,19 @@ public record WireQuery(
                 Measure.named(measure)
                         .orElseThrow(() ->
                                 new BadInputException("query %d has the measure %s, which this release does not know"
-                                        .formatted(query, measure))));
+                                        .formatted(query, measure))),
+                queryName == null && riderName == null && excludeNames == null
+                        ? QueryNames.NONE
+                        : new QueryNames(queryName, riderName, Objects.requireNonNullElse(excludeNames, List.of())));
     }
 
     /** Of one that was {@link #shown} or {@link #archived}. */
     public StandingQuery standing() {
         return new StandingQuery(
                 toQuery(),
-                Objects.requireNonNull(firstTick),
+                Objects.requireNonNullElse(firstTick, StandingQuery.UNSETTLED),
                 Objects.requireNonNullElse(lastTick, Query.FOREVER),
-                Objects.requireNonNullElse(addedVersion, StandingQuery.NO_VERSION));
+                Objects.requireNonNullElse(addedVersion, StandingQuery.NO_VERSION),
+                asOf == null ? StandingQuery.NO_TIME : AsOf.parse(asOf));
     }
 }

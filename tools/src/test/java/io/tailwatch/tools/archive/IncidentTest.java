@@ -118,8 +118,25 @@ class IncidentTest {
 
     @Test
     void aTrailQueryKeepsItsMeasureAndNeedsThreeWindows() throws IOException {
-        WireQuery listed =
-                new WireQuery(7L, null, 5L, null, 3, "trail", "app", List.of(0L), null, null, null, 0L, null, null);
+        WireQuery listed = new WireQuery(
+                7L,
+                null,
+                5L,
+                null,
+                3,
+                "trail",
+                "app",
+                List.of(0L),
+                null,
+                null,
+                null,
+                0L,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
         write(100, 299, listed);
         int first = 100 + 3 * WINDOW - 2;
         assertThatThrownBy(() -> incident(first - 1, 299)).hasMessageContaining("missing tick 99,");

@@ -35,7 +35,24 @@ record Town(RoadGraph graph, Path folder, String fingerprint) {
 
     static WireQuery query(long rider, long firstTick, Long lastTick) {
         return new WireQuery(
-                7L, null, rider, null, 3, null, "app", List.of(0L), null, null, null, firstTick, lastTick, null);
+                7L,
+                null,
+                rider,
+                null,
+                3,
+                null,
+                "app",
+                List.of(0L),
+                null,
+                null,
+                null,
+                firstTick,
+                lastTick,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     /** The oracle's results, as text. */

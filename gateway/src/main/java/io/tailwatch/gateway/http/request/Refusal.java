@@ -150,6 +150,7 @@ public final class Refusal extends RuntimeException {
             case NOT_FOUND -> 404;
             case OVERTAKEN, REPEATED -> 412;
             case NEEDS_VERSION -> 428;
+            case TOO_LARGE -> 413;
             case TOO_MANY -> 429;
             case UNAVAILABLE, NOT_OWNER -> 503;
             case UNKNOWN -> 504;
