@@ -231,17 +231,23 @@ public sealed interface Command {
     /** The standby is whole, and the limit is near. */
     record Confirm(long tick, String successor) implements Command {}
 
-    /** Only in the logs of release 0.5.0. The successor has taken over by force at that tick, which may be long past. */
-    record Yield(long tick, String successor, List<String> urls) implements Command {}
-
-    /** Makes a cluster that has handed over at that tick its successor's standby. The successor must have taken over. */
-    record Follow(long tick, String successor) implements Command {}
+    /**
+     * Makes a cluster that has handed over at that tick its successor's standby. The successor must have taken over.
+     *
+     * @param dropsUnlikeCopies whether it gives up what it once copied under another graph or window; false in the
+     *     entries of releases up to 0.6.0
+     */
+    record Follow(long tick, String successor, boolean dropsUnlikeCopies) implements Command {
+        public Follow(long tick, String successor) {
+            this(tick, successor, true);
+        }
+    }
 
     /**
      * A standby has the queries of all ticks up to this one, and their positions from {@code knownFrom} on. That fixes
      * and closes them.
      *
-     * @param lead of the source's versions over the time, which a forced takeover must pass
+     * @param lead of the source's versions over the time, which a restore from these copies must pass
      * @param offMapTick the newest of them that lacks a position because this graph lacks its road
      */
     record Copied(
@@ -265,17 +271,19 @@ public sealed interface Command {
     /** Lets a standby be whole without the positions on roads that its graph lacks. */
     record DropOffMap(String source) implements Command {}
 
-    /** In that standby's own log: begins an enlistment, whose number is this entry's version. */
-    record AllowForce(String standby) implements Command {}
-
-    /** In either log: moves an enlistment on. With {@code enlists} an owner also begins it. */
-    record Grant(Enlistment enlistment, boolean enlists) implements Command {}
-
-    /** In either log: ends that standby's enlistment, unless it has a later number. */
+    /** Ends that standby's {@link Enlistment}, unless it has a later number. */
     record Release(String standby, long number) implements Command {}
 
-    /** Makes an enlisted standby the owner without a handover, if that tick is past all that it has granted. */
-    record Force(long firstTick, long pastVersion) implements Command {}
+    /** Only in the logs of releases 0.5.0 and 0.6.0, whose standbys could be forced. {@link ForceReplay} applies them. */
+    sealed interface OfForce extends Command {}
+
+    record Yield(long tick, String successor, List<String> urls) implements OfForce {}
+
+    record AllowForce(String standby) implements OfForce {}
+
+    record Grant(Enlistment enlistment, boolean enlists) implements OfForce {}
+
+    record Force(long firstTick, long pastVersion) implements OfForce {}
 
     /**
      * Makes a cluster that follows the owner of all ticks from the first on.

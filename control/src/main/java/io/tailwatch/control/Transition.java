@@ -122,18 +122,14 @@ final class Transition {
             case Command.Limit(long tick, String successor, var urls) ->
                 change(tenure().limiting(tick, successor, urls, clusterState.fixedThrough()));
             case Command.Confirm(long tick, String successor) -> change(tenure().confirming(tick, successor));
-            case Command.Yield(long tick, String successor, var urls) ->
-                change(tenure().yielding(tick, successor, urls));
-            case Command.Follow(long tick, String successor) -> follow(tenure().following(successor, tick));
+            case Command.Follow(long tick, String successor, boolean dropsUnlikeCopies) ->
+                follow(tenure().following(successor, tick, dropsUnlikeCopies));
             case Command.Copied ticks -> note(ticks);
             case Command.Locate(String cluster, var urls) -> change(tenure().locating(cluster, urls));
             case Command.FeedFrom(String source, var feed) -> feed(tenure().fedBy(source, feed));
             case Command.DropOffMap(String source) -> change(tenure().droppingOffMap(source));
-            case Command.AllowForce(String standby) -> change(tenure().offering(standby, version));
-            case Command.Grant(var news, boolean enlists) ->
-                change(enlists ? tenure().enlisting(news, clusterState.fixedThrough()) : tenure().extending(news));
             case Command.Release(String standby, long number) -> change(tenure().releasing(standby, number));
-            case Command.Force order -> force(order);
+            case Command.OfForce old -> replay(old);
             case Command.CopyQueries part -> copy(part);
             case Command.TakeOver order -> takeOver(order);
             case Command.AddMember(Member member) ->
@@ -241,16 +237,16 @@ final class Transition {
         copied = new CopyProgress(part.version(), part.last() ? part.version() : copied.whole(), part.lineage());
     }
 
-    private void force(Command.Force order) {
-        if (tenure().mayForce(order.firstTick())) {
+    /** No new log has such an entry. */
+    private void replay(Command.OfForce old) {
+        Tenure before = tenure();
+        change(ForceReplay.tenureAfter(old, before, version, clusterState.fixedThrough()));
+        if (old instanceof Command.Force(long firstTick, long pastVersion) && ForceReplay.allows(before, firstTick)) {
             RecentChanges listed = changes;
-            if (takesOverAt(order.firstTick()) && copied.whole() >= 0 && copied.begun() > copied.whole()) {
-                // No change beyond the whole copy was acknowledged. A file lists its changes only after all its lives.
+            if (takesOverAt(firstTick) && copied.whole() >= 0 && copied.begun() > copied.whole()) {
                 queries = queries.withoutBatchesAfter(Math.max(copied.whole(), listed.newestListed()));
             }
-            change(tenure().keepingCopies());
-            takeOver(new Command.TakeOver(order.firstTick(), order.firstTick(), order.pastVersion(), 0, true));
-            // Some ends show nowhere else, and PlainChanges needs them.
+            takeOver(new Command.TakeOver(firstTick, firstTick, pastVersion, 0, true));
             changes = listed.copying(List.of(), changes.forgotten());
         }
     }

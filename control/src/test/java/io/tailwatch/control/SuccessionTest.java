@@ -9,8 +9,10 @@ import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -165,6 +167,15 @@ class SuccessionTest {
         assertThat(tenure(old).role()).isEqualTo(Role.FOLLOWING);
         assertThat(tenure(old).knownFrom()).isZero();
         assertThat(fixed(old)).isEqualTo(T);
+    }
+
+    @Test
+    void onlyNewEntriesGiveUpUnlikeCopiesOnTheWayBack() {
+        byte[] old = "{\"v1\":\"Follow\",\"tick\":7,\"successor\":\"new\"}".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(Json.read(old, Command.class)).isEqualTo(new Command.Follow(7, "new", false));
+        assertThat(Json.read(Json.write(new Command.Follow(7, "new")), Command.class))
+                .isEqualTo(new Command.Follow(7, "new", true));
     }
 
     @Test

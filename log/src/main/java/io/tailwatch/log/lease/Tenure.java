@@ -235,8 +235,12 @@ public record Tenure(
                 : this;
     }
 
-    /** Its own ticks end where the copies begin, so it stays whole if it misses none. */
-    public Tenure following(String successor, long tick) {
+    /**
+     * Its own ticks end where the copies begin, so it stays whole if it misses none. One flag says whether all its copies
+     * are alike, and that will be of the new ones, so it gives up earlier ones that were not.
+     */
+    public Tenure following(String successor, long tick, boolean dropsUnlikeCopies) {
+        boolean drops = dropsUnlikeCopies && copy != null && !copy.alike();
         return role == Role.HANDED_OVER
                         && limit != null
                         && limit.confirmed()
@@ -245,7 +249,7 @@ public record Tenure(
                 ? new Tenure(
                         Role.FOLLOWING,
                         TickClock.NEVER,
-                        knownFrom,
+                        drops ? Math.max(knownFrom, firstTick) : knownFrom,
                         null,
                         Copy.after(lastTick(), successor, limit.urls()),
                         null)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.model.Schedule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TenureTest {
     private static final long T = 1000;
@@ -27,9 +26,6 @@ class TenureTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bug-way-back-took-unlike-copies-for-alike.md",
-            withExceptions = AssertionError.class)
     void copiesOfAnotherWindowStayUnlikeWhenItFollowsAClusterWithItsOwn() {
         long limit = T + 100;
         Tenure handedOver = Tenure.standbyOf("unlike", List.of())
@@ -39,7 +35,7 @@ class TenureTest {
                 .confirming(limit, "alike")
                 .reaching(limit);
         Tenure back = handedOver
-                .following("alike", limit)
+                .following("alike", limit, true)
                 .copying("alike", limit + 9, 0, true, null)
                 .succeeding(limit + 10);
 
