@@ -182,6 +182,23 @@ public record ClusterState(
         return fixedThrough < 0 && rival != null && tick >= 0 && areOfOneDate(tick, firstNamed);
     }
 
+    /** Manual clock: whether what is to begin at this tick could yet be brought forward to an earlier date. */
+    boolean mayBeAWrongDate(long tick) {
+        return fixedThrough < 0 && firstNamed >= 0 && votes < Command.Name.FOR_GOOD && tick >= ANOTHER_DATE_TICKS;
+    }
+
+    /** The first tick that was named in this one's date, if that is known. */
+    long firstOfDate(long tick) {
+        if (areOfOneDate(tick, firstNamed)) {
+            return firstNamed;
+        }
+        return rival != null && areOfOneDate(tick, rival.tick) ? rival.tick : tick;
+    }
+
+    ClusterState beginningBy(long tick) {
+        return named(Math.min(firstNamed, tick), votes, rival);
+    }
+
     /** A query's {@code from_tick} is meant, so no position outvotes it. */
     ClusterState namingForGood(long tick) {
         return firstNamed < 0 ? named(tick, Command.Name.FOR_GOOD, null) : this;

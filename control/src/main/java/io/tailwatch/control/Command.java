@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A step of the control log, stored as JSON. Applying one twice does no harm, so proposers may retry. A change of a
  * query has no effect if its id has been changed after version {@code unchangedSince}. That and the limit are null only
- * in entries that the first release wrote.
+ * in entries that the first release wrote. If it is {@link QueryBook#PLAIN}, the {@link FirstQueryRule} applies instead.
  *
  * <p>Such a change takes effect after the newest fixed tick, or after {@code afterTick} if that is later. It is null only
  * in the entries of releases before 0.4.0, which know no added versions and must apply as they did.
@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.ReplaceQuery.class),
     @JsonSubTypes.Type(Command.NoteRefusal.class),
     @JsonSubTypes.Type(Command.EndQuery.class),
+    @JsonSubTypes.Type(Command.ApplyChanges.class),
+    @JsonSubTypes.Type(Command.StartAll.class),
+    @JsonSubTypes.Type(Command.RaiseFloor.class),
     @JsonSubTypes.Type(Command.Fix.class),
     @JsonSubTypes.Type(Command.Name.class),
     @JsonSubTypes.Type(Command.Publish.class),
@@ -99,7 +102,9 @@ public sealed interface Command {
     /**
      * Ends the query with that added version, or without one the newest with the id.
      *
-     * @param noted whether an end that finds no query is noted for {@link PlainChanges}; false only in earlier releases' entries
+     * @param noted whether an end that finds no query is among the recent changes; false in the entries of releases up to 0.5.0
+     * @param name the id's, if it was given by name
+     * @param limit for the row of an end that finds no query
      */
     record EndQuery(
             long nowTick,
@@ -107,13 +112,25 @@ public sealed interface Command {
             @Nullable Long addedVersion,
             @Nullable Long unchangedSince,
             @Nullable Long afterTick,
-            boolean noted)
-            implements Command {}
+            boolean noted,
+            @Nullable String name,
+            @Nullable QueryLimit limit)
+            implements Command {
+        public EndQuery(
+                long nowTick,
+                long id,
+                @Nullable Long addedVersion,
+                @Nullable Long unchangedSince,
+                @Nullable Long afterTick,
+                boolean noted) {
+            this(nowTick, id, addedVersion, unchangedSince, afterTick, noted, null, null);
+        }
+    }
 
     /**
      * Ends the first so many of a feed's standing queries after that id. It leaves those that were added since.
      *
-     * @param noted whether it is noted for {@link PlainChanges}; false only in earlier releases' entries
+     * @param noted whether it has a key of its own among the recent changes; false in the entries of releases up to 0.5.0
      */
     record EndFeed(
             long nowTick,
@@ -125,14 +142,28 @@ public sealed interface Command {
             boolean noted)
             implements Command {}
 
+    /** Ordered changes in {@link QueryCodec} form, each of which applies or not by itself. */
+    record ApplyChanges(long nowTick, byte[] changes, QueryLimit limit) implements Command {}
+
+    /** Starts in {@link QueryCodec} form, of which all apply or none. The version is for those that have no time. */
+    record StartAll(long nowTick, byte[] starts, long unchangedSince, QueryLimit limit) implements Command {}
+
+    /** Raises a feed's floor, and gives that time to the first so many of its queries after that id that have none. */
+    record RaiseFloor(long nowTick, String feed, long asOf, long afterId, int most) implements Command {}
+
     /** Fixes the queries of every tick up to this one. On the manual clock, that closes them. */
     record Fix(long tick) implements Command {}
 
     /** Keeps ended queries for at least this many ticks. It is an entry, so that older ones apply as they did. */
     record KeepEnded(int ticks) implements Command {}
 
-    /** Raises the version to this one and the state's lead, unless it is past that. The leader begins every entry with one. */
-    record Leap(long version) implements Command {
+    /**
+     * Raises the version to this one and the state's lead, unless it is past that. The leader begins every entry with one.
+     *
+     * @param sureOfTime whether {@link Rows} may be forgotten by this time; null in the entries of releases up to 0.6.0,
+     *     which keep none
+     */
+    record Leap(long version, @Nullable Boolean sureOfTime) implements Command {
         static final int VERSIONS_PER_MILLISECOND = 1000;
 
         /** Whatever a clock says, versions stay exact in JavaScript. */
@@ -141,13 +172,23 @@ public sealed interface Command {
         /** A version that is further ahead than a second was given out by a clock that was wrong. Part of the log's format. */
         static final long SLACK = 1000 * VERSIONS_PER_MILLISECOND;
 
+        public Leap(long version) {
+            this(version, null);
+        }
+
         /**
          * Versions keep up with the time, so a restored cluster gives out none that it has lost, and they stay in order
          * with those. The last digits tell apart two clusters that make a change at one moment.
          */
-        static Leap at(long nowMillis, String clusterId) {
-            return new Leap(Math.min(nowMillis, HIGHEST / VERSIONS_PER_MILLISECOND) * VERSIONS_PER_MILLISECOND
-                    + Math.floorMod(clusterId.hashCode(), VERSIONS_PER_MILLISECOND));
+        static Leap at(long nowMillis, String clusterId, boolean sureOfTime) {
+            return new Leap(
+                    Math.min(nowMillis, HIGHEST / VERSIONS_PER_MILLISECOND) * VERSIONS_PER_MILLISECOND
+                            + Math.floorMod(clusterId.hashCode(), VERSIONS_PER_MILLISECOND),
+                    sureOfTime);
+        }
+
+        long second() {
+            return version / VERSIONS_PER_MILLISECOND / 1000;
         }
     }
 
@@ -202,6 +243,7 @@ public sealed interface Command {
      *
      * @param rows in {@link CopiedRows} form
      * @param last whether all other parts have been given
+     * @param remembered null if the file is from a release that keeps no {@link Rows}
      */
     record CopyQueries(
             String lineage,
@@ -210,8 +252,13 @@ public sealed interface Command {
             byte[] rows,
             long forgotten,
             long forgottenThrough,
-            boolean last)
-            implements Command {}
+            boolean last,
+            @Nullable Remembered remembered,
+            @Nullable Restored restored)
+            implements Command {
+        /** @param ofIds the rows of this part's ids, in {@link RowCodec} form */
+        public record Remembered(byte[] ofIds, List<FeedRow> ofFeeds) {}
+    }
 
     /**
      * Stops extending the lease of a shard's newest generation, which has no leader.

@@ -1,7 +1,9 @@
 package io.tailwatch.control;
 
 import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.StandingQuery;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param addedVersions of the same queries
  * @param ended how many queries it ended
  * @param lastEnded the query that it ended
+ * @param receipts of its ordered changes
+ * @param nextAfter the id after which more queries may need a floor's time
  */
 record CommandReply(
         long version,
@@ -22,7 +26,9 @@ record CommandReply(
         long[] addedVersions,
         int ended,
         @Nullable StandingQuery lastEnded,
-        @Nullable FeedPart feedPart) {
+        @Nullable FeedPart feedPart,
+        List<ChangeReceipt> receipts,
+        @Nullable Long nextAfter) {
     /**
      * The queries of a feed that one command has looked at.
      *
@@ -38,18 +44,26 @@ record CommandReply(
     }
 
     static CommandReply added(long version, long[] ticks, long[] addedVersions) {
-        return new CommandReply(version, null, "", ticks, addedVersions, 0, null, null);
+        return new CommandReply(version, null, "", ticks, addedVersions, 0, null, null, List.of(), null);
     }
 
     static CommandReply ended(long version, StandingQuery query) {
-        return new CommandReply(version, null, "", NONE, NONE, 1, query, null);
+        return new CommandReply(version, null, "", NONE, NONE, 1, query, null, List.of(), null);
     }
 
     static CommandReply ended(long version, int count, FeedPart part) {
-        return new CommandReply(version, null, "", NONE, NONE, count, null, part);
+        return new CommandReply(version, null, "", NONE, NONE, count, null, part, List.of(), null);
+    }
+
+    static CommandReply applied(long version, List<ChangeReceipt> receipts) {
+        return new CommandReply(version, null, "", NONE, NONE, 0, null, null, receipts, null);
+    }
+
+    static CommandReply raised(long version, @Nullable Long nextAfter) {
+        return new CommandReply(version, null, "", NONE, NONE, 0, null, null, List.of(), nextAfter);
     }
 
     static CommandReply refused(long version, ChangeException.Kind kind, String message) {
-        return new CommandReply(version, kind, message, NONE, NONE, 0, null, null);
+        return new CommandReply(version, kind, message, NONE, NONE, 0, null, null, List.of(), null);
     }
 }

@@ -43,9 +43,7 @@ public final class Control {
         view = new ControlView(here, founding, transitions);
         news = new ControlNews(here, founding);
         entries = new Batcher<>(
-                here.loop(),
-                command -> command.length,
-                commands -> append(Command.Leap.at(liveness.nowMillis(), config.clusterId()), commands));
+                here.loop(), command -> command.length, commands -> append(leap(config.clusterId()), commands));
         peers.serve(Topic.CONTROL_PROPOSE, (_, request) -> {
             ByteReader in = new ByteReader(request);
             return lead(LogPlace.read(in), in.block());
@@ -131,6 +129,13 @@ public final class Control {
             Proposal.start(here, view, request.block(command).toArray(), outcome);
         });
         return outcome;
+    }
+
+    private Command.Leap leap(String clusterId) {
+        Liveness liveness = here.liveness();
+        long now = liveness.nowMillis();
+        return Command.Leap.at(
+                now, clusterId, liveness.hasMajority() && !liveness.mayBeAhead() && !liveness.mayBeBehind());
     }
 
     private CompletableFuture<List<byte[]>> append(Command.Leap leap, List<byte[]> commands) {

@@ -6,6 +6,7 @@ import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
@@ -26,9 +27,11 @@ record ControlState(
         List<Long> recentlyFixed,
         RecentChanges changes,
         QueryTable queries,
+        Rows rows,
         CopyProgress copied) {
-    /** A release that reads only 8 would overlook an enlistment in the tenure. */
-    private static final int FORMAT = 9;
+    private static final int FORMAT = 10;
+
+    private static final int FIRST_WITH_ROWS = 10;
 
     private static final int FIRST_WITH_COPIES = 8;
 
@@ -49,7 +52,30 @@ record ControlState(
                 List.of(),
                 RecentChanges.NONE,
                 QueryTable.EMPTY,
+                Rows.NOT_KEPT,
                 CopyProgress.NONE);
+    }
+
+    ControlState with(ClusterState changed) {
+        return new ControlState(
+                manual, version, lead, changed, endedKeptTicks, recentlyFixed, changes, queries, rows, copied);
+    }
+
+    /** The next id that has a query or a stored row. */
+    OptionalLong idAfter(long id) {
+        return LongStream.concat(queries.idAfter(id).stream(), rows.ids().idAfter(id).stream())
+                .min();
+    }
+
+    QueryFile.OfId known(long id) {
+        return new QueryFile.OfId(
+                id,
+                queries.lives(id).stream().map(StoredQuery::life).toList(),
+                rows.ids().of(id));
+    }
+
+    QueryLoad load() {
+        return queries.load().plusBytes(rows.bytes());
     }
 
     byte[] snapshot() {
@@ -58,8 +84,8 @@ record ControlState(
 
     /** In one array with a header, since it may be too large to copy. */
     byte[] snapshotAfter(UnaryOperator<ByteWriter> header) {
-        ByteWriter out = header.apply(
-                        new ByteWriter(4096 + 32 * (int) queries.load().held() + 10 * changes.size()))
+        long expectedBytes = 4096 + 32 * load().held() + load().extraBytes() / 3 + 10L * changes.size();
+        ByteWriter out = header.apply(new ByteWriter(Math.toIntExact(expectedBytes)))
                 .unsigned(FORMAT)
                 .signed(copied.begun())
                 .signed(copied.whole())
@@ -71,6 +97,7 @@ record ControlState(
         out.unsigned(recentlyFixed.size());
         recentlyFixed.forEach(out::signed);
         changes.write(out);
+        rows.write(out);
         queries.write(out);
         return out.toArray();
     }
@@ -94,10 +121,11 @@ record ControlState(
         List<Long> recentlyFixed =
                 LongStream.range(0, in.unsignedInt()).mapToObj(_ -> in.signed()).toList();
         RecentChanges changes = format > OLDEST_FORMAT ? RecentChanges.read(in) : RecentChanges.NONE;
+        Rows rows = format >= FIRST_WITH_ROWS ? Rows.read(in) : Rows.NOT_KEPT;
         QueryTable queries = format > OLDEST_FORMAT
                 ? QueryTable.read(in, clusterState.fixedThrough(), format >= FIRST_WITH_ADDED_VERSIONS)
                 : QueryTable.readFormat2(in, clusterState.fixedThrough());
         return new ControlState(
-                manual, version, lead, clusterState, endedKeptTicks, recentlyFixed, changes, queries, copied);
+                manual, version, lead, clusterState, endedKeptTicks, recentlyFixed, changes, queries, rows, copied);
     }
 }

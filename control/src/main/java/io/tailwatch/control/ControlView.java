@@ -97,7 +97,7 @@ public final class ControlView {
     }
 
     public QueryLoad queryLoad() {
-        return shown.queries().load();
+        return shown.load();
     }
 
     /** Of a query that has not ended. */

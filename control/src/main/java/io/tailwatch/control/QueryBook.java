@@ -63,6 +63,11 @@ public interface QueryBook {
                                 .formatted(addedVersion.getAsLong()));
     }
 
+    /** It does not reveal the other name. */
+    static String nameTaken(long id) {
+        return "another name has the number %d, which is this name's hash too; use another id".formatted(id);
+    }
+
     /** How many of a feed's queries were ended, and a tick after which none of them has a result. */
     record EndedFeed(long ended, long lastTick) {}
 
@@ -80,9 +85,6 @@ public interface QueryBook {
      */
     CompletableFuture<Long> version();
 
-    /** Present just after this process has stood still: the version that it knew before. */
-    OptionalLong versionBeforePause();
-
     /** Adds all of the queries or none. One that already stands with the same body is returned as it is. */
     CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince);
 
@@ -90,60 +92,42 @@ public interface QueryBook {
     CompletableFuture<List<StandingQuery>> replace(long addedVersion, Query next, long unchangedSince);
 
     /**
-     * Fails with {@code NEEDS_VERSION} unless these queries may be added for a sender that names no version. The
-     * change must then name one that was read before this call.
+     * Ends the query with that added version, or else the newest. It stays known while its results can be resumed.
+     *
+     * @param name the id's, if it was given by name. It is a {@code CONFLICT} if another name holds the id.
      */
-    CompletableFuture<?> admitPlainAddition(List<Query> queries);
-
-    /** The same for the end of whichever query has the id. */
-    CompletableFuture<?> admitPlainEnd(long id);
-
-    CompletableFuture<?> admitPlainEnd(String feed);
-
-    /** Ends the query with that added version, or else the newest. It stays known while its results can be resumed. */
-    CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince);
-
-    /** The same for an id that may have been given by name. It is a {@code CONFLICT} if another name holds the id. */
-    default CompletableFuture<StandingQuery> end(
-            long id, @Nullable String name, OptionalLong addedVersion, long unchangedSince) {
-        return end(id, addedVersion, unchangedSince);
-    }
+    CompletableFuture<StandingQuery> end(
+            long id, @Nullable String name, OptionalLong addedVersion, long unchangedSince);
 
     /** Applies the changes in order, each by itself, and gives a receipt for each. All of them have a time. */
-    default CompletableFuture<List<ChangeReceipt>> apply(List<Change> changes) {
-        throw new UnsupportedOperationException();
-    }
+    CompletableFuture<List<ChangeReceipt>> apply(List<Change> changes);
 
     /**
      * Applies all of the starts or none. Those whose time is {@link StandingQuery#NO_TIME} are {@link #add added} under
-     * the version. One that is superseded or too old fails with {@code OVERTAKEN}.
+     * the version. One that is superseded or too old fails with {@code OVERTAKEN}, and one whose time is over an hour ahead with a {@code BadInputException}.
      */
-    default CompletableFuture<List<StandingQuery>> startAll(List<Change> starts, long unchangedSince) {
-        throw new UnsupportedOperationException();
-    }
+    CompletableFuture<List<StandingQuery>> startAll(List<Change> starts, long unchangedSince);
 
     /**
      * Raises a feed's floor to that time, or to the present if that is earlier, and gives the time to the feed's
      * queries that have none. It completes with the floor, which may have been higher already.
      */
-    default CompletableFuture<Long> raiseFloor(String feed, long asOf) {
-        throw new UnsupportedOperationException();
-    }
+    CompletableFuture<Long> raiseFloor(String feed, long asOf);
 
-    /** Whether more than one query has had the id, so that a request with no version cannot mean its newest. */
-    default boolean isReused(long id) {
-        return lives(id).size() > 1;
-    }
+    /** No start of the feed at or below this time applies. */
+    OptionalLong floor(String feed);
+
+    /** The only query that a request with no version can mean. Empty once that has been forgotten. */
+    Optional<StandingQuery> firstQuery(long id);
+
+    /** Manual clock: false while the first close could still bring the current tick forward to an earlier date. */
+    boolean isDateSettled();
 
     /** Whether the id belongs to another name with the same number. */
-    default boolean hasOtherName(long id, String name) {
-        return false;
-    }
+    boolean hasOtherName(long id, String name);
 
     /** The first tick after the latest restore, or 0. It stays through a switch. */
-    default long restoredAt() {
-        return 0;
-    }
+    long restoredAt();
 
     /** Ends a feed's queries, but for those that have been added since that version. */
     CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince);

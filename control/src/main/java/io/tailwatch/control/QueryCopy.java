@@ -2,6 +2,7 @@ package io.tailwatch.control;
 
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.control.QueryFile.Life;
+import io.tailwatch.control.QueryFile.OfId;
 import io.tailwatch.log.lease.Tenure;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the queries of a cluster that follows equal to those of one {@link QueryFile}, in small commands. It sends only
@@ -22,13 +24,16 @@ public final class QueryCopy {
     /** So few that a command holds up no tick. */
     private static final int MOST_ROWS = 1000;
 
+    /** Of the queries' cost in the table. Long names must not make a command outgrow an entry of the log. */
+    private static final long MOST_BYTES = 1 << 20;
+
     private final QueryFileReader file;
     private final QueryFile.Header header;
     private final QueryLimit limit;
-    /** Of a file that has only the changed ids: those that have lives in it. */
+    /** Of a file that has only the changed ids: those that it knows. */
     private final LongSet listed = new LongOpenHashSet();
 
-    private List<Life> upcoming = List.of();
+    private @Nullable OfId upcoming;
     private long lastId = -1;
     /** What the table will amount to, as far as the file has been read. */
     private QueryLoad load = QueryLoad.NONE;
@@ -77,20 +82,23 @@ public final class QueryCopy {
     /** @param here shows the command before this one */
     Command.CopyQueries next(ControlState here) {
         var rows = new CopiedRows(new ArrayList<>(), new ArrayList<>());
+        List<FeedRow> feeds = new ArrayList<>();
         try {
             if (begun) {
-                done = addLives(here.queries(), rows) && addChanges(rows);
+                done = addIds(here, rows) && addFeeds(feeds) && addChanges(rows);
             } else {
                 // The first has no rows. After it no older copy can change the table that the file is compared with.
                 begun = true;
                 load = header.since() == null
                         ? QueryLoad.NONE
                         : here.queries().fixing(header.fixedThrough()).load();
-                upcoming = file.nextLives();
+                upcoming = file.nextId().orElse(null);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        List<Row> ofIds = rows.ids().stream().flatMap(id -> id.rows().stream()).toList();
+        Restored shown = Restored.shownBy(header.tenure());
         return new Command.CopyQueries(
                 header.lineage(),
                 header.version(),
@@ -98,52 +106,78 @@ public final class QueryCopy {
                 rows.encode(),
                 header.forgotten(),
                 header.forgottenThrough(),
-                done);
+                done,
+                header.hasRows() ? new Command.CopyQueries.Remembered(RowCodec.encode(ofIds), feeds) : null,
+                header.hasRows() || shown.equals(Restored.NEVER) ? header.restored() : shown);
     }
 
     /** True once there are no more. */
-    private boolean addLives(QueryTable table, CopiedRows rows) throws IOException {
-        for (int room = MOST_ROWS; room > 0; ) {
-            OptionalLong held = header.since() == null ? table.idAfter(lastId) : OptionalLong.empty();
-            if (held.isPresent() && (upcoming.isEmpty() || held.getAsLong() < upcomingId())) {
+    private boolean addIds(ControlState here, CopiedRows rows) throws IOException {
+        long bytes = 0;
+        for (int room = MOST_ROWS; room > 0 && bytes < MOST_BYTES; ) {
+            OptionalLong held = nextHeld(here);
+            OfId theirs = upcoming;
+            if (held.isPresent() && (theirs == null || held.getAsLong() < theirs.id())) {
                 lastId = held.getAsLong();
-                rows.ids().add(new CopiedRows.OfId(lastId, List.of()));
+                rows.ids().add(new OfId(lastId, List.of(), List.of()));
                 room--;
-            } else if (upcoming.isEmpty()) {
+            } else if (theirs == null) {
                 return true;
             } else {
-                lastId = upcomingId();
-                List<Life> before =
-                        table.lives(lastId).stream().map(StoredQuery::life).toList();
-                admit(before);
-                if (!before.equals(upcoming)) {
-                    rows.ids().add(new CopiedRows.OfId(lastId, upcoming));
-                    room -= upcoming.size();
+                lastId = theirs.id();
+                OfId own = here.known(lastId);
+                admit(own, theirs, here.rows().bytes());
+                if (!own.lives().equals(theirs.lives())
+                        || (header.hasRows() && !own.rows().equals(theirs.rows()))) {
+                    rows.ids().add(theirs);
+                    room -= Math.max(theirs.lives().size(), theirs.rows().size());
+                    for (Life life : theirs.lives()) {
+                        bytes += QueryLoad.of(life.query()).tableBytes();
+                    }
                 }
-                upcoming = file.nextLives();
+                upcoming = file.nextId().orElse(null);
             }
         }
         return false;
     }
 
-    private long upcomingId() {
-        return upcoming.getFirst().query().id();
+    /** A whole file takes away what it lacks, but one without rows leaves those that were worked out here. */
+    private OptionalLong nextHeld(ControlState here) {
+        if (header.since() != null) {
+            return OptionalLong.empty();
+        }
+        return header.hasRows() ? here.idAfter(lastId) : here.queries().idAfter(lastId);
     }
 
-    private void admit(List<Life> replaced) {
+    private void admit(OfId own, OfId theirs, long bytesOfRows) {
         if (header.since() != null) {
             listed.add(lastId);
-            replaced.forEach(life -> count(life, -1));
+            own.lives().forEach(life -> count(life, -1));
         }
         long before = limit.bytesOf(load);
-        upcoming.forEach(life -> count(life, 1));
-        if (limit.bytesOf(load) > limit.maxBytes() && !upcoming.equals(replaced) && limit.bytesOf(load) > before) {
+        theirs.lives().forEach(life -> count(life, 1));
+        QueryLoad all = load.plusBytes(bytesOfRows);
+        boolean queriesGrow = !theirs.lives().equals(own.lives()) && limit.bytesOf(load) > before;
+        boolean rowsGrow =
+                own.lives().isEmpty() && theirs.rows().size() > own.rows().size();
+        if ((queriesGrow && limit.bytesOf(all) > limit.maxBytes()) || (rowsGrow && !limit.hasRoomForRows(all))) {
             throw new ChangeException(
                     ChangeException.Kind.TOO_MANY,
                     ("the memory for queries and their results is full after %d of them: raise -Xmx in"
                                     + " TAILWATCH_JAVA_OPTS, or use more servers")
-                            .formatted(load.held() - 1));
+                            .formatted(load.held() - theirs.lives().size()));
         }
+    }
+
+    private boolean addFeeds(List<FeedRow> feeds) throws IOException {
+        while (feeds.size() < MOST_ROWS) {
+            Optional<FeedRow> row = file.nextFeed();
+            if (row.isEmpty()) {
+                return true;
+            }
+            feeds.add(row.get());
+        }
+        return false;
     }
 
     private void count(Life life, int sign) {
@@ -161,7 +195,7 @@ public final class QueryCopy {
             long key = change.get().key();
             if (header.since() != null && key >= 0 && !listed.contains(key)) {
                 // It has ended and been forgotten since.
-                rows.ids().add(new CopiedRows.OfId(key, List.of()));
+                rows.ids().add(new OfId(key, List.of(), List.of()));
             }
         }
         return false;

@@ -8,29 +8,37 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.transport.ClusterConfig;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's queries as of one version, in JSON lines: a backup, or what a standby is fed. It has no secrets.
  *
  * <pre>
- * {"format":1,…}                        the header
+ * {"format":3,…}                        the header
  * {"query":7,"rider":5,…}               each life of each id, in order of id, the oldest life first
+ * {"row":{"id":"7",…}}                  after an id's lives, if it has any: its rows
+ * {"feed_row":{"feed":"app",…}}         the rows of feeds
  * {"changed":7,"version":…,"tick":…}    each recent change
  * {"end":2}                             how many lines lie between the header and this one
  * </pre>
  *
- * <p>A backup's last line also has a {@code checksum}: the CRC32C of the lines before it, as they were written and without
+ * <p>Except in format 1, the last line also has a {@code checksum}: the CRC32C of the lines before it, as they were written and without
  * their ends. A reader takes it of the values, so a file may be saved with another layout.
  */
 public final class QueryFile {
-    /** Of what a server gives, which a standby of 0.5.0 must read too. */
-    public static final int FORMAT = 1;
+    public static final int FORMAT = 3;
 
-    /** It must have its checksum. No one flipped bit makes this number the other. */
-    public static final int BACKUP_FORMAT = 2;
+    /** What the servers of releases up to 0.6.0 give, and what their standbys read. It has no rows. */
+    public static final int FORMAT_WITHOUT_ROWS = 1;
+
+    /** A backup of such a file. */
+    public static final int BACKUP_FORMAT_WITHOUT_ROWS = 2;
 
     public static final String MEDIA_TYPE = "application/x-ndjson";
+
+    /** A reader that does not accept this is given {@link #FORMAT_WITHOUT_ROWS}. */
+    public static final String MEDIA_TYPE_WITH_ROWS = MEDIA_TYPE + ";format=" + FORMAT;
 
     /**
      * The first line.
@@ -39,6 +47,7 @@ public final class QueryFile {
      * @param forgotten the newest version whose changes are not listed
      * @param forgottenThrough no query that ended after this tick is left out for its age
      * @param since null if it has all queries; else it has those of the ids that were changed after this version
+     * @param restored null in a format without rows
      */
     public record Header(
             int format,
@@ -53,7 +62,14 @@ public final class QueryFile {
             @Nullable Long since,
             Tenure tenure,
             String graph,
-            Settings settings) {}
+            Settings settings,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Restored restored) {
+        boolean hasRows() {
+            return format == FORMAT;
+        }
+    }
 
     /** The clock is {@code wall} or {@code manual}. */
     public record Settings(int shards, int window, long tickMs, long closeDelayMs, String clock, String partition) {
@@ -79,21 +95,35 @@ public final class QueryFile {
     }
 
     /** One of the queries that have had an id. */
-    public record Life(Query query, long addedVersion, long firstTick, long lastTick, boolean deleted) {}
+    public record Life(Query query, long addedVersion, long firstTick, long lastTick, boolean deleted, long asOf) {
+        public Life(Query query, long addedVersion, long firstTick, long lastTick, boolean deleted) {
+            this(query, addedVersion, firstTick, lastTick, deleted, StandingQuery.NO_TIME);
+        }
+    }
+
+    /**
+     * All that is known of an id, which may be nothing.
+     *
+     * @param lives oldest first
+     */
+    public record OfId(long id, List<Life> lives, List<Row> rows) {}
 
     /** Any line but the header. What a line of another kind would have is null. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Line(
             @JsonUnwrapped WireQuery life,
             @Nullable Boolean deleted,
+            @Nullable Row row,
+            @Nullable FeedRow feedRow,
             @Nullable Long changed,
             @Nullable Long version,
             @Nullable Long tick,
             @Nullable Long end,
             @Nullable Long checksum) {
         static Line of(Life life) {
-            var standing = new StandingQuery(life.query(), life.firstTick(), life.lastTick(), life.addedVersion());
-            return new Line(WireQuery.shown(standing), life.deleted(), null, null, null, null, null);
+            var standing = new StandingQuery(
+                    life.query(), life.firstTick(), life.lastTick(), life.addedVersion(), life.asOf());
+            return new Line(WireQuery.shown(standing), life.deleted(), null, null, null, null, null, null, null);
         }
     }
 

@@ -12,9 +12,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.control.QueryFile.Header;
 import io.tailwatch.control.QueryFile.Life;
 import io.tailwatch.control.QueryFile.Line;
+import io.tailwatch.control.QueryFile.OfId;
+import io.tailwatch.model.AsOf;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LargeIds;
 import io.tailwatch.model.wire.WireQuery;
@@ -92,16 +97,16 @@ public final class QueryFileReader implements Closeable {
         return header;
     }
 
-    /** All lives of the next id, oldest first. Empty after the last id. */
-    public List<Life> nextLives() throws IOException {
-        List<Life> lives = new ArrayList<>(1);
-        Long id = next.life().query();
+    /** Empty after the last id. */
+    public Optional<OfId> nextId() throws IOException {
+        Row firstRow = next.row();
+        Long id = firstRow == null ? next.life().query() : Long.valueOf(firstRow.id());
         if (id == null) {
-            return lives;
+            return Optional.empty();
         }
         require(id > lastId, "ids must be 0 or more, and in rising order");
-        require(++ids <= QueryTable.MAX_IDS, "no cluster holds over " + QueryTable.MAX_IDS + " query ids");
         lastId = id;
+        List<Life> lives = new ArrayList<>(1);
         for (long taken = -1; id.equals(next.life().query()); advance()) {
             Life life = lifeOf(id, next);
             if (life.firstTick() <= life.lastTick()) {
@@ -110,10 +115,47 @@ public final class QueryFileReader implements Closeable {
             }
             lives.add(life);
         }
-        return lives;
+        ids += lives.isEmpty() ? 0 : 1;
+        require(ids <= QueryTable.MAX_IDS, "no cluster holds over " + QueryTable.MAX_IDS + " query ids");
+        List<Row> rows = new ArrayList<>(1);
+        for (Row row = next.row(); row != null && row.id() == id; row = next.row()) {
+            require(header.hasRows(), "this format has no rows");
+            require(
+                    Objects.nonNull(row.use()) && (rows.isEmpty() || row.use() == Row.Use.OTHER),
+                    "only an id's first row may be its own");
+            checkFeedAndTime(row.feed(), row.asOf(), row.keptUntil());
+            rows.add(row);
+            advance();
+        }
+        return Optional.of(new OfId(id, lives, rows));
     }
 
-    /** Once the lives have been read. */
+    /** Once the ids have been read. */
+    public Optional<FeedRow> nextFeed() throws IOException {
+        FeedRow row = next.feedRow();
+        if (row != null) {
+            require(header.hasRows(), "this format has no rows");
+            checkFeedAndTime(row.feed(), row.floor(), row.keptUntil());
+            within("first_end", row.firstEnd(), FeedRow.NO_END, header.version());
+            advance();
+            requireNoMoreIds("feeds");
+        }
+        return Optional.ofNullable(row);
+    }
+
+    private void checkFeedAndTime(@Nullable String feed, long asOf, long keptUntil) {
+        require(
+                feed != null && feed.getBytes(StandardCharsets.UTF_8).length <= Query.MAX_FEED_BYTES,
+                "feed is missing or too long");
+        within("a row's time", asOf, StandingQuery.NO_TIME, Long.MAX_VALUE);
+        within("kept_until", keptUntil, 0, MOST);
+    }
+
+    private void requireNoMoreIds(String part) {
+        require(next.life().query() == null && next.row() == null, "a query follows the " + part);
+    }
+
+    /** Once the feeds have been read. */
     Optional<RecentChanges.Change> nextChange() throws IOException {
         Long key = next.changed();
         if (key == null) {
@@ -124,7 +166,7 @@ public final class QueryFileReader implements Closeable {
                 within("version", next.version(), 0, header.version()),
                 within("tick", next.tick(), -1, Query.FOREVER));
         advance();
-        require(next.life().query() == null, "a query follows the changes");
+        requireNoMoreIds("changes");
         return Optional.of(change);
     }
 
@@ -132,7 +174,9 @@ public final class QueryFileReader implements Closeable {
     public void finish() throws IOException {
         boolean more = true;
         while (more) {
-            more = !nextLives().isEmpty() || nextChange().isPresent();
+            more = nextId().isPresent()
+                    || nextFeed().isPresent()
+                    || nextChange().isPresent();
         }
         Long end = next.end();
         if (end == null) {
@@ -140,7 +184,7 @@ public final class QueryFileReader implements Closeable {
         }
         require(end == passed, "it should have %d lines before this one, and has %d".formatted(end + 1, passed + 1));
         require(
-                header.format() == QueryFile.BACKUP_FORMAT
+                header.format() != QueryFile.FORMAT_WITHOUT_ROWS
                         ? Objects.equals(next.checksum(), checksum.getValue())
                         : next.checksum() == null,
                 "the checksum does not fit the lines before it");
@@ -161,9 +205,9 @@ public final class QueryFileReader implements Closeable {
             throw foreign();
         }
         int format = first.path("format").intValue();
-        if (format != QueryFile.FORMAT && format != QueryFile.BACKUP_FORMAT) {
-            throw new BadInputException("%s has format %d, but this release reads up to %d"
-                    .formatted(name, format, QueryFile.BACKUP_FORMAT));
+        if (format < QueryFile.FORMAT_WITHOUT_ROWS || format > QueryFile.FORMAT) {
+            throw new BadInputException(
+                    "%s has format %d, but this release reads up to %d".formatted(name, format, QueryFile.FORMAT));
         }
         Stream.of("cluster", "lineage", "version", "fixed_through", "tenure", "graph", "settings")
                 .forEach(field -> require(first.hasNonNull(field), field + " is missing"));
@@ -195,13 +239,47 @@ public final class QueryFileReader implements Closeable {
                 exclude,
                 tickOr("from_tick", life.fromTick(), Query.AT_ONCE),
                 tickOr("until_tick", life.untilTick(), Query.FOREVER),
-                Measure.named(life.measure()).orElseThrow(() -> damaged("measure must be " + Measure.CHOICES)));
+                Measure.named(life.measure()).orElseThrow(() -> damaged("measure must be " + Measure.CHOICES)),
+                namesOf(life, exclude));
         return new Life(
                 query,
                 within("added_version", life.addedVersion(), 0, header.version()),
                 within("first_tick", life.firstTick(), 0, Query.FOREVER),
                 tickOr("last_tick", life.lastTick(), Query.FOREVER),
-                Objects.requireNonNullElse(line.deleted(), false));
+                Objects.requireNonNullElse(line.deleted(), false),
+                timeOf(life.asOf()));
+    }
+
+    private QueryNames namesOf(WireQuery life, List<Long> exclude) {
+        var names = new QueryNames(
+                life.queryName(), life.riderName(), Objects.requireNonNullElse(life.excludeNames(), List.of()));
+        require(
+                names.query() == null || Objects.equals(numberOf(names.query()), life.query()),
+                "query and query_name disagree");
+        require(
+                names.rider() == null || Objects.equals(numberOf(names.rider()), life.rider()),
+                "rider and rider_name disagree");
+        require(
+                names.exclude().size() <= exclude.size()
+                        && names.exclude().stream().allMatch(name -> exclude.contains(numberOf(name))),
+                "exclude and exclude_names disagree");
+        return names.isEmpty() ? QueryNames.NONE : names;
+    }
+
+    private long numberOf(@Nullable String name) {
+        try {
+            return Names.hash(Objects.requireNonNullElse(name, "")).number();
+        } catch (BadInputException notAName) {
+            throw damaged(String.valueOf(notAName.getMessage()));
+        }
+    }
+
+    private long timeOf(@Nullable String asOf) {
+        try {
+            return asOf == null ? StandingQuery.NO_TIME : AsOf.parse(asOf);
+        } catch (BadInputException notATime) {
+            throw damaged(String.valueOf(notATime.getMessage()));
+        }
     }
 
     private long tickOr(String field, @Nullable Long tick, long ifAbsent) {

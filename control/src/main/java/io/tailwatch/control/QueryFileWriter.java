@@ -10,24 +10,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link QueryFile}, whose order the caller keeps. It never closes the stream. */
 public final class QueryFileWriter {
+    private record RowLine(Row row) {}
+
+    private record FeedLine(FeedRow feedRow) {}
+
     private record ChangeLine(long changed, long version, long tick) {}
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record LastLine(long end, @Nullable Long checksum) {}
 
     private final OutputStream out;
-    private final boolean isBackup;
+    private final boolean hasChecksum;
     private final CRC32C checksum = new CRC32C();
     private long lines;
 
     public QueryFileWriter(OutputStream out, QueryFile.Header header) throws IOException {
         this.out = new BufferedOutputStream(out);
-        isBackup = header.format() == QueryFile.BACKUP_FORMAT;
+        hasChecksum = header.format() != QueryFile.FORMAT_WITHOUT_ROWS;
         writeLine(header);
     }
 
-    public void write(QueryFile.Life life) throws IOException {
-        writeLine(QueryFile.Line.of(life));
+    public void write(QueryFile.OfId known) throws IOException {
+        for (QueryFile.Life life : known.lives()) {
+            writeLine(QueryFile.Line.of(life));
+        }
+        for (Row row : known.rows()) {
+            writeLine(new RowLine(row));
+        }
+    }
+
+    public void write(FeedRow row) throws IOException {
+        writeLine(new FeedLine(row));
     }
 
     void write(RecentChanges.Change change) throws IOException {
@@ -39,7 +52,7 @@ public final class QueryFileWriter {
     }
 
     public void finish() throws IOException {
-        writeLine(new LastLine(lines - 1, isBackup ? checksum.getValue() : null));
+        writeLine(new LastLine(lines - 1, hasChecksum ? checksum.getValue() : null));
         flush();
     }
 

@@ -22,6 +22,11 @@ public record QueryLimit(long maxBytes, long bytesPerQuery, long bytesPerK) {
         return roomForEachOf(bytesOf(new QueryLoad(1, 1, k)), load);
     }
 
+    /** Rows may pass the limit by a sixteenth. */
+    boolean hasRoomForRows(QueryLoad load) {
+        return bytesOf(load) - maxBytes < maxBytes / 16;
+    }
+
     long roomForEachOf(long bytesEach, QueryLoad load) {
         long byMemory = (maxBytes - bytesOf(load)) / bytesEach;
         return Math.max(0, Math.min(byMemory, QueryTable.MAX_IDS - load.held()));

@@ -2,6 +2,9 @@ package io.tailwatch.control;
 
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the queries amount to.
@@ -9,7 +12,7 @@ import io.tailwatch.model.Query;
  * @param held all that every server remembers, including those that have ended lately
  * @param standing those that have not ended, including those that start later
  * @param sumOfK over the standing ones, each as it is {@link #chargedK charged}
- * @param extraBytes what the held ones' excluded ids and feed names can cost
+ * @param extraBytes what the held ones' excluded ids, names and feeds can cost, and the rows of ids and feeds
  * @param trails the standing trail queries
  */
 public record QueryLoad(long held, long standing, long sumOfK, long extraBytes, long trails) {
@@ -24,7 +27,7 @@ public record QueryLoad(long held, long standing, long sumOfK, long extraBytes, 
                 1,
                 1,
                 chargedK(standing.k(), standing.measure()),
-                extraBytesOf(standing.feed(), standing.exclude().size()),
+                extraBytesOf(standing.feed(), standing.exclude().size(), standing.names()),
                 standing.measure() == Measure.TRAIL ? 1 : 0);
     }
 
@@ -33,9 +36,25 @@ public record QueryLoad(long held, long standing, long sumOfK, long extraBytes, 
         return measure == Measure.TRAIL ? 2 * k + 20 : k;
     }
 
-    /** Each counts in the table and in two checkpoints. A short name is in the fixed charge; a long one may be unique. */
-    static long extraBytesOf(String feed, int excluded) {
-        return 28L * excluded + 4L * Math.max(0, feed.length() - 16);
+    /** Each counts in the table and in two checkpoints. A short feed name is in the fixed charge; a long one may be unique. */
+    static long extraBytesOf(String feed, int excluded, QueryNames names) {
+        return 28L * excluded + 4L * Math.max(0, feed.length() - 16) + (names.isEmpty() ? 0 : bytesOf(names));
+    }
+
+    private static long bytesOf(QueryNames names) {
+        long bytes = 32 + bytesOf(names.query()) + bytesOf(names.rider());
+        for (String name : names.exclude()) {
+            bytes += bytesOf(name);
+        }
+        return bytes;
+    }
+
+    private static long bytesOf(@Nullable String name) {
+        return name == null ? 0 : 56 + 3L * name.getBytes(StandardCharsets.UTF_8).length;
+    }
+
+    QueryLoad plusBytes(long more) {
+        return new QueryLoad(held, standing, sumOfK, extraBytes + more, trails);
     }
 
     /** What every server holds, whichever regions the riders are in. */

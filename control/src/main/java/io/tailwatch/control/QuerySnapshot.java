@@ -4,15 +4,18 @@ import io.tailwatch.log.lease.Tenure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The queries as of one version. Taking it copies nothing. Immutable. */
 public final class QuerySnapshot {
     private static final int LINES_IN_A_PIECE = 2000;
+    private static final int BYTES_IN_A_PIECE = 1 << 20;
 
     private final ControlState state;
 
@@ -58,10 +61,19 @@ public final class QuerySnapshot {
      * @param since for only the ids that were changed after this version; it is whole if they are not all known
      */
     public Iterator<byte[]> file(QueryFile.Source source, long nowMillis, OptionalLong since) {
+        return file(source, nowMillis, since, state.rows().areKept());
+    }
+
+    /** The same for a reader that may be of a release up to 0.6.0. That one refuses a query with a name or a time. */
+    public Iterator<byte[]> fileWithoutRows(QueryFile.Source source, long nowMillis, OptionalLong since) {
+        return file(source, nowMillis, since, false);
+    }
+
+    private Iterator<byte[]> file(QueryFile.Source source, long nowMillis, OptionalLong since, boolean hasRows) {
         long forgotten = state.changes().forgotten();
         boolean partial = since.isPresent() && since.getAsLong() >= forgotten && since.getAsLong() <= version();
         return new Pieces(new QueryFile.Header(
-                QueryFile.FORMAT,
+                hasRows ? QueryFile.FORMAT : QueryFile.FORMAT_WITHOUT_ROWS,
                 source.cluster(),
                 source.lineage(),
                 nowMillis,
@@ -73,7 +85,8 @@ public final class QuerySnapshot {
                 partial ? since.getAsLong() : null,
                 tenure(),
                 source.graph(),
-                source.settings()));
+                source.settings(),
+                hasRows ? state.rows().restored() : null));
     }
 
     private final class Pieces implements Iterator<byte[]> {
@@ -82,6 +95,8 @@ public final class QuerySnapshot {
         private @Nullable QueryFileWriter writer;
         /** In order of key. */
         private List<RecentChanges.Change> changes = List.of();
+
+        private Iterator<FeedRow> feeds = Collections.emptyIterator();
 
         private long lastId = -1;
         private boolean livesDone;
@@ -107,9 +122,13 @@ public final class QuerySnapshot {
             try {
                 if (writer == null) {
                     writer = new QueryFileWriter(piece, header);
-                    changes = state.changes().after(header.since() == null ? -1 : header.since());
+                    long since = Objects.requireNonNullElse(header.since(), -1L);
+                    changes = state.changes().after(since);
+                    feeds = header.hasRows()
+                            ? state.rows().feeds().changedAfter(since).iterator()
+                            : feeds;
                 }
-                for (int i = 0; i < LINES_IN_A_PIECE && !done; i++) {
+                for (int i = 0; i < LINES_IN_A_PIECE && piece.size() < BYTES_IN_A_PIECE && !done; i++) {
                     writeNext(writer);
                 }
                 writer.flush();
@@ -127,10 +146,12 @@ public final class QuerySnapshot {
                 livesDone = id.isEmpty();
                 at = livesDone ? 0 : at;
                 lastId = id.orElse(lastId);
-                for (StoredQuery life :
-                        livesDone ? List.<StoredQuery>of() : state.queries().lives(lastId)) {
-                    out.write(life.life());
+                if (!livesDone) {
+                    QueryFile.OfId known = state.known(lastId);
+                    out.write(header.hasRows() ? known : new QueryFile.OfId(lastId, known.lives(), List.of()));
                 }
+            } else if (feeds.hasNext()) {
+                out.write(feeds.next());
             } else if (at < changes.size()) {
                 out.write(changes.get(at++));
             } else {
@@ -141,7 +162,9 @@ public final class QuerySnapshot {
 
         private OptionalLong nextId() {
             if (header.since() == null) {
-                return state.queries().idAfter(lastId);
+                return header.hasRows()
+                        ? state.idAfter(lastId)
+                        : state.queries().idAfter(lastId);
             }
             return at < changes.size() ? OptionalLong.of(changes.get(at++).key()) : OptionalLong.empty();
         }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -196,7 +197,7 @@ final class QueryTable {
     }
 
     private boolean stands(StoredQuery query) {
-        return query.lastTick() > fixedThrough && !query.deleted();
+        return query.standsAfter(fixedThrough);
     }
 
     QueryBook.Page begunOrEndedSince(long tick, long afterId, int limit) {
@@ -231,7 +232,7 @@ final class QueryTable {
         List<Query> found = new ArrayList<>(0);
         byRider.forEachIn(query -> Long.compare(query.rider(), rider), query -> {
             if (query.covers(tick)) {
-                found.add(query.query());
+                found.add(query.numbered());
             }
         });
         found.sort(Comparator.comparingLong(Query::id));
@@ -292,27 +293,23 @@ final class QueryTable {
     }
 
     /** Begins a new life of the query's id. */
-    QueryTable adding(Query query, long addedVersion, long firstTick) {
+    QueryTable adding(Query query, long addedVersion, long firstTick, long asOf) {
         QueriesTooLargeError.throwIfOverTheHeap(load.tableBytes());
         StoredQuery earlier = newest(query.id());
         QueryTable next = new QueryTable(this);
         next.ids += earlier == null ? 1 : 0;
         next.put(StoredQuery.of(
-                query,
-                earlier == null ? 0 : earlier.generation() + 1,
-                addedVersion,
-                firstTick,
-                query.untilTick(),
-                false));
+                new QueryFile.Life(query, addedVersion, firstTick, query.untilTick(), false, asOf),
+                earlier == null ? 0 : earlier.generation() + 1));
         return next;
     }
 
     /** Gives each of these ids the lives that it has in another cluster, which has forgotten some through that tick. */
-    QueryTable replacing(List<CopiedRows.OfId> rows, long forgottenThere) {
+    QueryTable replacing(List<QueryFile.OfId> rows, long forgottenThere) {
         QueriesTooLargeError.throwIfOverTheHeap(load.tableBytes());
         QueryTable next = new QueryTable(this);
         next.forgottenThrough = Math.max(forgottenThrough, forgottenThere);
-        for (CopiedRows.OfId row : rows) {
+        for (QueryFile.OfId row : rows) {
             List<StoredQuery> before = next.lives(row.id());
             before.forEach(next::remove);
             for (int generation = 0; generation < row.lives().size(); generation++) {
@@ -337,16 +334,17 @@ final class QueryTable {
             }
         });
         idsByVersion.values().removeIf(batch -> batch.size() == 1);
-        List<CopiedRows.OfId> rows = idsByVersion.values().stream()
+        List<QueryFile.OfId> rows = idsByVersion.values().stream()
                 .flatMap(List::stream)
                 .distinct()
                 .sorted()
-                .map(id -> new CopiedRows.OfId(
+                .map(id -> new QueryFile.OfId(
                         id,
                         lives(id).stream()
                                 .filter(life -> !idsByVersion.containsKey(life.addedVersion()))
                                 .map(StoredQuery::life)
-                                .toList()))
+                                .toList(),
+                        List.of()))
                 .toList();
         return replacing(rows, forgottenThrough);
     }
@@ -355,12 +353,10 @@ final class QueryTable {
         return byStart.listOf(query -> query.firstTick() < tick ? -1 : 0);
     }
 
-    /** Gives a query that has not begun another first tick. */
-    QueryTable moving(StoredQuery query, long firstTick) {
+    QueryTable changing(StoredQuery query, StoredQuery into) {
         QueryTable next = new QueryTable(this);
         next.remove(query);
-        next.put(StoredQuery.of(
-                query.query(), query.generation(), query.addedVersion(), firstTick, query.lastTick(), query.deleted()));
+        next.put(into);
         return next;
     }
 
@@ -375,7 +371,8 @@ final class QueryTable {
     }
 
     /** Forgets at most so many, and the spare ones only if they ended before the second tick. Those with the same last tick all go, so the next call takes up what is left of them. */
-    QueryTable forgettingEndedBefore(long tick, long spareTick, int most) {
+    QueryTable forgettingEndedBefore(
+            long tick, long spareTick, int most, BiConsumer<StoredQuery, QueryTable> beforeEach) {
         QueryTable next = new QueryTable(this);
         for (int left = most; left > 0; left--) {
             StoredQuery oldest = next.byEnd.first();
@@ -385,6 +382,7 @@ final class QueryTable {
                 next.forgetting = NO_TICK;
                 break;
             }
+            beforeEach.accept(oldest, next);
             next.forget(oldest);
         }
         return next;

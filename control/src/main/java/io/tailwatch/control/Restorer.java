@@ -134,7 +134,7 @@ public final class Restorer {
     }
 
     private boolean isDue() {
-        long heldNow = control.view().queryLoad().held();
+        long heldNow = control.view().queryLoad().tableBytes();
         if (heldNow != held
                 || !liveness.hasMajority()
                 || groups.leader(Groups.CONTROL).isEmpty()) {
@@ -218,8 +218,8 @@ public final class Restorer {
                 throw new BadInputException(file + " is not the one that was written with this config.json");
             }
             QueryLoad load = QueryLoad.NONE;
-            for (List<Life> lives = reader.nextLives(); !lives.isEmpty(); lives = reader.nextLives()) {
-                for (Life life : lives) {
+            for (var id = reader.nextId(); id.isPresent(); id = reader.nextId()) {
+                for (Life life : id.get().lives()) {
                     load = load.plus(StoredQuery.of(life, 0).load(header.fixedThrough(), 1));
                 }
             }

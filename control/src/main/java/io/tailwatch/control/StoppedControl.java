@@ -91,6 +91,7 @@ public final class StoppedControl {
                         state.recentlyFixed(),
                         state.changes(),
                         state.queries(),
+                        state.rows(),
                         state.copied());
     }
 

@@ -19,9 +19,6 @@ final class Timing {
     /** A snapshot of the largest table takes seconds to encode and to send. */
     static final Duration SNAPSHOT = Duration.ofSeconds(60);
 
-    /** A process that stands still for this long may find requests that clients have repeated elsewhere. */
-    static final Duration PAUSE = Duration.ofMillis(200);
-
     private Timing() {}
 
     /**

@@ -29,7 +29,7 @@ public record Backup(Header header, long standing, long ended) {
             throws IOException {
         Header was = in.header();
         var header = new Header(
-                QueryFile.BACKUP_FORMAT,
+                was.format() == QueryFile.FORMAT ? QueryFile.FORMAT : QueryFile.BACKUP_FORMAT_WITHOUT_ROWS,
                 was.cluster(),
                 was.lineage(),
                 was.takenAtMs(),
@@ -41,16 +41,21 @@ public record Backup(Header header, long standing, long ended) {
                 was.since(),
                 was.tenure(),
                 was.graph(),
-                settings);
+                settings,
+                was.restored());
         var writer = new QueryFileWriter(out, header);
         long all = 0;
         long standing = 0;
-        for (List<Life> lives = in.nextLives(); !lives.isEmpty(); lives = in.nextLives()) {
-            for (Life life : ticks.of(lives)) {
-                writer.write(life);
+        for (var id = in.nextId(); id.isPresent(); id = in.nextId()) {
+            List<Life> lives = ticks.of(id.get().lives());
+            writer.write(new QueryFile.OfId(id.get().id(), lives, id.get().rows()));
+            for (Life life : lives) {
                 all++;
                 standing += !life.deleted() && life.lastTick() > header.fixedThrough() ? 1 : 0;
             }
+        }
+        for (var feed = in.nextFeed(); feed.isPresent(); feed = in.nextFeed()) {
+            writer.write(feed.get());
         }
         in.finish();
         writer.finish();

@@ -45,7 +45,7 @@ record Retiming(long oldMillis, long newMillis, long shift, long fixedThrough, l
                     life.lastTick() <= fixedThrough || life.deleted() ? past(life.lastTick()) : last(life.lastTick());
             last = hadTicks ? last : Math.min(last, first - 1);
             taken = first <= last ? last : taken;
-            moved.add(new Life(of(life.query()), life.addedVersion(), first, last, life.deleted()));
+            moved.add(new Life(of(life.query()), life.addedVersion(), first, last, life.deleted(), life.asOf()));
         }
         return moved;
     }
@@ -64,7 +64,8 @@ record Retiming(long oldMillis, long newMillis, long shift, long fixedThrough, l
                 query.exclude(),
                 query.fromTick() == Query.AT_ONCE ? Query.AT_ONCE : first(query.fromTick()),
                 last(query.untilTick()),
-                query.measure());
+                query.measure(),
+                query.names());
     }
 
     private long first(long tick) {
