@@ -39,6 +39,22 @@ final class ReuseCheck {
             }
         }
         evidence.all(Event.Reused.class).stream().filter(Event.Reused::settles).forEach(this::check);
+        evidence.all(Event.NoVersion.class).forEach(this::check);
+    }
+
+    private void check(Event.NoVersion plain) {
+        Exchange exchange = plain.exchange();
+        if (exchange.status() / 100 == 2) {
+            findings.breach(
+                    Rule.SERVED_WITHOUT_VERSION,
+                    "%s in use %d of query %d: %s",
+                    plain.request(),
+                    plain.use(),
+                    plain.query(),
+                    exchange);
+        } else if (exchange.status() == 428) {
+            findings.count("requests that were asked for a version", 1);
+        }
     }
 
     private void check(Event.Reused change) {

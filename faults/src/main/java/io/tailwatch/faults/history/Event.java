@@ -63,6 +63,9 @@ public sealed interface Event {
      */
     record Reused(Query query, int use, boolean ends, boolean settles, Exchange exchange) implements Event {}
 
+    /** A change or a stream was asked for with no version, though it was not about its id's first query. */
+    record NoVersion(long query, int use, String request, Exchange exchange) implements Event {}
+
     /**
      * What a subscriber follows: a feed, or one query of it.
      *

@@ -5,6 +5,7 @@ import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
 import io.tailwatch.faults.history.Replies;
 import io.tailwatch.model.Query;
+import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -61,6 +62,7 @@ final class Reuser {
                 long last = Replies.json(ended).required("last_tick").asLong();
                 if (first < last) {
                     resume(
+                            use,
                             Replies.json(added).required("added_version").asLong(),
                             first,
                             random.nextLong(first, last + 1),
@@ -71,14 +73,27 @@ final class Reuser {
     }
 
     /** Comes back to a query once its id has been taken over, and asks for a tick more than it has. */
-    private void resume(long addedVersion, long first, long from, long last) {
+    private void resume(int use, long addedVersion, long first, long from, long last) {
         crew.start(() -> {
             crew.sleepUntil(last + 2, 0);
             Topic topic = new Topic(feed, id, first);
             new Subscriber(crew, topic, Subscriber.Habit.RESTLESS, crew.wire.anyServer(), from, () -> last + 1)
                     .knowing(addedVersion)
                     .run();
+            if (use > 0) {
+                resumeWithNoVersion(use, from);
+            }
         });
+    }
+
+    private void resumeWithNoVersion(int use, long after) throws InterruptedException {
+        int server = crew.wire.anyServer();
+        HttpRequest.Builder request = crew.wire
+                .request(server, "/v1/queries/" + id + "/results")
+                .header("Last-Event-ID", Long.toString(after));
+        try (EventStream stream = new EventStream(crew.wire, server, request)) {
+            crew.record(new Event.NoVersion(id, use, "a resume after tick " + after, stream.awaitHead(PATIENT)));
+        }
     }
 
     /** Repeats a change until a reply settles it. */
@@ -95,6 +110,9 @@ final class Reuser {
             Duration timeout = style == Style.VERSIONED ? LEFT_OPEN : hasty ? HASTY : PATIENT;
             Crew.Job send = () -> {
                 Exchange exchange = send(server, path, query, use, ends, timeout);
+                if (!namesVersion && use > 0) {
+                    crew.record(new Event.NoVersion(id, use, ends ? "DELETE" : "PUT", exchange));
+                }
                 if (exchange.isOk() || (exchange.status() / 100 == 4 && exchange.status() != 429)) {
                     var _ = settled.offer(exchange);
                 }
@@ -106,7 +124,8 @@ final class Reuser {
             }
             long waitMs = attempt > 1 ? 500 : style == Style.VERSIONED ? HASTY.toMillis() : 0;
             Exchange exchange = settled.poll(waitMs, TimeUnit.MILLISECONDS);
-            if (exchange != null && exchange.status() == 428 && !namesVersion && mayMeanAnother(use, ends)) {
+            // In the first use no version may be asked for. That refusal settles the change, and is a breach.
+            if (exchange != null && exchange.status() == 428 && !namesVersion && use > 0) {
                 return settle(query, use, ends, true);
             }
             if (exchange != null) {
@@ -121,11 +140,6 @@ final class Reuser {
                 return exchange;
             }
         }
-    }
-
-    /** Only such a change may be asked for a version. Any other refusal settles it, and is a breach. */
-    private boolean mayMeanAnother(int use, boolean ends) {
-        return ends ? use > 0 : use % 2 == 1 || use >= 2 * riders.length;
     }
 
     private Exchange send(int server, String path, Query query, int use, boolean ends, Duration timeout)

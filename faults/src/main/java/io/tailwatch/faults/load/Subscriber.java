@@ -42,7 +42,7 @@ final class Subscriber {
         nextTick = firstTick;
     }
 
-    /** For an id that is used again. It names that version until it has a last event to name. */
+    /** For an id that is used again. */
     Subscriber knowing(long version) {
         identity = "&added_version=" + version;
         return this;
@@ -83,8 +83,7 @@ final class Subscriber {
         long number = STREAMS.incrementAndGet();
         String path = topic.wholeFeed() ? "/v1/feeds/" + topic.feed() : "/v1/queries/" + topic.query();
         // The first tick stays in the URL, as with a browser's EventSource, so Last-Event-ID has to win over it.
-        HttpRequest.Builder request = crew.wire.request(
-                server, path + "/results?from=" + firstTick + (nextTick == firstTick ? identity : ""));
+        HttpRequest.Builder request = crew.wire.request(server, path + "/results?from=" + firstTick + identity);
         if (nextTick != firstTick) {
             request.header("Last-Event-ID", Long.toString(nextTick - 1));
         }

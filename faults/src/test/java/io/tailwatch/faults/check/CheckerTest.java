@@ -264,6 +264,15 @@ class CheckerTest {
     }
 
     @Test
+    void findsARequestWithNoVersionThatReachedALaterQuery() throws IOException {
+        reuseAnId();
+        events.add(new Event.NoVersion(8, 1, "DELETE", reply(104_500, 428, "")));
+        assertThat(broken()).isEmpty();
+        events.add(new Event.NoVersion(8, 1, "a resume", reply(104_600, 204, "")));
+        assertThat(broken()).containsExactly(Rule.SERVED_WITHOUT_VERSION);
+    }
+
+    @Test
     void findsADeletedQueryThatALostRequestBroughtBack() throws IOException {
         events.add(new Event.Put(QUERY, false, reply(98_000, Exchange.NO_REPLY, "")));
         events.add(new Event.Deleted(QUERY.id(), reply(START_MS, 200, "{\"last_tick\":105}")));

@@ -13,7 +13,7 @@ import io.tailwatch.gateway.http.operator.LoadBoard;
 import io.tailwatch.gateway.http.operator.OperatorRoutes;
 import io.tailwatch.gateway.http.operator.SwitchRoutes;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
-import io.tailwatch.gateway.http.queries.ChangeOrder;
+import io.tailwatch.gateway.http.queries.ChangeRoutes;
 import io.tailwatch.gateway.http.queries.QueryFileRoute;
 import io.tailwatch.gateway.http.queries.QueryListing;
 import io.tailwatch.gateway.http.queries.QueryRoutes;
@@ -29,6 +29,7 @@ import io.tailwatch.gateway.http.results.EventSources;
 import io.tailwatch.gateway.http.results.GrantedQuery;
 import io.tailwatch.gateway.http.results.StreamRoutes;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.transport.Drain;
 import io.vertx.core.Context;
@@ -50,6 +51,7 @@ final class Routes {
     private final ExportRoutes exports;
     private final LogRoutes log;
     private final QueryRoutes queries;
+    private final ChangeRoutes changes;
     private final QueryListing listing;
     private final QueryFileRoute queryFile;
     private final OperatorRoutes operator;
@@ -65,7 +67,8 @@ final class Routes {
         positions = new PositionRoutes(parts, bodies, audit);
         exports = new ExportRoutes(parts);
         log = new LogRoutes(parts);
-        queries = new QueryRoutes(parts, bodies);
+        changes = new ChangeRoutes(parts, bodies);
+        queries = new QueryRoutes(parts, bodies, changes);
         listing = new QueryListing(parts, queries);
         queryFile = new QueryFileRoute(parts, audit);
         granted = new GrantedQuery(parts, queries);
@@ -116,7 +119,7 @@ final class Routes {
         api.get("/v1/log").handler(access.withServerPassOr(Right.EXPORT, json(audit.of(log::describe))));
         api.get("/v1/log/shards/:shard", "from", "until", "partial")
                 .handler(access.withServerPassOr(Right.EXPORT, audit.ofStream(log::stream)));
-        api.post("/v1/queries", ChangeOrder.parameters())
+        api.post("/v1/queries", ApiNames.UNCHANGED_SINCE)
                 .handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         api.get("/v1/queries", "after", "limit")
                 .handler(access.with(Right.QUERY, json(audit.ofRead(listing::standing))));
@@ -124,17 +127,17 @@ final class Routes {
                 .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
         api.get("/v1/log/queries", "since").handler(access.withServerPassOr(Right.EXPORT, queryFile::get));
         api.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
-        api.put("/v1/queries/:id", ChangeOrder.parameters(NamedQuery.PARAMETER))
+        api.put("/v1/queries/:id", NamedQuery.parameters(ApiNames.UNCHANGED_SINCE))
                 .handler(access.with(Right.QUERY, json(audit.of(queries::put))));
-        api.get("/v1/queries/:id", NamedQuery.PARAMETER)
+        api.get("/v1/queries/:id", NamedQuery.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::get))));
-        api.delete("/v1/queries/:id", ChangeOrder.parameters(NamedQuery.PARAMETER))
+        api.delete("/v1/queries/:id", NamedQuery.parameters(ApiNames.UNCHANGED_SINCE, ApiNames.AS_OF))
                 .handler(access.with(Right.QUERY, json(audit.of(queries::delete))));
-        api.get("/v1/queries/:id/results", StreamRoutes.parameters(NamedQuery.PARAMETER))
+        api.get("/v1/queries/:id/results", StreamRoutes.parameters(NamedQuery.parameters()))
                 .handler(results::inTurn)
                 .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
         Replies.Endpoint issue = request -> access.issue(request, queries::sync);
-        api.post("/v1/queries/:id/token", "seconds", "origin", "paths", NamedQuery.PARAMETER)
+        api.post("/v1/queries/:id/token", NamedQuery.parameters("seconds", "origin", "paths"))
                 .handler(access.with(
                         Right.QUERY,
                         json(request -> (Access.asksForPaths(request) ? audit.ofRead(issue) : audit.of(issue))
@@ -144,8 +147,11 @@ final class Routes {
                 .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
         api.get("/v1/feeds/:feed/queries", "limit")
                 .handler(access.with(Right.QUERY, json(audit.ofRead(queries::ofFeed))));
-        api.delete("/v1/feeds/:feed/queries", ChangeOrder.parameters())
+        api.delete("/v1/feeds/:feed/queries", ApiNames.UNCHANGED_SINCE)
                 .handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
+        api.post("/v1/changes").handler(access.with(Right.QUERY, json(audit.of(changes::post))));
+        api.get("/v1/feeds/:feed/floor").handler(access.with(Right.QUERY, json(queries::floor)));
+        api.put("/v1/feeds/:feed/floor").handler(access.with(Right.QUERY, json(audit.of(changes::raiseFloor))));
         api.get("/v1/vehicles/:id/path", "coordinates")
                 .handler(
                         access.withQueryTokenOr(Right.VEHICLES, json(audit.ofRead(granted.ifListed(positions::path)))));

@@ -34,7 +34,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
      * The queries of one event.
      *
      * @param places among the order's queries
-     * @param started those whose first tick this is
+     * @param started those whose first tick this is, or all at the first tick after a restore
      * @param partial whether it may lack queries that have been forgotten
      */
     record Line(
@@ -93,6 +93,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
         WantedQueries queries = new WantedQueries(expected);
 
         long sortedEachTick = candidates.stream().mapToLong(List::size).sum();
+        long restoredAt = book.restoredAt();
         int ticks = 0;
         long bytes = 0;
         for (long weight = 0;
@@ -105,7 +106,8 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
                 if (share.lines.size() == ticks && !(event.isEmpty() && subject instanceof Subject.Single)) {
                     // Asked after the queries, so that it covers any that were forgotten meanwhile.
                     boolean partial = subject instanceof Subject.Feed && fromTick + ticks <= book.forgottenThrough();
-                    share.lines.add(line(event, fromTick + ticks, queries, partial));
+                    boolean allStart = subject.goesByIds() && restoredAt > 0 && fromTick + ticks == restoredAt;
+                    share.lines.add(line(event, fromTick + ticks, queries, partial, allStart));
                     weight += lost ? (long) RESULT_WEIGHT * event.size() : share.lines.getLast().weight;
                     bytes += share.bytesOf(share.lines.getLast(), lost);
                 }
@@ -120,7 +122,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
         return found;
     }
 
-    private static Line line(List<StandingQuery> event, long tick, WantedQueries queries, boolean partial) {
+    private static Line line(List<StandingQuery> event, long tick, WantedQueries queries, boolean partial, boolean allStart) {
         int[] places = new int[event.size()];
         List<Long> started = new ArrayList<>(0);
         int weight = EVENT_WEIGHT;
@@ -128,7 +130,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
             StandingQuery standing = event.get(i);
             places[i] = queries.add(standing.query().id());
             weight += weight(standing.query());
-            if (standing.firstTick() == tick) {
+            if (allStart || standing.firstTick() == tick) {
                 started.add(standing.query().id());
             }
         }

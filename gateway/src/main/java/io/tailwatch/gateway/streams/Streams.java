@@ -122,7 +122,7 @@ public final class Streams {
             return Optional.empty();
         }
         var stream =
-                new Subscriber(subscription, sink, wanted.isPresent() ? firstTick : Subscriber.BEFORE_ANY_TICK, now);
+                new Subscriber(subscription, sink, wanted.isPresent() && subscription.subject().isSettled() ? firstTick : Subscriber.BEFORE_ANY_TICK, now);
         places.incrementAndGet();
         parts.meters().opened(sink);
         parts.loop().execute(() -> add(stream));

@@ -11,7 +11,26 @@ public sealed interface Subject {
     /** At least the queries that have a result for any of these fixed ticks, in order of id. */
     List<StandingQuery> queries(QueryBook book, long fromTick, long toTick);
 
+    /** As it was known when the stream opened. */
     long firstTick();
+
+    /** False if it had no first tick then, as before a manual clock's first close. */
+    default boolean isSettled() {
+        return firstTick() != StandingQuery.UNSETTLED;
+    }
+
+    /** For use once a tick is fixed, when every first tick is settled. */
+    default long settledFirstTick(QueryBook book) {
+        return isSettled()
+                ? firstTick()
+                : queries(book, 0, Query.FOREVER).stream()
+                        .mapToLong(StandingQuery::firstTick)
+                        .findFirst()
+                        .orElse(0);
+    }
+
+    /** Whether its subscriber knows queries by their ids alone, which a restore may give back to earlier riders. */
+    boolean goesByIds();
 
     /** The last tick that gets an event, as far as is known now. */
     long lastTick(QueryBook book);
@@ -32,6 +51,11 @@ public sealed interface Subject {
         }
 
         @Override
+        public boolean goesByIds() {
+            return true;
+        }
+
+        @Override
         public long lastTick(QueryBook book) {
             return Query.FOREVER;
         }
@@ -43,9 +67,14 @@ public sealed interface Subject {
     }
 
     /** One query, and none that has its id before or after it. */
-    record Single(Query query, long firstTick, long addedVersion) implements Subject {
+    record Single(Query query, long firstTick, long addedVersion, boolean goesByIds) implements Subject {
         public static Single of(StandingQuery standing) {
-            return new Single(standing.query(), standing.firstTick(), standing.addedVersion());
+            return new Single(standing.query(), standing.firstTick(), standing.addedVersion(), false);
+        }
+
+        /** For a subscriber that named no version. */
+        public static Single byIdAlone(StandingQuery standing) {
+            return new Single(standing.query(), standing.firstTick(), standing.addedVersion(), true);
         }
 
         @Override
@@ -69,11 +98,12 @@ public sealed interface Subject {
             return own.isEmpty() ? -1 : own.getLast().lastTick();
         }
 
-        /** Those of an earlier release share a version if they were to start at one tick. */
+        /** Those of an earlier release share a version if they were to start at one tick. A query may be given names later. */
         private boolean is(StandingQuery life) {
             return life.addedVersion() == addedVersion
-                    && life.firstTick() == firstTick
-                    && life.query().equals(query);
+                    && (life.firstTick() == firstTick || !isSettled())
+                    && (life.query().equals(query)
+                            || life.query().named(query.names()).equals(query));
         }
     }
 }

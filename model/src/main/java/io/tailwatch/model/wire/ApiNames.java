@@ -15,6 +15,9 @@ public final class ApiNames {
 
     public static final String RIDER_HEADER = "Tailwatch-Rider";
 
+    /** Percent-encoded, as a header holds only ASCII. */
+    public static final String RIDER_NAME_HEADER = "Tailwatch-Rider-Name";
+
     /** Where a stream that named no tick begins. A binary one has no ids to say so. */
     public static final String FIRST_TICK_HEADER = "Tailwatch-First-Tick";
 

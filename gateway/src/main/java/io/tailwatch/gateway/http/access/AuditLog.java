@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.access;
 
+import io.tailwatch.model.Change;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.micrometer.core.instrument.Counter;
 import io.tailwatch.gateway.http.request.GatewayParts;
@@ -46,7 +47,28 @@ public final class AuditLog {
     /** Phones are counted by a hash of their query, in a fixed megabyte. */
     private static final int PHONE_COUNTERS = 1 << 18;
 
-    record Concern(long query, long rider, String feed) {}
+    /** Names count as one more query for each so many characters. */
+    private static final int CHARS_OF_A_QUERY = 64;
+
+    /** An end has no rider. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Concern(
+            long query, @Nullable String queryName, @Nullable Long rider, @Nullable String riderName, @JsonInclude(JsonInclude.Include.NON_EMPTY) String feed) {
+        static Concern of(Query query) {
+            return new Concern(
+                    query.id(), query.names().query(), query.rider(), query.names().rider(), query.feed());
+        }
+
+        static Concern of(Change change) {
+            Query query = change.query();
+            return query == null ? new Concern(change.id(), change.name(), null, null, change.feed()) : of(query);
+        }
+
+        int weight() {
+            int chars = (queryName == null ? 0 : queryName.length()) + (riderName == null ? 0 : riderName.length());
+            return 1 + chars / CHARS_OF_A_QUERY;
+        }
+    }
 
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     record Line(
@@ -116,7 +138,11 @@ public final class AuditLog {
 
     /** Names the riders that a request is about, for its line. */
     public static void concerns(RoutingContext request, List<Query> queries) {
-        request.put(CONCERNS, queries);
+        request.put(CONCERNS, queries.stream().map(Concern::of).toList());
+    }
+
+    public static void concernsChanges(RoutingContext request, List<Change> changes) {
+        request.put(CONCERNS, changes.stream().map(Concern::of).toList());
     }
 
     /** For a request that reads no rider, and comes often enough to fill its token's room. */
@@ -232,7 +258,7 @@ public final class AuditLog {
         onAll(step);
     }
 
-    private Line lineOf(RoutingContext request, @Nullable Integer status, List<Query> queries) {
+    private Line lineOf(RoutingContext request, @Nullable Integer status, List<Concern> queries) {
         Access.Caller caller = Access.callerOf(request);
         QueryTokens.Grant grant = Access.grantOf(request);
         return new Line(
@@ -244,9 +270,7 @@ public final class AuditLog {
                 AuditedRequest.methodAndPath(request),
                 AuditedRequest.parameters(request),
                 status,
-                queries.stream()
-                        .map(query -> new Concern(query.id(), query.rider(), query.feed()))
-                        .toList(),
+queries,
                 null);
     }
 
@@ -264,7 +288,7 @@ public final class AuditLog {
 
     private boolean enqueue(Series series, String writer, Line line, Runnable write) {
         AtomicLong waiting = series.waitingByWriter().computeIfAbsent(writer, _ -> new AtomicLong());
-        int weight = 1 + line.queries().size();
+        int weight = 1 + line.queries().stream().mapToInt(Concern::weight).sum();
         if (waiting.addAndGet(weight) > MAX_WAITING) {
             waiting.addAndGet(-weight);
             lost.increment();

@@ -1,5 +1,8 @@
 package io.tailwatch.gateway.http.access;
 
+import io.tailwatch.gateway.http.request.Id;
+import io.tailwatch.model.wire.ApiNames;
+import io.tailwatch.model.Names;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.model.WholeNumbers;
@@ -15,17 +18,24 @@ import java.util.stream.Collectors;
 public final class AuditedRequest {
     /** The parameters that say what was read. Others may be secret, or of any length. */
     private static final List<String> PARAMETERS =
-            List.of("from", "until", "after", "since", "added_version", "seconds", "origin", "paths");
+            List.of("from", "until", "after", "since", "added_version", "seconds", "origin", "paths", ApiNames.QUERY_NAME, ApiNames.AS_OF);
 
     private static final String PATH = "audited-path";
     private static final String ACTED_ON = "acted-on";
-    private static final int MAX_TEXT_CHARS = 500;
+    private static final String NAME = "audited-name";
+
+    /** Holds any name. */
+    private static final int MAX_TEXT_CHARS = 2 * Names.MAX_CHARS;
 
     private AuditedRequest() {}
 
     /** For a value that a header or another parameter has decided. */
     public static void actsOn(RoutingContext request, String parameter, long value) {
-        request.put(ACTED_ON, Map.of(parameter, Long.toString(value)));
+        actsOn(request, parameter, Long.toString(value));
+    }
+
+    public static void actsOn(RoutingContext request, String parameter, String value) {
+        request.put(ACTED_ON, Map.of(parameter, value));
     }
 
     /** To be called first in the route's handler, since a request that fails has left its route. */
@@ -34,12 +44,30 @@ public final class AuditedRequest {
     }
 
     private static String fillRoute(RoutingContext request) {
-        String route = Objects.requireNonNull(request.currentRoute()).getPath();
-        return Arrays.stream(Objects.requireNonNull(route).split("/"))
+        String route = Objects.requireNonNull(Objects.requireNonNull(request.currentRoute()).getPath());
+        return Arrays.stream(route.split("/"))
                 .map(step -> step.startsWith(":")
-                        ? read(step.substring(1), Objects.requireNonNull(request.pathParam(step.substring(1))))
+                        ? fill(request, route, step.substring(1))
                         : step)
                 .collect(Collectors.joining("/", request.request().method() + " ", ""));
+    }
+
+    /** A name could pass for more of the path, so its number stands there, and it goes among the parameters. */
+    private static String fill(RoutingContext request, String route, String step) {
+        String text = Objects.requireNonNull(request.pathParam(step));
+        if (!step.equals("id") || route.startsWith("/v1/members/")) {
+            return read(step, text);
+        }
+        try {
+            Id id = Id.inPath(request, step);
+            String name = id.name();
+            if (name != null) {
+                request.put(NAME, Map.of(route.startsWith("/v1/queries/") ? ApiNames.QUERY_NAME : "vehicle_name", name));
+            }
+            return Long.toString(id.number());
+        } catch (Refusal notActedOn) {
+            return "-";
+        }
     }
 
     static Map<String, String> parameters(RoutingContext request) {
@@ -48,6 +76,7 @@ public final class AuditedRequest {
                 .filter(request.request().params()::contains)
                 .forEach(name ->
                         parameters.put(name, read(name, request.request().getParam(name, ""))));
+        parameters.putAll(request.get(NAME, Map.of()));
         parameters.putAll(request.get(ACTED_ON, Map.of()));
         return parameters;
     }
@@ -55,7 +84,7 @@ public final class AuditedRequest {
     private static String read(String name, String text) {
         try {
             return switch (name) {
-                case "feed", "origin" -> cut(text);
+                case "feed", "origin", "after", ApiNames.QUERY_NAME, ApiNames.AS_OF -> cut(text);
                 case "paths" -> Boolean.toString(Numbers.flag(name, text));
                 default -> Long.toString(WholeNumbers.parse(text));
             };

@@ -1,5 +1,8 @@
 package io.tailwatch.gateway.http.queries;
 
+import io.tailwatch.model.AsOf;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.gateway.http.request.Numbers;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,12 +20,13 @@ public final class QueryJson {
 
     /** The answer to adding a query. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    public record Added(long query, @Nullable String queryText, long firstTick, long addedVersion) {
+    public record Added(long query, @Nullable String queryText, @Nullable String queryName, @Nullable Long firstTick, long addedVersion) {
         public static Added of(StandingQuery standing) {
             return new Added(
                     standing.query().id(),
                     LargeIds.text(standing.query().id()),
-                    standing.firstTick(),
+                    standing.query().names().query(),
+                    standing.firstTick() == StandingQuery.UNSETTLED ? null : standing.firstTick(),
                     standing.addedVersion());
         }
     }
@@ -38,6 +42,14 @@ public final class QueryJson {
                     .readTree(json);
         } catch (IOException e) {
             throw Refusal.badJson(e);
+        }
+    }
+
+    static long asOf(String text) {
+        try {
+            return AsOf.parse(text);
+        } catch (BadInputException noTime) {
+            throw new Refusal(400, noTime.getMessage() + ", not " + Numbers.quote(text));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.queries;
 
+import io.tailwatch.gateway.http.request.Id;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.http.request.GatewayParts;
@@ -108,7 +109,7 @@ public final class QueryListing {
 
     private static long after(RoutingContext request) {
         String text = request.request().getParam("after");
-        return text == null ? -1 : Numbers.id("after", text);
+        return text == null ? -1 : Id.parse("after", text).number();
     }
 
     private static int limit(RoutingContext request) {

@@ -1,5 +1,13 @@
 package io.tailwatch.gateway.http.queries;
 
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.gateway.http.queries.StatedIds.Value;
+import io.tailwatch.gateway.http.request.Id;
+import io.tailwatch.model.Change;
+import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.wire.ApiNames;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -22,6 +30,9 @@ final class QueryParser {
     /** Far beyond any valid name or value. */
     private static final int MAX_TEXT_CHARS = 4096;
 
+    /** Tokens of one change. With more, the whole request is refused. */
+    private static final int MOST_SKIPPED = 256;
+
     private static final JsonFactory FACTORY = JsonFactory.builder()
             // So that a NaN is refused with the name of its field.
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -32,132 +43,238 @@ final class QueryParser {
                     .build())
             .build();
 
-    private static final long NO_ID = -1;
+    /** A query, with the caller's time for it if it has one. */
+    record Stated(Query query, OptionalLong asOf) {
+        Change start() {
+            return new Change(query.id(), query.names().query(), query.feed(), asOf.orElse(StandingQuery.NO_TIME), query);
+        }
+    }
+
+    /** One of an array of changes. */
+    sealed interface Entry {}
+
+    record Valid(Change change) implements Entry {}
+
+    /** It has the id if that could be read. */
+    record Invalid(@Nullable Id id, String detail) implements Entry {}
+
+    private interface Part<T> {
+        T read(JsonParser json) throws IOException;
+    }
 
     private final JsonParser json;
+    private final boolean isChange;
+    private @Nullable Value id;
+    private @Nullable Value idText;
+    private @Nullable Value idName;
+    private @Nullable Value rider;
+    private @Nullable Value riderText;
+    private @Nullable Value riderName;
+    private List<Value> exclude = List.of();
+    private List<Value> excludeText = List.of();
+    private List<Value> excludeNames = List.of();
+    private int k = Query.DEFAULT_K;
+    private Measure measure = Measure.SAME_TICK;
+    private String feed = Query.DEFAULT_FEED;
+    private long fromTick = Query.AT_ONCE;
+    private long untilTick = Query.FOREVER;
+    private OptionalLong asOf = OptionalLong.empty();
+    private boolean isEnd;
 
-    private QueryParser(JsonParser json) {
+    /** Reads the fields of one object. */
+    private QueryParser(JsonParser json, boolean isChange) {
         this.json = json;
+        this.isChange = isChange;
     }
 
-    static Query readOne(long id, byte[] body) {
-        return read(body, id).getFirst();
+    static Stated readOne(Id idInPath, byte[] body) {
+        return read(body, json -> new QueryParser(json, false).stated(idInPath));
     }
 
-    static List<Query> readMany(byte[] body) {
-        return read(body, NO_ID);
+    static List<Stated> readMany(byte[] body) {
+        return read(body, json -> array(json, "queries", _ -> new QueryParser(json, false).stated(null)));
     }
 
-    private static List<Query> read(byte[] body, long idInPath) {
+    /** A mistake in one change refuses only that one, unless the body is no JSON. */
+    static List<Entry> readChanges(byte[] body) {
+        return read(body, json -> array(json, "changes", _ -> new QueryParser(json, true).entry()));
+    }
+
+    /** The body that raises a floor. */
+    static long readTime(byte[] body) {
+        return read(body, json -> {
+            OptionalLong time = OptionalLong.empty();
+            if (json.isExpectedStartObjectToken() && ApiNames.AS_OF.equals(json.nextFieldName())) {
+                json.nextToken();
+                time = new QueryParser(json, false).time();
+            }
+            if (time.isEmpty() || json.nextToken() != JsonToken.END_OBJECT) {
+                throw new Refusal(400, "the body must be a JSON object with only as_of");
+            }
+            return time.getAsLong();
+        });
+    }
+
+    private static <T> T read(byte[] body, Part<T> whole) {
         try (JsonParser json = FACTORY.createParser(body)) {
-            QueryParser parser = new QueryParser(json);
             json.nextToken();
-            List<Query> queries = idInPath == NO_ID ? parser.array() : List.of(parser.query(idInPath));
+            T value = whole.read(json);
             if (json.nextToken() != null) {
                 throw new Refusal(400, "the body is not valid JSON: more follows its end");
             }
-            return queries;
+            return value;
         } catch (IOException e) {
             throw Refusal.badJson(e);
         }
     }
 
-    private List<Query> array() throws IOException {
+    private static <T> List<T> array(JsonParser json, String what, Part<T> element) throws IOException {
         if (!json.isExpectedStartArrayToken()) {
-            throw new Refusal(400, "the body must be a JSON array of queries");
+            throw new Refusal(400, "the body must be a JSON array of " + what);
         }
-        List<Query> queries = new ArrayList<>();
+        List<T> elements = new ArrayList<>();
         while (json.nextToken() != JsonToken.END_ARRAY) {
-            if (queries.size() == Query.MAX_PER_REQUEST) {
-                throw new Refusal(413, "a request takes at most " + Query.MAX_PER_REQUEST + " queries");
+            if (elements.size() == Query.MAX_PER_REQUEST) {
+                throw new Refusal(413, "a request takes at most " + Query.MAX_PER_REQUEST + " " + what);
             }
             try {
-                queries.add(query(NO_ID));
+                elements.add(element.read(json));
             } catch (Refusal refusal) {
-                throw new Refusal(refusal.status(), "at index " + queries.size() + ": " + refusal.getMessage());
+                throw new Refusal(refusal.status(), "at index " + elements.size() + ": " + refusal.getMessage());
             }
         }
-        return queries;
+        return elements;
     }
 
-    private Query query(long idInPath) throws IOException {
+    private Stated stated(@Nullable Id idInPath) throws IOException {
         if (!json.isExpectedStartObjectToken()) {
             throw new Refusal(400, "a query must be a JSON object with at least rider");
         }
-        String id = null;
-        String rider = null;
-        int k = Query.DEFAULT_K;
-        Measure measure = Measure.SAME_TICK;
-        String feed = Query.DEFAULT_FEED;
-        List<@Nullable String> exclude = List.of();
-        String idText = null;
-        String riderText = null;
-        List<@Nullable String> excludeText = List.of();
-        long fromTick = Query.AT_ONCE;
-        long untilTick = Query.FOREVER;
+        readFields();
+        Id inBody = StatedIds.one("query", id, idText, idName);
+        if (inBody == null || idInPath == null) {
+            return new Stated(query(required("query", inBody == null ? idInPath : inBody)), asOf);
+        }
+        if (!inBody.means(idInPath)) {
+            throw new Refusal(400, "the body names query %s, but the path names %s".formatted(inBody, idInPath));
+        }
+        return new Stated(query(inBody.namedAs(idInPath)), asOf);
+    }
+
+    private Entry entry() throws IOException {
+        if (!json.isExpectedStartObjectToken()) {
+            throw new Refusal(400, "a change must be a JSON object");
+        }
+        Refusal first = readFieldsPastMistakes();
+        Id known = null;
+        try {
+            known = required("query", StatedIds.one("query", id, idText, idName));
+            if (first == null) {
+                long time = asOf.orElseThrow(() -> new Refusal(400, "as_of is missing"));
+                return new Valid(new Change(known.number(), known.name(), feed, time, isEnd ? null : query(known)));
+            }
+        } catch (Refusal mistake) {
+            first = first == null ? mistake : first;
+        }
+        return new Invalid(known, String.valueOf(first.getMessage()));
+    }
+
+    /** Returns the first mistake. */
+    private @Nullable Refusal readFieldsPastMistakes() throws IOException {
+        int depth = json.getParsingContext().getNestingDepth();
+        Refusal first = null;
+        for (int skipped = 0; ; ) {
+            try {
+                readFields();
+                return first;
+            } catch (Refusal mistake) {
+                first = first == null ? mistake : first;
+                while (++skipped <= MOST_SKIPPED && json.getParsingContext().getNestingDepth() > depth) {
+                    json.nextToken();
+                }
+                if (skipped > MOST_SKIPPED) {
+                    throw first;
+                }
+            }
+        }
+    }
+
+    private void readFields() throws IOException {
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             json.nextToken();
             switch (name) {
-                case "query" -> id = scalar(name);
-                case "rider" -> rider = scalar(name);
+                case "query" -> id = value(name);
+                case "query_text" -> idText = value(name);
+                case "query_name" -> idName = value(name);
+                case "rider" -> rider = value(name);
+                case "rider_text" -> riderText = value(name);
+                case "rider_name" -> riderName = value(name);
+                case "exclude" -> exclude = vehicles(name);
+                case "exclude_text" -> excludeText = vehicles(name);
+                case "exclude_names" -> excludeNames = vehicles(name);
                 case "k" -> k = (int) whole(name, 1, Query.MAX_K, k);
                 case "measure" -> measure = measure();
                 case "feed" -> feed = feed();
-                case "exclude" -> exclude = exclude();
-                case "query_text" -> idText = scalar(name);
-                case "rider_text" -> riderText = scalar(name);
-                case "exclude_text" -> excludeText = exclude();
                 case "from_tick" -> fromTick = whole(name, 0, Numbers.MAX_TICK, fromTick);
                 case "until_tick" -> untilTick = whole(name, 0, Long.MAX_VALUE, untilTick);
+                case "as_of" -> asOf = time();
                 // A listed query has it, and can be posted as it is.
                 case "added_version" -> whole(name, 0, Long.MAX_VALUE, 0);
-                default ->
-                    throw new Refusal(
-                            400,
-                            "a query has no field " + Numbers.quote(name)
-                                    + "; it takes query, rider, k, measure, feed, exclude, from_tick and until_tick");
+                default -> {
+                    if (!isChange || !name.equals("end")) {
+                        throw new Refusal(
+                                400,
+                                "a query has no field " + Numbers.quote(name)
+                                        + "; it takes query, rider, k, measure, feed, exclude, from_tick, until_tick and as_of");
+                    }
+                    isEnd = Numbers.flag(name, scalar(name));
+                }
             }
         }
-        id = either("query", id, idText);
-        rider = either("rider", rider, riderText);
-        List<Long> excluded = either(exclude, excludeText);
-        long stated = id == null && idInPath != NO_ID ? idInPath : Numbers.id("query", id);
-        if (idInPath != NO_ID && stated != idInPath) {
-            throw new Refusal(400, "the body names query %d, but the path names %d".formatted(stated, idInPath));
-        }
+    }
+
+    private Query query(Id query) {
+        Id riding = required("rider", StatedIds.one("rider", rider, riderText, riderName));
+        List<Id> excluded = StatedIds.excluded(exclude, excludeText, excludeNames);
+        StatedIds.requireDistinctNumbers(riding, excluded);
         if (untilTick < fromTick) {
             throw new Refusal(400, "until_tick %d is before from_tick %d".formatted(untilTick, fromTick));
         }
-        return new Query(stated, Numbers.id("rider", rider), k, feed, excluded, fromTick, untilTick, measure);
+        List<String> names =
+                excluded.stream().map(Id::name).<String>flatMap(Stream::ofNullable).toList();
+        return new Query(
+                query.number(),
+                riding.number(),
+                k,
+                feed,
+                excluded.stream().map(Id::number).toList(),
+                fromTick,
+                untilTick,
+                measure,
+                new QueryNames(query.name(), riding.name(), names));
     }
 
-    /** A reply repeats large ids as text, and JavaScript that posts one back has rounded the number beside it. */
-    private static @Nullable String either(String name, @Nullable String number, @Nullable String text) {
-        boolean hasNumber = number != null && !number.isEmpty();
-        if (text == null || text.isEmpty()) {
-            return hasNumber ? number : null;
+    private static Id required(String field, @Nullable Id id) {
+        if (id == null) {
+            throw new Refusal(400, field + " is missing");
         }
-        long id = Numbers.id(name + "_text", text);
-        if (number != null && hasNumber && !LargeIds.standsFor(number, id)) {
-            throw new Refusal(400, "%s is %s, but %s_text is %d".formatted(name, Numbers.quote(number), name, id));
-        }
-        return text;
+        return id;
     }
 
-    private static List<Long> either(List<@Nullable String> numbers, List<@Nullable String> texts) {
-        List<Long> ids = (texts.isEmpty() ? numbers : texts)
-                .stream().map(text -> Numbers.id("an id in exclude", text)).toList();
-        if (!texts.isEmpty()
-                && !numbers.isEmpty()
-                && !areTheSame(numbers.stream().map(String::valueOf).toList(), ids)) {
-            throw new Refusal(400, "exclude and exclude_text list different vehicles; give one, or the same in both");
+    /** Null if it is null or empty. */
+    private @Nullable Value value(String name) throws IOException {
+        if (!json.currentToken().isScalarValue()) {
+            throw new Refusal(400, name + " must be a number or a name, not an array or object");
         }
-        return ids;
+        String text = scalar(name);
+        return text == null || text.isEmpty() ? null : new Value(text, json.hasToken(JsonToken.VALUE_STRING));
     }
 
-    private static boolean areTheSame(List<String> numbers, List<Long> ids) {
-        return numbers.stream().allMatch(number -> ids.stream().anyMatch(id -> LargeIds.standsFor(number, id)))
-                && ids.stream().allMatch(id -> numbers.stream().anyMatch(number -> LargeIds.standsFor(number, id)));
+    private OptionalLong time() throws IOException {
+        if (json.hasToken(JsonToken.VALUE_NULL) || json.getText().isEmpty()) {
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(QueryJson.asOf(json.getText()));
     }
 
     private @Nullable String scalar(String name) throws IOException {
@@ -186,17 +303,21 @@ final class QueryParser {
         };
     }
 
-    private List<@Nullable String> exclude() throws IOException {
+    private List<Value> vehicles(String name) throws IOException {
         if (json.hasToken(JsonToken.VALUE_NULL)) {
             return List.of();
         }
-        List<@Nullable String> ids = new ArrayList<>();
+        List<Value> ids = new ArrayList<>();
         boolean array = json.isExpectedStartArrayToken();
         while (array && ids.size() <= Query.MAX_EXCLUDED && json.nextToken() != JsonToken.END_ARRAY) {
-            ids.add(scalar("an id in exclude"));
+            Value vehicle = value("an id in " + name);
+            if (vehicle == null) {
+                throw new Refusal(400, "an id in " + name + " is missing");
+            }
+            ids.add(vehicle);
         }
         if (!array || ids.size() > Query.MAX_EXCLUDED) {
-            throw new Refusal(400, "exclude must be an array of at most " + Query.MAX_EXCLUDED + " vehicle ids");
+            throw new Refusal(400, name + " must be an array of at most " + Query.MAX_EXCLUDED + " vehicle ids");
         }
         return ids;
     }

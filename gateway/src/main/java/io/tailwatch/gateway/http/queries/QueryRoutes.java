@@ -1,5 +1,9 @@
 package io.tailwatch.gateway.http.queries;
 
+import io.tailwatch.gateway.http.request.Id;
+import io.tailwatch.gateway.http.queries.QueryParser.Stated;
+import io.tailwatch.model.wire.ApiNames;
+import java.util.function.Supplier;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.request.Bodies;
@@ -26,36 +30,42 @@ import java.util.stream.Collectors;
 
 /** Adds, shows and ends standing queries. */
 public final class QueryRoutes {
-    private static final int MAX_BYTES = 32 << 20;
-    private static final int SMALL_BYTES = 4 << 10;
+    static final int MAX_BYTES = 32 << 20;
+    static final int SMALL_BYTES = 4 << 10;
+
     private static final int DEFAULT_LISTED = 100;
     private static final int JUST_RUN_OUT_TICKS = 120;
-    private static final long FURTHEST_START_MILLIS = Duration.ofDays(366).toMillis();
 
     private interface Addition {
-        CompletableFuture<List<StandingQuery>> make(List<Query> queries, long unchangedSince);
+        CompletableFuture<List<StandingQuery>> make(List<Stated> queries, long unchangedSince);
     }
 
     private final GatewayParts parts;
     private final QueryBook book;
     private final Bodies bodies;
+    private final ChangeRoutes changes;
     private final Ownership ownership;
 
-    public QueryRoutes(GatewayParts parts, Bodies bodies) {
+    public QueryRoutes(GatewayParts parts, Bodies bodies, ChangeRoutes changes) {
         this.parts = parts;
         this.book = parts.book();
         this.bodies = bodies;
+        this.changes = changes;
         ownership = new Ownership(parts);
     }
 
     public CompletableFuture<?> put(RoutingContext request) {
-        NamedQuery replaced = NamedQuery.of(request);
+        NamedQuery named = NamedQuery.of(request);
         return add(
                 request,
-                json -> List.of(QueryParser.readOne(replaced.id(), json)),
-                (one, since) -> replaced.addedVersion().isEmpty()
-                        ? book.add(one, since)
-                        : book.replace(replaced.addedVersion().getAsLong(), one.getFirst(), since),
+                json -> {
+                    Stated stated = QueryParser.readOne(named.id(), json);
+                    requireOneVersion(named, stated.asOf().isPresent());
+                    return List.of(stated);
+                },
+                (one, since) -> named.addedVersion().isEmpty()
+                        ? start(one, since)
+                        : book.replace(named.addedVersion().getAsLong(), one.getFirst().query(), since),
                 added -> QueryJson.Added.of(added.getFirst()));
     }
 
@@ -63,7 +73,7 @@ public final class QueryRoutes {
         return add(
                 request,
                 QueryParser::readMany,
-                book::add,
+                this::start,
                 added -> added.stream().map(QueryJson.Added::of).toList());
     }
 
@@ -74,23 +84,28 @@ public final class QueryRoutes {
 
     public CompletableFuture<?> delete(RoutingContext request) {
         NamedQuery named = NamedQuery.of(request);
+        Id id = named.id();
+        long since = unchangedSince(request);
+        String asOf = request.request().getParam(ApiNames.AS_OF);
+        requireOneVersion(named, asOf != null);
         Refusal.requireMajority(parts.liveness());
-        ChangeOrder order = new ChangeOrder(book, request);
-        return ownership
-                .change(() -> order.make(
-                        () -> named.addedVersion().isEmpty()
-                                ? book.admitPlainEnd(named.id())
-                                : CompletableFuture.completedFuture(true),
-                        since -> book.end(named.id(), named.addedVersion(), since)))
-                .thenApply(WireQuery::shown);
+        return asOf != null
+                ? changes.end(request, id, QueryJson.asOf(asOf))
+                : ownership
+                        .change(() -> book.end(id.number(), id.name(), named.addedVersion(), since))
+                        .thenApply(WireQuery::shown);
     }
 
     public CompletableFuture<?> deleteFeed(RoutingContext request) {
         String feed = QueryJson.feedName(request.pathParam("feed"));
+        long since = unchangedSince(request);
         Refusal.requireMajority(parts.liveness());
-        ChangeOrder order = new ChangeOrder(book, request);
-        return ownership.change(
-                () -> order.makeUnlessPaused(() -> book.admitPlainEnd(feed), since -> book.endFeed(feed, since)));
+        return ownership.change(() -> book.endFeed(feed, since));
+    }
+
+    public CompletableFuture<?> floor(RoutingContext request) {
+        String feed = QueryJson.feedName(request.pathParam("feed"));
+        return sync().thenApply(_ -> changes.floorOf(feed));
     }
 
     public CompletableFuture<?> version() {
@@ -117,42 +132,62 @@ public final class QueryRoutes {
         return Refusal.unavailableIfFails(book.sync(), "read the queries").thenRun(ownership::require);
     }
 
+    private static long unchangedSince(RoutingContext request) {
+        return Numbers.optionalId(request, ApiNames.UNCHANGED_SINCE).orElse(QueryBook.PLAIN);
+    }
+
+    private static void requireOneVersion(NamedQuery named, boolean hasTime) {
+        if (hasTime && named.addedVersion().isPresent()) {
+            throw new Refusal(400, "as_of and added_version each choose the query to change; give only one");
+        }
+    }
+
+    private CompletableFuture<List<StandingQuery>> start(List<Stated> queries, long unchangedSince) {
+        return queries.stream().allMatch(stated -> stated.asOf().isEmpty())
+                ? book.add(queries.stream().map(Stated::query).toList(), unchangedSince)
+                : book.startAll(queries.stream().map(Stated::start).toList(), unchangedSince);
+    }
+
     private CompletableFuture<byte[]> add(
             RoutingContext request,
-            Function<byte[], List<Query>> parse,
+            Function<byte[], List<Stated>> parse,
             Addition addition,
             Function<List<StandingQuery>, Object> reply) {
-        ChangeOrder order = new ChangeOrder(book, request);
+        long since = unchangedSince(request);
         return bodies.read(request, MAX_BYTES, (json, _) -> {
             Refusal.requireMajority(parts.liveness());
             Executor executor = bodies.executor(json.length > SMALL_BYTES, Priority.BACKGROUND);
-            return CompletableFuture.supplyAsync(() -> inTicks(parse.apply(json)), executor)
-                    .thenCompose(queries -> queries.isEmpty()
-                            ? CompletableFuture.completedFuture(List.<StandingQuery>of())
-                            : refuseIfOver(request, queries).thenCompose(_ -> add(request, order, addition, queries)))
+            return CompletableFuture.supplyAsync(() -> parse.apply(json), executor)
+                    .thenCompose(stated -> add(
+                            request, stated.stream().map(Stated::query).toList(), () -> addition.make(stated, since)))
                     .thenApplyAsync(reply.andThen(Json::write), executor);
         });
     }
 
-    /** The audit log lists what the request started, or may have. Otherwise repeats could push out all other lines. */
     private CompletableFuture<List<StandingQuery>> add(
-            RoutingContext request, ChangeOrder order, Addition addition, List<Query> queries) {
+            RoutingContext request, List<Query> queries, Supplier<CompletableFuture<List<StandingQuery>>> addition) {
+        queries.forEach(query -> QueryTimes.requireTicks(parts, query));
+        return queries.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : refuseIfOver(request, queries).thenCompose(_ -> audited(request, queries, addition));
+    }
+
+    /** The audit log lists what the request started, or may have. Otherwise repeats could push out all other lines. */
+    private CompletableFuture<List<StandingQuery>> audited(
+            RoutingContext request, List<Query> queries, Supplier<CompletableFuture<List<StandingQuery>>> addition) {
         Set<StandingQuery> known = queries.stream()
                 .flatMap(query -> book.lives(query.id()).stream())
                 .collect(Collectors.toSet());
         AuditLog.concerns(request, queries);
-        return ownership
-                .change(() ->
-                        order.make(() -> book.admitPlainAddition(queries), since -> addition.make(queries, since)))
-                .thenApply(added -> {
-                    AuditLog.concerns(
-                            request,
-                            added.stream()
-                                    .filter(life -> !known.contains(life))
-                                    .map(StandingQuery::query)
-                                    .toList());
-                    return added;
-                });
+        return ownership.change(addition).thenApply(added -> {
+            AuditLog.concerns(
+                    request,
+                    added.stream()
+                            .filter(life -> !known.contains(life))
+                            .map(StandingQuery::query)
+                            .toList());
+            return added;
+        });
     }
 
     /**
@@ -175,37 +210,9 @@ public final class QueryRoutes {
             if (book.lives(query.id()).stream().noneMatch(life -> life.query().equals(query))) {
                 throw new Refusal(
                         400,
-                        "query %d: until_tick %d has passed, as the current tick is %d; for the past, keep an archive or an export, and use incident or replay"
-                                .formatted(query.id(), query.untilTick(), now));
+                        "query %s: until_tick %d has passed, as the current tick is %d; for the past, keep an archive or an export, and use incident or replay"
+                                .formatted(Id.of(query), query.untilTick(), now));
             }
         }));
-    }
-
-    /** Refuses a time in place of a tick, which would give a query that never starts or never ends. */
-    private List<Query> inTicks(List<Query> queries) {
-        Schedule schedule = parts.config().schedule();
-        if (schedule.manual()) {
-            return queries;
-        }
-        long nowMillis = parts.liveness().nowMillis();
-        long now = schedule.tickAt(nowMillis);
-        long furthest = schedule.tickAt(nowMillis + FURTHEST_START_MILLIS);
-        for (Query query : queries) {
-            if (query.fromTick() > furthest) {
-                throw notATick(query, "from_tick", query.fromTick(), now);
-            }
-            // Any other distant end is a way to say "never".
-            if (query.untilTick() > furthest && Math.abs(query.untilTick() - nowMillis) < FURTHEST_START_MILLIS) {
-                throw notATick(query, "until_tick", query.untilTick(), now);
-            }
-        }
-        return queries;
-    }
-
-    private static Refusal notATick(Query query, String name, long value, long now) {
-        return new Refusal(
-                400,
-                "query %d: %s %d is over a year after the current tick, %d; give a tick, not milliseconds"
-                        .formatted(query.id(), name, value, now));
     }
 }

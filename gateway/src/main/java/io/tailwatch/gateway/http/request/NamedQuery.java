@@ -1,117 +1,136 @@
 package io.tailwatch.gateway.http.request;
 
 import io.tailwatch.control.QueryBook;
+import io.tailwatch.gateway.streams.Subject;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ApiNames;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/**
- * The query that a request is about. An added version names exactly one. Without it, the id and a tick must do, and a
- * tick that could be of two riders' queries is refused.
- */
-public record NamedQuery(long id, OptionalLong addedVersion) {
-    public static final String PARAMETER = "added_version";
+/** The query that a request is about. An added version names exactly one. Without it, only the id's first is reached. */
+public record NamedQuery(Id id, OptionalLong addedVersion) {
+    public static final String ADDED_VERSION = "added_version";
 
-    public static long id(RoutingContext request) {
-        return Numbers.id("the query id", request.pathParam("id"));
+    /** Those that {@link #of} reads, and these others. */
+    public static String[] parameters(String... others) {
+        return Stream.concat(Stream.of(ADDED_VERSION, ApiNames.QUERY_NAME), Stream.of(others))
+                .toArray(String[]::new);
     }
 
     public static NamedQuery of(RoutingContext request) {
-        String version = request.request().getParam(PARAMETER);
-        return new NamedQuery(
-                id(request), version == null ? OptionalLong.empty() : OptionalLong.of(Numbers.id(PARAMETER, version)));
+        Id inPath = Id.inPath(request, "the query id");
+        String name = request.request().getParam(ApiNames.QUERY_NAME);
+        Id named = name == null ? inPath : Id.parse(ApiNames.QUERY_NAME, name);
+        if (!named.means(inPath)) {
+            throw new Refusal(400, "the path names query %s, but query_name is %s".formatted(inPath, named));
+        }
+        return new NamedQuery(named.namedAs(inPath), Numbers.optionalId(request, ADDED_VERSION));
     }
 
-    /** Oldest first. */
+    /** Oldest first, and none of another name. */
     public List<StandingQuery> candidates(QueryBook book) {
-        return book.lives(id).stream()
+        return book.lives(id.number()).stream()
                 .filter(life -> life.addedVersion() == addedVersion.orElse(life.addedVersion()))
+                .filter(life -> id.means(Id.of(life.query())))
                 .toList();
     }
 
+    /** For a reply that shows which query it is. */
     public StandingQuery newest(QueryBook book) {
         return known(book).getLast();
     }
 
-    /** For a reply that does not show which query it is about. */
+    /** For a request that names no tick. */
     public StandingQuery only(QueryBook book) {
+        StandingQuery newest = newest(book);
+        if (addedVersion.isEmpty() && book.isReused(id.number())) {
+            throw usedAgain();
+        }
+        return newest;
+    }
+
+    /** What a stream follows. With a last event's id, {@code from} is the tick after it. */
+    public Subject.Single followed(QueryBook book, OptionalLong from, Optional<LastEventId> last) {
+        if (addedVersion.isPresent()) {
+            return Subject.Single.of(withVersion(book, from, last));
+        }
+        return Subject.Single.byIdAlone(from.isEmpty() ? only(book) : first(book, from.getAsLong(), last));
+    }
+
+    /** Queries of a release before 0.4.0 may share a version. */
+    private StandingQuery withVersion(QueryBook book, OptionalLong from, Optional<LastEventId> last) {
         List<StandingQuery> lives = known(book);
-        if (lives.size() > 1 && addedVersion.isEmpty()) {
+        long tick = last.map(LastEventId::tick).orElse(from.orElse(Long.MAX_VALUE));
+        return lives.stream().filter(life -> life.covers(tick)).findFirst().orElse(lives.getLast());
+    }
+
+    private StandingQuery first(QueryBook book, long from, Optional<LastEventId> last) {
+        StandingQuery newest = newest(book);
+        StandingQuery first = book.isReused(id.number())
+                ? book.firstQuery(id.number())
+                        .filter(life -> id.means(Id.of(life.query())) && hasTick(book, life, from, last))
+                        .orElseThrow(this::usedAgain)
+                : newest;
+        if (from < book.restoredAt() && (last.isPresent() || first.firstTick() < book.restoredAt())) {
             throw new Refusal(
                     428,
-                    "the id %d has been used again, so this may mean another query; give %s".formatted(id, PARAMETER));
+                    ("this cluster was restored at tick %d, and cannot know whose query %s was before then; give %s,"
+                                    + " or check the query's rider and start again with no tick")
+                            .formatted(book.restoredAt(), id, ADDED_VERSION));
         }
-        return lives.getLast();
-    }
-
-    /** The query that has this tick, was to start at it, or ended just before it. Otherwise the next to have a tick, or else the newest. */
-    public StandingQuery from(QueryBook book, long tick) {
-        List<StandingQuery> lives = known(book).reversed();
-        List<StandingQuery> near = lives.stream()
-                .filter(life -> life.firstTick() == tick || life.covers(tick - 1))
-                .toList();
-        StandingQuery found = first(near, life -> life.covers(tick))
-                .or(() -> first(near, life -> life.firstTick() == tick))
-                .or(() -> near.stream().findFirst())
-                .or(() -> first(lives.reversed(), life -> life.firstTick() > tick && life.covers(life.firstTick())))
-                .orElse(lives.getFirst());
-        // A subscriber of any earlier query may ask for the present, or may have waited for this tick.
-        List<StandingQuery> earlier = lives.subList(near.isEmpty() ? 0 : lives.indexOf(found), lives.size());
-        if (Stream.concat(near.stream(), earlier.stream())
-                        .map(life -> life.query().rider())
-                        .distinct()
-                        .count()
-                > 1) {
+        if (last.isPresent() && isOfAForgottenQuery(book, first, last.get())) {
             throw new Refusal(
-                    409,
-                    "several riders' queries have had the id %d, and tick %d does not tell which is meant; give %s"
-                            .formatted(id, tick, PARAMETER));
+                    404,
+                    "no query %s is known to have had tick %d; the one that has that id now began at tick %d"
+                            .formatted(id, last.get().tick(), first.firstTick()));
         }
-        return found;
+        return first;
     }
 
-    /** The query whose event of that tick a subscriber has had, or else as {@link #from} the next tick. */
-    public StandingQuery after(QueryBook book, long tick) {
-        List<StandingQuery> lives = known(book);
-        StandingQuery found = first(lives, life -> life.lastTick() >= Math.max(tick, life.firstTick()))
-                .orElse(lives.getLast());
-        boolean mayBeForgotten = tick >= 0 && tick < book.fixedThrough() - Schedule.KEPT_TICKS;
-        if (addedVersion.isEmpty() && mayBeForgotten && found.firstTick() > tick) {
-            throw forgotten(book, tick);
+    /** Any other tick may be meant for a later query, which must get neither this one's results nor its end. */
+    private static boolean hasTick(QueryBook book, StandingQuery first, long from, Optional<LastEventId> last) {
+        if (last.isEmpty() || last.get().wasRead()) {
+            return first.covers(last.isEmpty() ? from : from - 1);
         }
-        return found.covers(tick) ? found : from(book, tick + 1);
+        return book.lives(first.query().id()).stream()
+                .filter(life -> life.firstTick() == from)
+                .toList()
+                .equals(List.of(first));
     }
 
-    /** The query that a subscriber was told would begin at this tick. */
-    public StandingQuery promisedAt(QueryBook book, long tick) {
-        StandingQuery found = from(book, tick);
-        if (addedVersion.isEmpty() && found.firstTick() != tick) {
-            throw forgotten(book, tick);
-        }
-        return found;
+    /** An id that the cluster has forgotten counts as new. */
+    private static boolean isOfAForgottenQuery(QueryBook book, StandingQuery first, LastEventId last) {
+        return last.wasRead()
+                ? last.tick() >= 0
+                        && last.tick() < Math.min(first.firstTick(), book.fixedThrough() - Schedule.KEPT_TICKS)
+                : last.tick() + 1 != first.firstTick();
     }
 
-    private Refusal forgotten(QueryBook book, long tick) {
+    private Refusal usedAgain() {
         return new Refusal(
-                404,
-                "no query %d is known to have had tick %d; the one that has that id now began at tick %d"
-                        .formatted(id, tick, newest(book).firstTick()));
+                428,
+                "the id %s has been used again, and with no version a request reaches only its first query; give %s"
+                        .formatted(id, ADDED_VERSION));
     }
 
     private List<StandingQuery> known(QueryBook book) {
         List<StandingQuery> lives = candidates(book);
-        if (lives.isEmpty()) {
-            throw new Refusal(404, QueryBook.noSuchQuery(id, addedVersion));
+        if (!lives.isEmpty()) {
+            return lives;
         }
-        return lives;
-    }
-
-    private static Optional<StandingQuery> first(List<StandingQuery> lives, Predicate<StandingQuery> test) {
-        return lives.stream().filter(test).findFirst();
+        String name = id.name();
+        throw new Refusal(
+                404,
+                "there is no query " + id
+                        + (name != null && book.hasOtherName(id.number(), name)
+                                ? ": another name has its number"
+                                : addedVersion.isEmpty()
+                                        ? ""
+                                        : " with added_version %d: it ended long ago, or is another cluster's"
+                                                .formatted(addedVersion.getAsLong())));
     }
 }

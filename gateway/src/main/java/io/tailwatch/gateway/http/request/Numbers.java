@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.http.request;
 
+import java.util.OptionalLong;
+import io.vertx.ext.web.RoutingContext;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.WholeNumbers;
 import java.util.Locale;
@@ -16,6 +18,11 @@ public final class Numbers {
 
     public static long id(String name, @Nullable String text) {
         return whole(name, text, 0, Long.MAX_VALUE);
+    }
+
+    public static OptionalLong optionalId(RoutingContext request, String parameter) {
+        String text = request.request().getParam(parameter);
+        return text == null ? OptionalLong.empty() : OptionalLong.of(id(parameter, text));
     }
 
     public static long tick(String name, @Nullable String text) {

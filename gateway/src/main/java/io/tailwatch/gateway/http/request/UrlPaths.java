@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.request;
 
+import java.net.URLEncoder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -42,6 +43,11 @@ public final class UrlPaths {
         } else {
             request.next();
         }
+    }
+
+    /** As it goes in a path or a header. */
+    public static String encoded(String name) {
+        return URLEncoder.encode(name, UTF_8).replace("+", "%20");
     }
 
     static String id(RoutingContext request) {

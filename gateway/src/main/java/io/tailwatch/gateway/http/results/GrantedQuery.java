@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.results;
 
+import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.QueryTokens.Grant;
 import io.tailwatch.gateway.http.queries.QueryRoutes;
@@ -74,10 +75,10 @@ public final class GrantedQuery {
             if (grant == null) {
                 return path.answer(request);
             }
-            long vehicle = Numbers.id("the vehicle id", request.pathParam("id"));
+            Id vehicle = Id.inPath(request, "the vehicle id");
             var eventLoop = request.vertx().getOrCreateContext();
             return subject(grant)
-                    .thenCompose(query -> lists(query, vehicle, request))
+                    .thenCompose(query -> lists(query, vehicle.number(), request))
                     .thenComposeAsync(
                             listed -> listed
                                     ? path.answer(request)
@@ -93,7 +94,7 @@ public final class GrantedQuery {
                 ? parts.book().fixedThrough()
                 : schedule.lastClosedAt(parts.liveness().nowMillis());
         long last = Math.min(newest, query.lastTick(parts.book()));
-        if (query.firstTick() > last) {
+        if (query.firstTick() > last || !query.isSettled()) {
             return CompletableFuture.completedFuture(false);
         }
         Search search = new Search(vehicle, last, new CompletableFuture<>());

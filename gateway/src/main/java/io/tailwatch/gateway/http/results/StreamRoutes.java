@@ -1,5 +1,7 @@
 package io.tailwatch.gateway.http.results;
 
+import io.tailwatch.gateway.http.request.Id;
+import io.tailwatch.gateway.http.request.UrlPaths;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.steering.Warmth;
 import io.tailwatch.gateway.http.access.Access;
@@ -89,31 +91,21 @@ public final class StreamRoutes {
         boolean certain = from.isPresent()
                 && from.getAsLong() <= parts.book().fixedThrough()
                 && named.candidates(parts.book()).stream().anyMatch(life -> life.covers(from.getAsLong()));
-        open(request, Format.QUERY_EVENTS, !certain, () -> single(named, from, LastEventId.of(request.request())));
+        open(request, Format.QUERY_EVENTS, !certain, () -> named.followed(parts.book(), from, LastEventId.of(request.request())));
     }
 
     private void ofGrant(RoutingContext request, NamedQuery named, QueryTokens.Grant grant) {
-        if (!grant.query().equals(Long.toString(named.id()))) {
+        if (!grant.query().equals(Long.toString(named.id().number()))) {
             throw new Refusal(403, "this token is for query " + grant.query());
         }
         granted.countStream(grant, request);
         Replies.whenDone(request, granted.subject(grant), subject -> {
-            if (subject.addedVersion() != named.addedVersion().orElse(subject.addedVersion())) {
+            if (subject.addedVersion() != named.addedVersion().orElse(subject.addedVersion())
+                    || !named.id().means(Id.of(subject.query()))) {
                 throw new Refusal(403, "this token is for another query with that id");
             }
             open(request, Format.QUERY_EVENTS, parts.config().schedule().manual(), () -> subject);
         });
-    }
-
-    private Subject single(NamedQuery named, OptionalLong from, Optional<LastEventId> last) {
-        QueryBook book = parts.book();
-        if (from.isEmpty()) {
-            return Subject.Single.of(named.only(book));
-        }
-        long tick = from.getAsLong();
-        return Subject.Single.of(
-                last.map(id -> id.wasRead() ? named.after(book, id.tick()) : named.promisedAt(book, tick))
-                        .orElseGet(() -> named.from(book, tick)));
     }
 
     public void ofFeed(RoutingContext request) {
@@ -191,9 +183,12 @@ public final class StreamRoutes {
             response.putHeader(ApiNames.ADDED_VERSION_HEADER, Long.toString(single.addedVersion()))
                     .putHeader(
                             ApiNames.RIDER_HEADER, Long.toString(single.query().rider()));
+            Optional.ofNullable(single.query().names().rider())
+                    .ifPresent(name -> response.putHeader(ApiNames.RIDER_NAME_HEADER, UrlPaths.encoded(name)));
         }
         String opening = EventSources.sent(request) ? EventSources.RECONNECT_SOON : "";
-        OptionalLong next = parts.streams().nextTick();
+        OptionalLong next =
+                subscription.subject().isSettled() ? parts.streams().nextTick() : OptionalLong.empty();
         long firstTick = Math.max(
                 subscription.fromTick().orElse(next.orElse(0)),
                 subscription.subject().firstTick());
