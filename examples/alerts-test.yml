@@ -321,17 +321,6 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, cause: slow_disk}
             exp_annotations: {summary: 'a gives its work to the others: slow_disk'}
-  - name: a standby that may be forced is silent
-    interval: 1m
-    input_series:
-      - {series: 'tailwatch_standby_lease_overdue{instance="a"}', values: 0x2 1x2}
-    alert_rule_test:
-      - {alertname: TailwatchLeaseOverdue, eval_time: 2m}
-      - alertname: TailwatchLeaseOverdue
-        eval_time: 3m
-        exp_alerts:
-          - exp_labels: {severity: page}
-            exp_annotations: {summary: 'A standby that may be forced is silent, so this cluster stops until it is back or released'}
   - name: a cluster has handed over
     interval: 1m
     input_series:

@@ -98,10 +98,6 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: '{{ $value }} shards have a replica that is missing or behind'}
-      - alert: TailwatchLeaseOverdue
-        expr: max(tailwatch_standby_lease_overdue) == 1
-        labels: {severity: page}
-        annotations: {summary: 'A standby that may be forced is silent, so this cluster stops until it is back or released'}
       - alert: TailwatchNeedsAnOperator
         # Servers that are down and replicas that lag have rules of their own.
         expr: tailwatch_problems > 0 unless tailwatch_problems == tailwatch_problems_elsewhere

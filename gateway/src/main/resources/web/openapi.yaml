@@ -425,7 +425,7 @@ paths:
   /v1/switch:
     post:
       operationId: advanceSwitch
-      summary: Take this cluster one step towards owning the ticks. Repeat it until the stage is done or forced.
+      summary: Take this cluster one step towards owning the ticks. Repeat it until the stage is done.
       security: [{}, token: [admin]]
       requestBody:
         required: true
@@ -436,10 +436,8 @@ paths:
               required: [cluster]
               properties:
                 cluster: {type: string, description: This cluster's id.}
-                force: {type: boolean, description: 'Take over from a cluster that does not answer, once its lease has run out.'}
                 only_follow: {type: boolean, description: Stop at being a standby.}
-                allow_force: {type: boolean, description: Stop at being a standby that may be forced. Its owner then needs its lease.}
-                release: {type: boolean, description: 'Only end that. An owner does so for a silent standby, and only with force.'}
+                release: {type: boolean, description: 'Only let an owner go on that release 0.6.0 left enlisted. It is your word that its standby was not forced, and will not be.'}
                 drop_off_map: {type: boolean, description: Do without the positions on roads that this graph lacks.}
       responses:
         '200':
@@ -450,7 +448,7 @@ paths:
                 type: object
                 required: [stage, detail]
                 properties:
-                  stage: {type: string, enum: [stuck, starting, following, handing_over, forced, done, enlisted, released]}
+                  stage: {type: string, enum: [stuck, starting, following, handing_over, done, released]}
                   tick: {type: [integer, 'null'], format: int64, description: The first that is to be this cluster's.}
                   detail: {type: string}
         default: {$ref: '#/components/responses/Error'}
@@ -477,31 +475,15 @@ paths:
           description: The first tick that is to be the standby's.
           content: {application/json: {schema: {type: object, required: [tick], properties: {tick: {type: integer, format: int64}}}}}
         default: {$ref: '#/components/responses/Error'}
-  /v1/log/lease:
-    post:
-      operationId: grantLease
-      summary: A standby that may be forced gives its word that it forces no tick up to a bound. This cluster takes no later one.
-      description: With TLS it takes only a server's pass.
-      security: [{}, token: [admin]]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [cluster, standby, urls, number]
-              properties:
-                cluster: {type: string, description: This cluster's id.}
-                standby: {type: string}
-                urls: {type: array, items: {type: string}, description: The standby's servers.}
-                number: {type: integer, format: int64, description: Of the enlistment.}
-                through: {type: [integer, 'null'], format: int64, description: 'The bound, or null to end the enlistment.'}
-                enlists: {type: boolean, description: Begin the enlistment.}
-                copied: {type: integer, format: int64, description: The version through which the standby has every change of a query.}
+  /v1/log/edges:
+    get:
+      operationId: getEdgeIds
+      summary: The ids of the graph's edges, for a standby to compare with its own.
+      security: [{}, token: [export]]
       responses:
         '200':
-          description: Why this cluster is not bound by that enlistment, if it is not, and the version of its newest change of a query.
-          content: {application/json: {schema: {type: object, properties: {objection: {type: [string, 'null']}, last_change: {type: integer, format: int64}}}}}
+          description: Each id as a little-endian uint32, in no order.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
@@ -844,7 +826,7 @@ components:
             urls: {type: array, items: {type: string}}
         forcible:
           type: [object, 'null']
-          description: The standby that may be forced after that tick, where its owner's lease ends.
+          description: The standby that release 0.6.0 allowed to be forced after that tick. This cluster serves nothing until it is released.
           additionalProperties: true
           properties:
             standby: {type: string}

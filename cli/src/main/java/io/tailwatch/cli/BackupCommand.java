@@ -43,16 +43,6 @@ final class BackupCommand implements Callable<Integer> {
 
     private static final Duration PAUSE = Duration.ofMillis(500);
 
-    /** An owner that has just returned has no lease either, until its standby notices. */
-    private static final class LapsedLease extends BadInputException {
-        private static final long serialVersionUID = 1;
-
-        LapsedLease() {
-            super(
-                    "this cluster's lease has run out, so its standby may have taken over: back up the one that owns the queries");
-        }
-    }
-
     @Mixin
     private ConnectOptions cluster;
 
@@ -110,7 +100,7 @@ final class BackupCommand implements Callable<Integer> {
                 : Optional.of(folder.get().config().clusterId());
         long giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
         try (TailwatchClient client = new TailwatchClient(cluster.clientOptions(Right.EXPORT))) {
-            for (int round = 0; ; round++) {
+            while (true) {
                 List<String> failures = new ArrayList<>();
                 List<RuntimeException> refusals = new ArrayList<>();
                 for (URI server : client.servers()) {
@@ -132,10 +122,7 @@ final class BackupCommand implements Callable<Integer> {
                     }
                 }
                 if (refusals.size() == failures.size()) {
-                    if (refusals.stream().noneMatch(LapsedLease.class::isInstance)
-                            || round >= PATIENCE.dividedBy(PAUSE)) {
-                        throw refusals.getFirst();
-                    }
+                    throw refusals.getFirst();
                 } else if (System.nanoTime() - giveUpNanos > 0) {
                     throw new IOException(
                             "no server gave the queries (%s). If the control group is lost, stop the servers and use backup --data"
@@ -165,7 +152,8 @@ final class BackupCommand implements Callable<Integer> {
         }
         if (header.settings().schedule().tickAt(header.takenAtMs())
                 > header.tenure().grantedThrough()) {
-            throw new LapsedLease();
+            throw new BadInputException(
+                    "this cluster's standby may have taken over by force: see status, and back up the one that owns the queries");
         }
     }
 

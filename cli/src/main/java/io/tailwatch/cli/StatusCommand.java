@@ -148,12 +148,6 @@ final class StatusCommand implements Callable<Integer> {
                 status.path("shards").size(),
                 leaderless);
         tenureOf(status).ifPresent(System.out::println);
-        JsonNode forcible = status.path("tenure").path("forcible");
-        if (forcible.isObject()) {
-            System.out.printf(
-                    "Standby %s may be forced, so its owner stops after tick %s unless it renews the lease%n",
-                    forcible.path("standby").asText(), forcible.path("after_tick"));
-        }
         JsonNode headroom = status.path("headroom");
         System.out.printf(
                 Locale.ROOT,

@@ -9,7 +9,6 @@ import io.tailwatch.tools.standby.Switching;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -28,28 +27,20 @@ final class SwitchCommand implements Callable<Integer> {
             description = "The folder of a standby, or of a cluster that has handed over and is to take over again.")
     private Path to;
 
+    /** Only to refuse them with the cure. */
     @Option(
-            names = "--force",
-            description =
-                    "Take over even if the other cluster does not answer, once its lease has run out. It needs an earlier"
-                            + " --allow-force; otherwise restore a backup. Positions that were not copied are lost."
-                            + " After a handover, it ends the wait for the other cluster's last ticks.")
-    private boolean force;
+            names = {"--force", "--allow-force"},
+            hidden = true)
+    private boolean[] force = {};
 
     @Option(names = "--only-follow", description = "Only make a cluster that has handed over its successor's standby.")
     private boolean onlyFollow;
 
     @Option(
-            names = "--allow-force",
-            description =
-                    "Only let this standby be forced later. From then on its owner acknowledges no change of a query,"
-                            + " and stops within about 30 ticks, whenever the standby is dead or cut off.")
-    private boolean allowForce;
-
-    @Option(
             names = "--release",
             description =
-                    "Only undo --allow-force. If the standby is gone for good, name the owner's folder and add --force.")
+                    "Only let an owner go on whose standby release 0.6.0 allowed to be forced. It is your word that the"
+                            + " standby has not taken over, and never will by force.")
     private boolean release;
 
     @Option(
@@ -59,17 +50,17 @@ final class SwitchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (Stream.of(force || release, onlyFollow, allowForce)
-                        .filter(given -> given)
-                        .count()
-                > 1) {
-            throw new BadInputException("give only one of --force, --only-follow, --allow-force and --release");
+        if (force.length > 0) {
+            throw new BadInputException(release ? "give --release alone, without --force" : Switch.NO_FORCE);
+        }
+        if (release && onlyFollow) {
+            throw new BadInputException("give only one of --only-follow and --release");
         }
         ClusterFolder folder = new ClusterFolder(to);
         var switching =
                 new Switching(folder.config().clusterId(), Roster.clientOptions(folder, Right.ADMIN), Progress::note);
-        if (allowForce || release) {
-            System.out.println((release ? switching.release(force) : switching.allowForce(dropOffMap)).detail());
+        if (release) {
+            System.out.println(switching.release().detail());
             return 0;
         }
         if (onlyFollow) {
@@ -79,7 +70,7 @@ final class SwitchCommand implements Callable<Integer> {
             System.out.println("It is a standby.");
             return 0;
         }
-        Switch.Report report = switching.takeOver(force, dropOffMap);
+        Switch.Report report = switching.takeOver(dropOffMap);
         System.out.printf("Switched at tick %d.%n", report.tick());
         if (!report.detail().isEmpty()) {
             System.out.println(report.detail());

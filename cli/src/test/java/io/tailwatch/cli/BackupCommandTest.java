@@ -46,8 +46,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -264,18 +262,23 @@ class BackupCommandTest {
 
     private static byte[] headerAtTick901(long leasedThrough) {
         var leased = new Tenure(
-                Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("new", List.of(), 1, leasedThrough, true));
+                Tenure.Role.OWNING,
+                0,
+                0,
+                null,
+                null,
+                new Enlistment("new", List.of(), 1, leasedThrough, true, 0, false));
         var settings = QueryFile.Settings.of(1, 3, Schedule.WALL, "cost");
         return Json.write(new QueryFile.Header(
                 QueryFile.FORMAT, "old", "old", 901_000, 1, 0, 900, 0, -1, null, leased, "graph", settings));
     }
 
-    private Run backUpAtTick901(LongSupplier leasedThrough) throws Exception {
+    private Run backUpAtTick901(long leasedThrough) throws Exception {
         HttpServer replaced = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         replaced.createContext("/", exchange -> {
             exchange.getResponseHeaders().add("Content-Type", QueryFile.MEDIA_TYPE);
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(headerAtTick901(leasedThrough.getAsLong()));
+            exchange.getResponseBody().write(headerAtTick901(leasedThrough));
             exchange.getResponseBody().write("\n{\"end\":0}\n".getBytes(UTF_8));
             exchange.close();
         });
@@ -289,16 +292,15 @@ class BackupCommandTest {
     }
 
     @Test
-    void aBackupWaitsForALeaseThatIsAboutToBeRenewed() throws Exception {
-        assertThat(backUpAtTick901(new AtomicLong(900)::getAndIncrement).exitCode())
-                .isZero();
+    void aSiteWhoseLeaseStillHoldsGivesABackup() throws Exception {
+        assertThat(backUpAtTick901(901).exitCode()).isZero();
     }
 
     @Test
     void aSiteThatMayHaveBeenReplacedByForceGivesNoBackup() throws Exception {
-        Run backup = backUpAtTick901(() -> 900);
+        Run backup = backUpAtTick901(900);
 
-        assertThat(backup.err()).contains("lease has run out");
+        assertThat(backup.err()).contains("may have taken over");
         assertThat(backup.exitCode()).isEqualTo(2);
     }
 

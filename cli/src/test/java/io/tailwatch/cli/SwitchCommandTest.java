@@ -21,12 +21,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,7 +95,7 @@ class SwitchCommandTest {
     }
 
     @Test
-    void clientsGoToAnotherMapAndBackAndOnWhenTheOwnerIsGone() throws Exception {
+    void clientsGoToAnotherMapAndBack() throws Exception {
         RoadGraph before = CityGenerator.generate(300, 1);
         RoadGraph after = SwitchLoad.rebuilt(before);
         Server old = start("old", before, "--tick-ms %d --window %d --shards 2".formatted(TICK_MILLIS, WINDOW));
@@ -134,38 +134,26 @@ class SwitchCommandTest {
                 .isPositive();
 
         assertRefused("switch --to @/old --only-follow", "not a standby");
-        Run.succeeding(folder, "switch --to @/new --allow-force");
-        old.close();
-        String forced = Run.succeeding(folder, "switch --to @/new --force");
-        assertThat(forced).contains("may be lost", "all positions before tick");
-        assertThat(SwitchLoad.isComputed(load.await(event -> event.tick() == tickIn(forced))))
-                .isFalse();
-        load.await(event -> event.tick() > tickIn(forced) && SwitchLoad.isComputed(event));
         load.assertOneEventForEachTick();
 
-        start("old");
-        while (!Run.of(folder, "status --cluster @/old").out().contains("this cluster has stopped after tick")) {
-            assertThat(client.isReady(urlOf("old"))).isFalse();
-            Thread.sleep(50);
+        old.close();
+        for (String option : List.of("--force", "--allow-force")) {
+            assertRefused("switch --to @/new " + option, "one cluster over three");
+            assertRefused("switch --to @/new " + option, "init --restore");
         }
-        assertThat(client.isReady(urlOf("old"))).isFalse();
-        assertRefused("switch --to @/old", "remove this cluster");
-        assertRefused("switch --to @/old --release --force", "has taken over");
+        assertRefused("switch --to @/new --release --force", "give --release alone");
     }
 
     @Test
     void aStandbyWhoseClusterHasHandedOverToAnotherSaysSo() throws InterruptedException {
         RoadGraph graph = CityGenerator.generate(300, 1);
-        Server old = start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+        start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
         start("new", graph, "--standby-of @/old");
-        Server spare = start("spare", graph, "--standby-of @/old");
-        Run.succeeding(folder, "switch --to @/spare --allow-force");
+        start("spare", graph, "--standby-of @/old");
+        Run.succeeding(folder, "switch --to @/spare --only-follow");
         assertRefused(init("chained", "--standby-of @/spare"), "itself a standby");
         assertRefused("certificate new-authority --cluster @/spare", "copy its ca.pem and ca.key");
-        assertRefused("switch --to @/new --allow-force", "--release");
-        assertRefused("switch --to @/new", "--release");
-        assertRefused("switch --to @/old --release --force", "answers");
-        Run.succeeding(folder, "switch --to @/spare --release");
+        assertThat(Run.succeeding(folder, "switch --to @/old --release")).contains("depends on no standby");
 
         String cause = "at tick %d. Found a new standby".formatted(tickIn(Run.succeeding(folder, "switch --to @/new")));
 
@@ -173,11 +161,6 @@ class SwitchCommandTest {
             Thread.sleep(200);
         }
         assertRefused("switch --to @/spare", cause);
-        assertRefused("switch --to @/spare --force", cause);
-        old.close();
-        spare.close();
-        start("spare");
-        assertRefused("switch --to @/spare --force", "init --restore");
     }
 
     @Test
@@ -198,24 +181,17 @@ class SwitchCommandTest {
     }
 
     @Test
-    void anOwnerIsNotReleasedByForceWhileSomethingAnswersForItsStandby() throws IOException {
-        RoadGraph graph = CityGenerator.generate(300, 1);
-        start("old", graph, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
-        Server standby = start("new", graph, "--standby-of @/old");
-        Run.succeeding(folder, "switch --to @/new --allow-force");
-        standby.close();
-        Run.succeeding(folder, init("stranger", "--window 4"));
-        for (String file : KEY_FILES) {
-            Files.copy(
-                    folder.resolve("stranger").resolve(file),
-                    folder.resolve("new").resolve(file),
-                    StandardCopyOption.REPLACE_EXISTING);
-        }
-        Server untrusted = start("new");
+    void soDoesOneThatLacksARoadThatNobodyUsesYet() {
+        RoadGraph before = CityGenerator.generate(10_000, 1);
+        RoadGraph after = CityGenerator.generate(100, 1);
+        start("old", before, "--tick-ms %d --window %d --shards 1".formatted(TICK_MILLIS, WINDOW));
+        start("new", after, "--standby-of @/old");
+        long lacked = IntStream.range(0, before.edgeCount())
+                .filter(edge -> after.edgeIndex(before.edgeId(edge)) < 0)
+                .count();
 
-        assertRefused("switch --to @/old --release --force", "stop those servers first");
-        untrusted.close();
-        Run.succeeding(folder, "switch --to @/old --release --force");
+        assertRefused("switch --to @/new", "lacks %d of the edges".formatted(lacked));
+        Run.succeeding(folder, "switch --to @/new --drop-off-map");
     }
 
     @Test
@@ -233,7 +209,7 @@ class SwitchCommandTest {
         }
         Run.succeeding(folder, "switch --to @/new");
 
-        var order = new Switch.Order(cluster("old").config().clusterId(), false, true, false, false, false);
+        var order = new Switch.Order(cluster("old").config().clusterId(), true, false, false);
         try (var old = new LogReader(Credentials.clientOptions(cluster("old")))) {
             for (var report = old.order(order); report.stage() != Switch.Stage.FOLLOWING; report = old.order(order)) {
                 assertThat(report.detail()).doesNotContain("answered 401");

@@ -42,7 +42,7 @@ class ReleaseOrderTest {
 
     @Test
     void aRefusalIsFinalUnlessItIsAnotherClusters() throws Exception {
-        var release = new Switch.Order("old", true, true, false, true, false);
+        var release = new Switch.Order("old", true, true, false);
         List<URI> servers =
                 List.of(answering(409, Stage.STUCK), answering(400, Stage.STUCK), reporting(Stage.RELEASED));
         try (var log = new LogReader(ClientOptions.of(servers))) {
@@ -51,17 +51,17 @@ class ReleaseOrderTest {
     }
 
     @Test
-    void forceThatIsStuckAtOneServerIsRepeatedAtTheNext() throws Exception {
-        var force = new Switch.Order("new", true, false, false, false, false);
+    void aSwitchThatIsStuckAtOneServerIsRepeatedAtTheNext() throws Exception {
+        var order = new Switch.Order("new", false, false, false);
         try (var log = new LogReader(ClientOptions.of(List.of(reporting(Stage.STUCK), reporting(Stage.DONE))))) {
-            assertThat(log.order(force).stage()).isEqualTo(Stage.STUCK);
-            assertThat(log.order(force).stage()).isEqualTo(Stage.DONE);
+            assertThat(log.order(order).stage()).isEqualTo(Stage.STUCK);
+            assertThat(log.order(order).stage()).isEqualTo(Stage.DONE);
         }
     }
 
     @Test
     void aReleaseThatIsStuckAtOneServerIsRepeatedAtTheNext() throws Exception {
-        var release = new Switch.Order("new", false, true, false, true, false);
+        var release = new Switch.Order("new", true, true, false);
         try (var log = new LogReader(ClientOptions.of(List.of(reporting(Stage.STUCK), reporting(Stage.RELEASED))))) {
             assertThat(log.order(release).stage()).isEqualTo(Stage.STUCK);
             assertThat(log.order(release).stage()).isEqualTo(Stage.RELEASED);

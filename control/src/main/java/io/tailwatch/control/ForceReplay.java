@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the entries of a forced switch did to a tenure, in releases 0.5.0 and 0.6.0. Nothing writes them now, but their
+ * What the entries of a forced switch did to a tenure, in releases 0.5.0 and 0.6.0. Their
  * logs must add up to the same state, or a site that was replaced would become a second owner. Never change these rules.
  */
 final class ForceReplay {

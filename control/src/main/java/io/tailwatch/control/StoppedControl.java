@@ -9,6 +9,7 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Origin;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a stopped server's control log adds up to. */
@@ -18,6 +19,9 @@ public final class StoppedControl {
 
     private final StoppedControlLog log;
     private ControlState state;
+
+    /** The newest state in which no copy of another cluster's queries was under way. */
+    private @Nullable ControlState lastWhole;
 
     /** Until there is a checkpoint, only the entries can tell whether the cluster began as a successor. */
     private @Nullable ControlState ifSuccessor;
@@ -35,8 +39,9 @@ public final class StoppedControl {
         return replayed;
     }
 
-    public QuerySnapshot queries() {
-        return new QuerySnapshot(state);
+    /** Empty if the log shows only parts of copies, which may hold half of a change. */
+    public Optional<QuerySnapshot> queries() {
+        return Optional.ofNullable(lastWhole).map(QuerySnapshot::new);
     }
 
     /** Such a log may be a founder's, or that of a successor which was given nothing. */
@@ -68,9 +73,16 @@ public final class StoppedControl {
     private void restore(byte[] checkpoint) {
         state = ControlState.restore(checkpoint, state.manual());
         ifSuccessor = null;
+        lastWhole = isWhole(state) ? state : null;
     }
 
-    /** Only a standby can be enlisted and forced, and only its entries name its source. */
+    private static boolean isWhole(ControlState state) {
+        CopyProgress copied = state.copied();
+        return state.clusterState().tenure().role() != Tenure.Role.FOLLOWING
+                || (copied.whole() >= 0 && copied.whole() == copied.begun());
+    }
+
+    /** Only a standby's entries name its source, and those of a force need that. */
     private static ControlState asStandbyIfShown(ControlState state, byte[] command) {
         if (!state.clusterState().tenure().equals(Tenure.SUCCESSOR)) {
             return state;
@@ -97,10 +109,14 @@ public final class StoppedControl {
     private void apply(byte[] command) {
         if (ifSuccessor != null && Json.read(command, Command.class) instanceof Command.CopyQueries) {
             // A founder copies too, once it has handed over and follows its successor.
-            state = state.clusterState().tenure().role() == Tenure.Role.FOLLOWING ? state : ifSuccessor;
+            if (state.clusterState().tenure().role() != Tenure.Role.FOLLOWING) {
+                state = ifSuccessor;
+                lastWhole = null;
+            }
             ifSuccessor = null;
         }
         state = Transition.apply(asStandbyIfShown(state, command), command).state();
+        lastWhole = isWhole(state) ? state : lastWhole;
         ifSuccessor = ifSuccessor == null
                 ? null
                 : Transition.apply(asStandbyIfShown(ifSuccessor, command), command)

@@ -10,6 +10,7 @@ import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
 import java.util.ArrayList;
@@ -17,9 +18,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
-/** The control logs of an owner and two standbys. */
+/** The control logs that release 0.6.0 wrote for an owner and two standbys that it could force. */
 class EnlistmentTest {
     private record Sent(AppliedLog to, Command command) {}
 
@@ -45,7 +48,7 @@ class EnlistmentTest {
     }
 
     private static Command grant(String standby, long number, long through, boolean enlists) {
-        return new Command.Grant(new Enlistment(standby, URLS, number, through, true), enlists);
+        return new Command.Grant(new Enlistment(standby, URLS, number, through, true, 0, false), enlists);
     }
 
     @Test
@@ -97,7 +100,7 @@ class EnlistmentTest {
         int handedOver = 0;
         for (int seed = 0; seed < 300; seed++) {
             var three = new EnlistmentTest();
-            three.play(new Random(seed));
+            three.play(new Random(seed), _ -> {});
             for (AppliedLog standby : three.standbys.values()) {
                 forced += tenure(standby).knownFrom() > 0 ? 1 : 0;
             }
@@ -106,7 +109,20 @@ class EnlistmentTest {
         assertThat(List.of(forced, handedOver)).allMatch(count -> count > 50);
     }
 
-    private void play(Random random) {
+    @Test
+    void everyEntryLeavesTheTenureThatItLeftInThatRelease() {
+        var tenures = new CRC32C();
+        for (int seed = 0; seed < 100; seed++) {
+            new EnlistmentTest().play(new Random(seed), log -> {
+                tenures.update(Json.write(tenure(log)));
+                tenures.update(Json.write(log.state.clusterState().fixedThrough()));
+            });
+        }
+
+        assertThat(tenures.getValue()).as("as release 0.6.0 computes it").isEqualTo(2_455_904_219L);
+    }
+
+    private void play(Random random, Consumer<AppliedLog> afterEach) {
         List<Sent> sent = new ArrayList<>();
         Map<Long, AppliedLog> acceptors = new HashMap<>();
         boolean cut = false;
@@ -117,6 +133,7 @@ class EnlistmentTest {
                 Sent arriving = random.nextInt(4) == 0 ? sent.get(random.nextInt(sent.size())) : sent.getLast();
                 AppliedLog log = arriving.to;
                 log.apply(arriving.command);
+                afterEach.accept(log);
                 long last = log.state.clusterState().lease().lastTick(Groups.of(0, 0));
                 for (long tick = Math.max(now - 5, tenure(log).firstTick()); tick <= last; tick++) {
                     if (!acceptors.computeIfAbsent(tick, _ -> log).equals(log)) {
@@ -151,11 +168,11 @@ class EnlistmentTest {
         } else if (own == null) {
             return new Sent(owner, new Command.Release(id, standby.state.version()));
         } else if (choice < 140) {
-            var later = new Enlistment(id, URLS, own.number(), now + 25 + random.nextInt(10), own.agreed());
+            var later = new Enlistment(id, URLS, own.number(), now + 25 + random.nextInt(10), own.agreed(), 0, false);
             return new Sent(standby, new Command.Grant(later, false));
         }
         Enlistment held = tenure(owner).enlistment();
-        return choice < 160 && held != null && held.isSameAs(own)
+        return choice < 160 && held != null && held.standby().equals(id) && held.number() == own.number()
                 ? new Sent(standby, grant(id, own.number(), own.through(), false))
                 : new Sent(owner, grant(id, own.number(), own.through(), !own.agreed()));
     }

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What an enlisted standby makes of its copies when it is forced. */
+/** What the log of a standby that release 0.6.0 forced makes of its copies. */
 class ForcedQueriesTest {
     private static final long FORCED_AT = 41;
 
@@ -36,7 +36,8 @@ class ForcedQueriesTest {
                 new ClusterConfig(2, "next", AppliedLog.MEMBERS, 3, 60, Schedule.WALL, "cost", origin));
         standby.apply(new Command.AllowForce("next"));
         long number = standby.state.clusterState().tenure().enlistment().number();
-        standby.apply(new Command.Grant(new Enlistment("next", List.of(), number, FORCED_AT - 1, true), false));
+        standby.apply(
+                new Command.Grant(new Enlistment("next", List.of(), number, FORCED_AT - 1, true, 0, false), false));
         copyAll();
     }
 
@@ -174,19 +175,5 @@ class ForcedQueriesTest {
         force();
 
         assertThat(heldOf(0, 1500)).isEqualTo(2);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "journal/bug-force-undoes-a-change-that-was-shown.md",
-            withExceptions = AssertionError.class)
-    void forceLeavesNothingOfABatchWhoseCopyStoppedAfterOneQuery() throws IOException {
-        addBatch(0, 999);
-        addBatch(999, 2);
-        copyChanges(2);
-
-        force();
-
-        assertThat(heldOf(999, 2)).isIn(0L, 2L);
     }
 }

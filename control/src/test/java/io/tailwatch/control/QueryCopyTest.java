@@ -98,7 +98,7 @@ class QueryCopyTest {
                 new Origin("test", "test", List.of("http://test"))));
         next.apply(new Command.AllowForce("next"));
         long number = next.state.clusterState().tenure().enlistment().number();
-        next.apply(new Command.Grant(new Enlistment("next", List.of(), number, 40, true), false));
+        next.apply(new Command.Grant(new Enlistment("next", List.of(), number, 40, true, 0, false), false));
         copyAll();
         addMany(10, 0, 1500);
         copy(file(OptionalLong.empty()), 2);

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -32,6 +33,8 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Before its first checkpoint, a log does not say whether its cluster began as a standby. */
 class StoppedControlTest {
@@ -55,7 +58,7 @@ class StoppedControlTest {
                 new Command.Follow(1040, "new"),
                 copyOfTheOwner().getFirst()));
 
-        assertThat(replayed.tenure().role()).isEqualTo(Tenure.Role.FOLLOWING);
+        assertThat(replayed.tenure().role()).isEqualTo(Tenure.Role.HANDED_OVER);
         assertThat(fileOf(replayed).nextLives())
                 .extracting(life -> life.query().id())
                 .containsExactly(7L);
@@ -71,6 +74,32 @@ class StoppedControlTest {
                 .containsExactly(7L);
     }
 
+    /** A copy begins with a command that has no rows, and each later one has a thousand. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aStandbyThatStoppedInTheMiddleOfACopyGivesNoPartOfABatch(int copied) throws IOException {
+        owner.apply(addition);
+        List<Command> commands = new ArrayList<>(copyOfTheOwner());
+        owner.add(
+                1001,
+                LongStream.range(10, 2510).mapToObj(id -> Query.of(id, id, 1)).toArray(Query[]::new));
+        commands.addAll(copyOfTheOwner().subList(0, copied));
+
+        QueryFileReader file = fileOf(replay(commands));
+
+        assertThat(file.nextLives()).extracting(life -> life.query().id()).containsExactly(7L);
+        assertThat(file.nextLives()).isEmpty();
+    }
+
+    @Test
+    void aStandbyWithNoWholeCopyGivesNone() throws IOException {
+        owner.apply(addition);
+
+        assertThat(stoppedAfter(List.of(new Command.Fix(900), copyOfTheOwner().getFirst()))
+                        .queries())
+                .isEmpty();
+    }
+
     @Test
     void aStandbyThatWasForcedHasItsOwnChangesToo() throws IOException {
         List<Command> commands = new ArrayList<>();
@@ -78,7 +107,7 @@ class StoppedControlTest {
         commands.addAll(copyOfTheOwner());
         commands.add(new Command.Copied("old", 900, 0, true, 0));
         commands.add(new Command.AllowForce("new"));
-        commands.add(new Command.Grant(new Enlistment("new", List.of(), commands.size(), 930, true), false));
+        commands.add(new Command.Grant(new Enlistment("new", List.of(), commands.size(), 930, true, 0, false), false));
         commands.add(new Command.Force(931, 0));
         commands.add(new Command.AddQueries(
                 1000,
@@ -110,6 +139,10 @@ class StoppedControlTest {
     }
 
     private QuerySnapshot replay(List<Command> commands) throws IOException {
+        return stoppedAfter(commands).queries().orElseThrow();
+    }
+
+    private StoppedControl stoppedAfter(List<Command> commands) throws IOException {
         var _ = DataStamp.require(data, CONFIG, "graph");
         var replica = new ReplicaFolder(data.resolve("raft"), CONFIG.clusterId(), Groups.CONTROL);
         Path segment = Files.createDirectories(replica.vote().getParent()).resolve("log_inprogress_1");
@@ -133,6 +166,6 @@ class StoppedControlTest {
                 out.writeInt((int) checksum.getValue());
             }
         }
-        return StoppedControl.replay(StoppedControlLog.in(data).orElseThrow()).queries();
+        return StoppedControl.replay(StoppedControlLog.in(data).orElseThrow());
     }
 }

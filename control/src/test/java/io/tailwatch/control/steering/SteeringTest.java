@@ -141,7 +141,10 @@ class SteeringTest {
     void aServerRetiresThoughNoTickClosesAfterAHandover() {
         cluster.advance(3000);
         long last = cluster.closedTick();
-        cluster.clock.grant(new Lease(last, Generations.FIRST, Tenure.FOUNDER.yielding(last + 1, "new", List.of())));
+        cluster.clock.grant(new Lease(
+                last,
+                Generations.FIRST,
+                new Tenure(Tenure.Role.HANDED_OVER, 0, 0, new Tenure.Limit(last + 1, "new", List.of(), false))));
 
         cluster.submit(new Command.RetireMember(2));
         cluster.advance(15_000);

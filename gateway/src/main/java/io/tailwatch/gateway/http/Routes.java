@@ -154,7 +154,7 @@ final class Routes {
         api.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));
         api.post(Switch.PATH).handler(access.with(Right.ADMIN, json(audit.of(switches::order))));
         api.post(Switch.CLAIM_PATH).handler(access.withServerPass(Right.ADMIN, json(audit.of(switches::claim))));
-        api.post(Switch.GRANT_PATH).handler(access.withServerPass(Right.ADMIN, json(audit.of(switches::grant))));
+        api.get(Switch.EDGES_PATH).handler(access.withServerPassOr(Right.EXPORT, switches::edges));
         api.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
         api.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
         api.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));

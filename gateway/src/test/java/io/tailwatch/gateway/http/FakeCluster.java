@@ -30,16 +30,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     public volatile long noRoomFor = -1;
-
-    /** While it holds, the time is a minute later. */
-    volatile BooleanSupplier late = () -> false;
 
     public record Collect(long tick, int queries) {}
 
@@ -257,11 +253,6 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
-    public CompletableFuture<Switch.Answer> accept(Switch.Grant grant) {
-        return CompletableFuture.completedFuture(new Switch.Answer(null));
-    }
-
-    @Override
     public CompletableFuture<Long> answer(Switch.Claim claim) {
         return CompletableFuture.completedFuture(claim.confirms() == null ? 40 : claim.confirms());
     }
@@ -306,7 +297,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public long nowMillis() {
-        return late.getAsBoolean() ? now + 60_000 : now;
+        return now;
     }
 
     @Override

@@ -10,10 +10,11 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients get from a cluster for the ticks that are another's. */
@@ -21,7 +22,8 @@ class OwnershipApiTest {
     private static final long T = 1003;
     private static final Tenure LIMITED = Tenure.FOUNDER.limiting(T, "new", List.of(), 900);
     private static final Tenure HANDED_OVER = LIMITED.confirming(T, "new").reaching(T - 1);
-    private static final Tenure LEASED = Tenure.FOUNDER.enlisting(new Enlistment("new", List.of(), 1, T, true), 900);
+    private static final Tenure LEASED =
+            new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("new", List.of(), 1, T, true, 0, false));
     private static final Tenure STANDBY = Tenure.standbyOf("old", List.of());
 
     @AutoClose
@@ -60,14 +62,14 @@ class OwnershipApiTest {
                 .forEach(path -> assertElsewhere(api.get("/v1/" + path)));
     }
 
-    @Test
-    void anOwnerWhoseLeaseHasRunOutAnswersNoClient() {
+    @ParameterizedTest
+    @ValueSource(longs = {T - 2, T + 1})
+    void anOwnerThatIsStillEnlistedAnswersNoClient(long tick) {
         cluster.book.tenure = LEASED;
-        assertThat(reasonOf(post(1001, 17))).isEqualTo("accepted");
-        cluster.now = (T + 1) * 1000;
+        cluster.now = tick * 1000;
 
         assertKnowsNoQueries();
-        assertElsewhere(post(T + 1, 17));
+        assertElsewhere(post(tick, 17));
         assertElsewhere(api.get("/v1/feeds/default/results"));
         assertElsewhere(api.get("/readyz"));
     }
@@ -142,7 +144,7 @@ class OwnershipApiTest {
         for (long tick = 1001; tick < T + 5; tick++) {
             cluster.publish(tick);
         }
-        cluster.book.tenure = Tenure.FOUNDER.yielding(T, "new", List.of());
+        cluster.book.tenure = new Tenure(Tenure.Role.HANDED_OVER, 0, 0, new Tenure.Limit(T, "new", List.of(), false));
         EventStream stream = api.stream("/v1/feeds/default/results?from=" + (T - 1));
 
         assertThat(stream.next().tick()).isEqualTo(T - 1);
@@ -150,24 +152,14 @@ class OwnershipApiTest {
     }
 
     @Test
-    void whatWasUnderWayWhenTheLeaseRanOutIsNotAcknowledged() {
-        cluster.book.tenure = LEASED;
-        cluster.late = () -> !cluster.senders.isEmpty();
-        assertThat(reasonOf(post(1001, 17))).isEqualTo("unknown");
-
-        cluster.late = () -> !cluster.book.lives(8).isEmpty();
-        api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(504, "may have taken over");
-    }
-
-    @Test
-    void whatWasUnderWayWhenTheLeaseRanOutIsNotDeniedEither() {
-        cluster.book.tenure = LEASED;
-        AtomicBoolean begun = new AtomicBoolean();
-        cluster.late = () -> begun.getAndSet(true);
-        api.send("DELETE", "/v1/queries/8", "").assertRefused(503, "taken over");
-
-        begun.set(false);
-        api.get("/v1/vehicles/5/path").assertRefused(503, "taken over");
+    void forceIsRefusedWithTheWaysThatReplaceIt() {
+        for (String field : List.of("force", "allow_force")) {
+            api.send("POST", "/v1/switch", "{'cluster':'a','%s':true}".formatted(field))
+                    .assertRefused(400, "one cluster over three");
+        }
+        assertThat(api.send("POST", "/v1/log/lease", "{'cluster':'a','standby':'b','number':1,'enlists':true}")
+                        .status())
+                .isEqualTo(404);
     }
 
     @Test
@@ -183,11 +175,11 @@ class OwnershipApiTest {
                     .assertRefused(400, "urls");
         }
         api.send("POST", "/v1/log/successor", claim.formatted("", "null")).assertRefused(400, "urls");
-        api.send("POST", "/v1/switch", "{'force':true}").assertRefused(400, "cluster");
+        api.send("POST", "/v1/switch", "{'release':true}").assertRefused(400, "cluster");
         api.send("POST", "/v1/switch", "{'cluster':'a','force':'no'}").assertRefused(400, "force");
-        assertThat(api.send("POST", "/v1/switch", "{'cluster':'a','only_follow':true}")
+        assertThat(api.send("POST", "/v1/switch", "{'cluster':'a','force':false,'only_follow':true}")
                         .body())
-                .contains("force=false", "onlyFollow=true");
+                .contains("release=false", "onlyFollow=true");
     }
 
     @Test

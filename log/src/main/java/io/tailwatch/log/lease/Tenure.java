@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * FOLLOWING   -> OWNING        it has read that its predecessor has handed over, or is told that none is left
- * FOLLOWING   -> OWNING        it is forced, after the bound of its enlistment
  * OWNING      -> HANDED_OVER   it comes to its limit, and the successor has confirmed that; else the limit is dropped
- * OWNING      -> HANDED_OVER   only in release 0.5.0: a successor took over by force; that limit is never confirmed
  * HANDED_OVER -> FOLLOWING     it is told to become its successor's standby, and the limit was confirmed
  * </pre>
  *
@@ -27,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     cluster came before it
  * @param limit where another cluster is to take over, or has
  * @param copy what it has from the cluster that it follows or last followed; null unless it has been a standby
- * @param enlistment its own while it follows, and otherwise its standby's; null if none may be forced
+ * @param enlistment null unless release 0.6.0 left one: its own while it follows, and otherwise its standby's
  */
 public record Tenure(
         Role role,
@@ -63,7 +61,7 @@ public record Tenure(
      * @param feed null until it has been given queries
      * @param offMapTick the newest that was given up for a position on a road that this graph lacks
      * @param dropsOffMap whether an operator has chosen to do without such positions
-     * @param beforeForce the ticks that it had whole when it was forced
+     * @param beforeForce the ticks that it had whole when release 0.6.0 forced it
      */
     public record Copy(
             String source,
@@ -148,9 +146,14 @@ public record Tenure(
                 : Math.max(tick, knownFrom);
     }
 
-    /** Any later tick may be its standby's, by force. */
+    /** Any later tick may be that of the standby that it had enlisted. */
     public long grantedThrough() {
         return role == Role.OWNING && enlistment != null ? enlistment.through() : TickClock.NEVER;
+    }
+
+    /** Whether it may have been replaced by force, under release 0.6.0. */
+    public boolean mayBeReplaced() {
+        return grantedThrough() != TickClock.NEVER;
     }
 
     /** No later tick closes, whatever the time. Until a standby's first copy it has no lease to seal by. */
@@ -228,13 +231,6 @@ public record Tenure(
                 : with(role, null);
     }
 
-    /** What it has taken from that tick on is in no successor's log, so it can never follow. */
-    public Tenure yielding(long tick, String successor, List<String> urls) {
-        return role == Role.OWNING && firstTick < tick
-                ? with(Role.HANDED_OVER, new Limit(tick, successor, urls, false))
-                : this;
-    }
-
     /**
      * Its own ticks end where the copies begin, so it stays whole if it misses none. One flag says whether all its copies
      * are alike, and that will be of the new ones, so it gives up earlier ones that were not.
@@ -291,58 +287,13 @@ public record Tenure(
                 was -> new Copy(source, was.urls, was.through, was.alike, was.feed, was.offMapTick, true, null));
     }
 
-    /** The standby's side: begins an enlistment. */
-    public Tenure offering(String standby, long number) {
-        return role == Role.FOLLOWING && copy != null && enlistment == null
-                ? with(new Enlistment(standby, List.of(), number, -1, false))
-                : this;
-    }
-
-    /** The owner's side. No view that lacks the enlistment has a lease that passes its bound. */
-    public Tenure enlisting(Enlistment offered, long fixedThrough) {
-        boolean free = enlistment == null
-                || (enlistment.standby().equals(offered.standby()) && enlistment.number() < offered.number());
-        return role == Role.OWNING && limit == null && free && offered.through() >= fixedThrough + Lease.TICKS
-                ? with(offered)
-                : extending(offered);
-    }
-
-    public Tenure extending(Enlistment news) {
-        return enlistment != null && enlistment.isSameAs(news) ? with(enlistment.joining(news)) : this;
-    }
-
     public Tenure releasing(String standby, long number) {
         return enlistment != null
                         && enlistment.standby().equals(standby)
                         && enlistment.number() <= number
                         && !enlistment.forced()
-                ? with(null)
+                ? new Tenure(role, firstTick, knownFrom, limit, copy, null)
                 : this;
-    }
-
-    /** A successor may be forced too: to do without the last ticks. */
-    public boolean mayForce(long first) {
-        return role == Role.FOLLOWING
-                ? enlistment != null && enlistment.agreed() && first > enlistment.through()
-                : copies() && first == firstTick;
-    }
-
-    /** At force: what it has whole stays readable, and a successor awaits no more. */
-    public Tenure keepingCopies() {
-        if (copy == null) {
-            return this;
-        }
-        var kept = new Copy(
-                copy.source,
-                copy.urls,
-                copy.through,
-                copy.alike,
-                copy.feed,
-                copy.offMapTick,
-                copy.dropsOffMap,
-                new Span(knownFrom, copy.through));
-        var next = new Tenure(role, firstTick, knownFrom, limit, kept, enlistment);
-        return awaitsLastTicks() ? next.copying(copy.source, firstTick - 1, firstTick, copy.alike, null) : next;
     }
 
     /** After a handover. The ticks before the first go on being copied. */
@@ -368,7 +319,7 @@ public record Tenure(
                                 limit.tick(),
                                 limit.successor(),
                                 limit.urls().stream().map(URI::create).toList()),
-                enlistment == null || !enlistment.agreed()
+                enlistment == null || !mayBeReplaced()
                         ? null
                         : new LogDescription.Forcible(enlistment.standby(), enlistment.through()),
                 copies());
@@ -378,10 +329,6 @@ public record Tenure(
         return role == Role.FOLLOWING && copy != null && copy.source().equals(source)
                 ? new Tenure(role, firstTick, knownFrom, limit, step.apply(copy), enlistment)
                 : this;
-    }
-
-    private Tenure with(@Nullable Enlistment changed) {
-        return new Tenure(role, firstTick, knownFrom, limit, copy, changed);
     }
 
     private Tenure with(Role next, @Nullable Limit changed) {

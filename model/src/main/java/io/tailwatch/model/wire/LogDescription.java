@@ -85,7 +85,7 @@ public record LogDescription(
      * @param role {@code following}, {@code owning} or {@code handed_over}
      * @param firstTick null while it follows
      * @param knownFrom it has every acknowledged position from this tick on; null if of none yet
-     * @param forcible null unless this cluster, or a standby of it, may be forced
+     * @param forcible null unless release 0.6.0 has enlisted a standby to be forced. Later ones show it only in the owner.
      * @param copying whether some of its predecessor's ticks are still to come
      */
     public record Tenure(
@@ -117,7 +117,7 @@ public record LogDescription(
      */
     public record Limit(long tick, String successor, List<URI> urls) {}
 
-    /** That standby may be forced after that tick, so its owner takes no later one until the standby has put it off. */
+    /** That standby may have been forced after that tick, so its owner takes no later one. */
     public record Forcible(String standby, long afterTick) {}
 
     public boolean onManualClock() {

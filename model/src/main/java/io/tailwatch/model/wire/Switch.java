@@ -12,8 +12,13 @@ public final class Switch {
     /** Takes a standby's {@link Claim} to the cluster that it follows, and gives a {@link Limit}. */
     public static final String CLAIM_PATH = "/v1/log/successor";
 
-    /** Takes a standby's {@link Grant} to the cluster that it follows, and gives an {@link Answer}. */
-    public static final String GRANT_PATH = "/v1/log/lease";
+    /** Gives the ids of the graph's edges, each as a little-endian {@code uint32}, in no order. Release 0.6.0 lacks it. */
+    public static final String EDGES_PATH = "/v1/log/edges";
+
+    /** Answers every order to force a switch, or to allow that. */
+    public static final String NO_FORCE = "a switch can no longer be forced, since that lost acknowledged positions. To"
+            + " survive the loss of a site, run one cluster over three, with init --zones. If a standby's owner is gone,"
+            + " stop both, run backup --data with the standby's data folders, and found a cluster with init --restore";
 
     /** Another cluster's addresses go into every view of the control state, and its servers name the rest. */
     public static final int URLS_KEPT = 16;
@@ -21,19 +26,11 @@ public final class Switch {
     /**
      * An operator's wish that a cluster should own the ticks.
      *
-     * @param force whether to take over even if the other cluster does not answer
      * @param onlyFollow whether to stop at being a standby
-     * @param allowForce whether to stop at being a standby that may be forced
-     * @param release whether only to end that. An owner does so alone only with {@code force}.
+     * @param release whether only to end an enlistment that release 0.6.0 left, on the operator's word
      * @param dropOffMap whether it may be whole without the positions on roads that its graph lacks
      */
-    public record Order(
-            String cluster,
-            boolean force,
-            boolean onlyFollow,
-            boolean allowForce,
-            boolean release,
-            boolean dropOffMap) {}
+    public record Order(String cluster, boolean onlyFollow, boolean release, boolean dropOffMap) {}
 
     public enum Stage {
         /** Something is wrong, which may pass. */
@@ -45,13 +42,8 @@ public final class Switch {
         FOLLOWING,
         @JsonProperty("handing_over")
         HANDING_OVER,
-        /** This very order has taken over without the other cluster. */
-        @JsonProperty("forced")
-        FORCED,
         @JsonProperty("done")
         DONE,
-        @JsonProperty("enlisted")
-        ENLISTED,
         @JsonProperty("released")
         RELEASED
     }
@@ -74,34 +66,6 @@ public final class Switch {
             String successor,
             List<String> urls,
             @Nullable Long confirms) {}
-
-    /**
-     * A standby's word that it forces no tick up to {@code through}, or with null none at all.
-     *
-     * @param number of its enlistment
-     * @param enlists whether the owner is to begin that enlistment, if it has not
-     * @param copied the version through which it has every change of a query, or 0
-     */
-    public record Grant(
-            String cluster,
-            String standby,
-            List<String> urls,
-            long number,
-            @Nullable Long through,
-            boolean enlists,
-            long copied) {}
-
-    /**
-     * The owner's reply to a grant.
-     *
-     * @param objection why it is not bound by that enlistment. Null if it is, or has been released.
-     * @param lastChange the version of its newest change of a query
-     */
-    public record Answer(@Nullable String objection, long lastChange) {
-        public Answer(@Nullable String objection) {
-            this(objection, 0);
-        }
-    }
 
     /**
      * The answer to a claim.

@@ -14,6 +14,7 @@ import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
+import io.tailwatch.model.wire.Switch;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
@@ -120,14 +121,13 @@ public final class Follower {
     private final Copiers copiers;
     private final Lookout lookout;
     private final LastTicks lastTicks;
-    private final Receipts receipts;
+    private final MissingRoads missingRoads;
     private Loop.@Nullable Timer steps;
 
     private volatile @Nullable Source source;
     private volatile @Nullable Succession leading;
     private volatile @Nullable String objection;
     private volatile Arrival arrival = new Arrival(-1, 0);
-    private boolean standingIn;
 
     /** Where the copies began when this server first saw any. They begin later once a tick is given up. */
     private volatile long firstKnownFrom = Long.MAX_VALUE;
@@ -137,7 +137,7 @@ public final class Follower {
         loop = parts.platform.newLoop("follower");
         lookout = new Lookout(parts, loop, this::hear);
         lastTicks = new LastTicks(parts);
-        receipts = new Receipts(parts, new Waits(loop));
+        missingRoads = new MissingRoads(parts);
         copiers = new Copiers(parts, loop, () -> Objects.requireNonNull(source));
         parts.peers.serve(Topic.COPY_REPORT, (_, message) -> {
             Progress[] reports = Json.read(message, Progress[].class);
@@ -154,11 +154,6 @@ public final class Follower {
         Gauge.builder("tailwatch.standby.whole", () -> isWhole() ? 1 : 0)
                 .description("Whether this standby could take over now at no cost")
                 .register(registry);
-        Gauge.builder(
-                        "tailwatch.standby.lease.overdue",
-                        () -> new HeldLease(parts).problem().isPresent() ? 1 : 0)
-                .description("Whether this cluster stops, or soon will, because a standby that may be forced is silent")
-                .register(registry);
         FunctionCounter.builder("tailwatch.standby.off.map.positions", copiers, Copiers::offTheMap)
                 .description("The other cluster's positions on roads that this graph lacks")
                 .register(registry);
@@ -169,12 +164,11 @@ public final class Follower {
     }
 
     public Switchover switchover() {
-        return new Switchover(parts, this, new Forcing(parts, lookout, new Waits(loop)), lastTicks);
+        return new Switchover(parts, this, lastTicks, missingRoads);
     }
 
-    /** Completes once no force can undo a change of a query that this server knows of. For any thread. */
-    public CompletableFuture<Void> whenChangesAreCopied() {
-        return receipts.whenCopied();
+    CompletableFuture<Switch.Report> release() {
+        return new Enlisted(parts).release(lookout, new Waits(loop));
     }
 
     /** Whether this server cannot reach the source of the copies, though another can. For any thread. */
@@ -243,8 +237,7 @@ public final class Follower {
                 .or(this::offMap)
                 .or(this::givingUp)
                 .or(() -> lastTicks.problem(ownTrouble()))
-                .or(new HeldLease(parts)::problem)
-                .or(receipts::problem)
+                .or(new Enlisted(parts)::problem)
                 .or(() -> lostRoute().filter(_ -> cannotCopy()));
     }
 
@@ -351,19 +344,7 @@ public final class Follower {
     private void hear(OtherCluster calls, LogDescription description) {
         objection = objectionTo(description);
         if (objection == null) {
-            var heard = new Source(calls, description, parts.liveness.nowMillis());
-            source = heard;
-            standInForTheLeader(heard);
-        }
-    }
-
-    private void standInForTheLeader(Source heard) {
-        Tenure tenure = parts.tenure();
-        if (leading == null && !standingIn && tenure.role() == Tenure.Role.FOLLOWING && parts.liveness.hasMajority()) {
-            standingIn = true;
-            loop.when(
-                    new Grants(parts, heard.id(), heard.calls()).makeUpFor(heard, tenure.enlistment()),
-                    (_, _) -> standingIn = false);
+            source = new Source(calls, description);
         }
     }
 

@@ -79,18 +79,36 @@ public final class HttpCluster implements OtherCluster {
         return call(threads, () -> {
             Duration patience = since.isPresent() ? queryPatience : FOR_ALL_QUERIES;
             queryPatience = patience.compareTo(FOR_ALL_QUERIES) < 0 ? patience.multipliedBy(2) : patience;
-            Race.Attempt<Exchange> attempt = server -> {
-                Exchange exchange = envoy.call(server, new Request(path, null, patience));
-                exchange.require(ApiNames.CLUSTER_HEADER, envoy.cluster);
-                exchange.require(ApiNames.HISTORY_HEADER, cluster.history());
-                return exchange;
-            };
-            try (InputStream body = askAny(attempt, Exchange::abandon).body()) {
-                InputStream file = spool(body);
-                queryPatience = PATIENCE;
-                return file;
+            InputStream file = fetch(cluster, new Request(path, null, patience));
+            queryPatience = PATIENCE;
+            return file;
+        });
+    }
+
+    @Override
+    public CompletableFuture<InputStream> edgeIds(LogDescription cluster) {
+        return call(threads, () -> {
+            try {
+                return fetch(cluster, new Request(Switch.EDGES_PATH, null, PATIENCE));
+            } catch (Exchange.Refused refused) {
+                if (refused.status == 404) {
+                    return InputStream.nullInputStream();
+                }
+                throw refused;
             }
         });
+    }
+
+    private InputStream fetch(LogDescription cluster, Request request) throws IOException, InterruptedException {
+        Race.Attempt<Exchange> attempt = server -> {
+            Exchange exchange = envoy.call(server, request);
+            exchange.require(ApiNames.CLUSTER_HEADER, envoy.cluster);
+            exchange.require(ApiNames.HISTORY_HEADER, cluster.history());
+            return exchange;
+        };
+        try (InputStream body = askAny(attempt, Exchange::abandon).body()) {
+            return spool(body);
+        }
     }
 
     /** The file of all queries is larger than their table, so the heap has no room for it. */
@@ -118,20 +136,6 @@ public final class HttpCluster implements OtherCluster {
         return call(
                 threads,
                 () -> post(Switch.CLAIM_PATH, claim, Switch.Limit.class).tick());
-    }
-
-    @Override
-    public CompletableFuture<Switch.Answer> grant(Switch.Grant grant) {
-        return call(threads, () -> {
-            try {
-                return post(Switch.GRANT_PATH, grant, Switch.Answer.class);
-            } catch (Exchange.Refused refused) {
-                if (refused.status == 404 && grant.enlists()) {
-                    return new Switch.Answer("its release is older than 0.6.0");
-                }
-                throw refused;
-            }
-        });
     }
 
     private <T> T post(String path, Object body, Class<T> reply) throws IOException, InterruptedException {

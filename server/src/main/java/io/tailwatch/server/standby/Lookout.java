@@ -1,7 +1,6 @@
 package io.tailwatch.server.standby;
 
 import io.tailwatch.consensus.Groups;
-import io.tailwatch.control.Command;
 import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.LogDescription;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the one other cluster that matters to this one each second, and tells all servers its {@link Reach}. That is the
- * source of its copies, or else its successor, or else the standby that may be forced. It works on its loop, and any thread
+ * source of its copies, or else its successor, or else the standby that release 0.6.0 enlisted. It works on its loop, and any thread
  * may read.
  */
 final class Lookout {
@@ -40,8 +39,8 @@ final class Lookout {
     private long begun;
     private long newestEnded;
 
-    /** The latest tick at which the other cluster has said that it took over. */
-    private long ownsFrom = -1;
+    /** The word of an enlisted standby that has taken over, kept until the control log has that. */
+    private @Nullable LogDescription replacer;
 
     private volatile @Nullable String trouble;
     private volatile List<Integer> withoutRoute = List.of();
@@ -74,7 +73,7 @@ final class Lookout {
             watch.calls.close();
             watch = null;
             said = null;
-            ownsFrom = -1;
+            replacer = null;
             trouble = null;
             withoutRoute = List.of();
         }
@@ -95,7 +94,7 @@ final class Lookout {
             return new Target(limit.successor(), limit.urls(), false);
         }
         Enlistment held = tenure.enlistment();
-        return held == null ? null : new Target(held.standby(), held.urls(), false);
+        return held == null || !tenure.mayBeReplaced() ? null : new Target(held.standby(), held.urls(), false);
     }
 
     /** It waits for no earlier call, so that a word is never much older than a call's time limit. */
@@ -112,13 +111,18 @@ final class Lookout {
                 if (failure == null) {
                     learn(asking, description);
                 }
-                noteForce(asking.target.cluster);
+                if (replacer != null) {
+                    var _ = new Enlisted(parts).noteTakeoverBy(replacer);
+                }
             }
         });
     }
 
-    private static Reply replyOf(LogDescription other) {
-        return other.tenure().firstTick() == null ? Reply.AS_STANDBY : Reply.AS_OWNER;
+    private Reply replyOf(LogDescription other) {
+        if (other.tenure().firstTick() != null || new Enlisted(parts).isReplacedBy(other)) {
+            return Reply.AS_OWNER;
+        }
+        return other.tenure().forcible() == null ? Reply.AS_STANDBY : Reply.AS_FORCIBLE;
     }
 
     private static Reply replyOf(Throwable failure) {
@@ -136,18 +140,8 @@ final class Lookout {
         withoutRoute = Poll.since(0, cluster, parts.liveness()).withoutRoute();
     }
 
-    /** Until the control log has it, since the standby may never answer again. */
-    private void noteForce(String cluster) {
-        Tenure tenure = parts.tenure();
-        Enlistment held = tenure.enlistment();
-        if (held != null && held.standby().equals(cluster) && !held.forced() && ownsFrom > tenure.grantedThrough()) {
-            var _ = parts.control().submit(new Command.Grant(held.asForced(), false));
-        }
-    }
-
     private void learn(Watch asked, LogDescription description) {
-        ownsFrom = Math.max(
-                ownsFrom, Objects.requireNonNullElse(description.tenure().firstTick(), -1L));
+        replacer = new Enlisted(parts).isReplacedBy(description) ? description : replacer;
         if (asked.target.isSource) {
             onSource.accept(asked.calls, description);
         } else if (parts.tenure().role() == Tenure.Role.HANDED_OVER

@@ -39,12 +39,13 @@ public interface OtherCluster extends AutoCloseable {
     /** A {@link io.tailwatch.control.QueryFile} of that founding that has arrived in full, for the caller to close. */
     CompletableFuture<InputStream> queries(LogDescription cluster, OptionalLong since);
 
+    /** The reply of {@link Switch#EDGES_PATH} in full, for the caller to close. Release 0.6.0 names no edges. */
+    CompletableFuture<InputStream> edgeIds(LogDescription cluster);
+
     Feed read(LogDescription cluster, int shard, long fromTick);
 
     /** Has it {@link Switchover#answer answer} its successor, and gives the tick of its limit. */
     CompletableFuture<Long> ask(Switch.Claim claim);
-
-    CompletableFuture<Switch.Answer> grant(Switch.Grant grant);
 
     @Override
     void close();

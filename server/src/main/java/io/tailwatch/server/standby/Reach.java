@@ -16,13 +16,15 @@ record Reach(String cluster, Reply reply, long sinceMillis, long askedMillis) {
     /** From the one that says most. */
     enum Reply {
         AS_OWNER,
+        /** A standby of release 0.6.0 that is enlisted. */
+        AS_FORCIBLE,
         AS_STANDBY,
         /** An error, a failed handshake or another cluster. */
         FAULT,
         SILENCE;
 
         boolean isAnswer() {
-            return this == AS_OWNER || this == AS_STANDBY;
+            return this != FAULT && this != SILENCE;
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The cluster that is being followed, as it last described itself. */
-record Source(OtherCluster calls, LogDescription description, long heardMillis) {
+record Source(OtherCluster calls, LogDescription description) {
     /** Empty if those are still the cluster's addresses. */
     static Optional<Command> moveOf(LogDescription cluster, List<String> stored) {
         List<String> urls = cluster.servers().stream()

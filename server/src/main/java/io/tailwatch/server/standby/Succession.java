@@ -6,12 +6,9 @@ import io.tailwatch.control.QueryCopy;
 import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;
 import io.tailwatch.control.QueryLimit;
-import io.tailwatch.control.QuerySnapshot;
-import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.runtime.Futures;
 import io.tailwatch.runtime.Loop;
@@ -32,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a standby's control leader does: it copies the queries, closes the ticks that have come, renews a lease, confirms a limit, and
+ * What a standby's control leader does: it copies the queries, closes the ticks that have come, confirms a limit, and
  * takes over. All that it commits is true whoever leads by then, so a new leader just begins afresh. On its loop.
  */
 final class Succession {
@@ -41,16 +38,12 @@ final class Succession {
         QUERIES,
         TICKS,
         LOCATING,
-        GRANTING,
         CONFIRMING,
         TAKING_OVER
     }
 
     /** A limit is confirmed no sooner than this before it is settled, or than two ticks. */
     private static final long CONFIRM_MILLIS = 2000;
-
-    /** While it may be forced, the reply to each change of a query waits for the next copy. */
-    private static final long ENLISTED_ASK_MILLIS = 100;
 
     private static final long RECOUNT_MILLIS = 10_000;
 
@@ -64,16 +57,11 @@ final class Succession {
     /** Of the newest file that is here in full. */
     private QueryFile.@Nullable Header copied;
 
-    /** A bound is put off only after an answer, so that the lease of a silent owner runs out. */
-    private boolean ownerAnswered;
-
     /** A file of changes adds some ids before it ends others, so only a file of all queries shows whether they fit. */
     private boolean lacksRoom;
 
     private long recountedMillis;
-    private long grantedMillis;
     private long askedMillis;
-    private long toldOfChange;
     private volatile @Nullable String trouble;
 
     Succession(Follower.Parts parts, Loop loop, BooleanSupplier whole, Runnable onStep) {
@@ -102,28 +90,7 @@ final class Succession {
             close(copy, source, tenure.firstTick() - 1, 0);
         } else {
             Source.moveOf(source.description(), copy.urls()).ifPresent(move -> commit(Duty.LOCATING, move));
-            tendLease(tenure.enlistment(), source, now);
             follow(copy, source, now);
-        }
-    }
-
-    /** Also while the copies lag, since the owner stops without it. */
-    private void tendLease(@Nullable Enlistment own, Source source, long now) {
-        if (Math.abs(now - grantedMillis) < Grants.EVERY_MILLIS || busy.contains(Duty.GRANTING)) {
-            return;
-        }
-        grantedMillis = now;
-        var grants = new Grants(parts, source.id(), source.calls());
-        LogDescription.Forcible held = source.description().tenure().forcible();
-        if (own != null) {
-            attend(
-                    Duty.GRANTING,
-                    () -> Futures.after(
-                            ownerAnswered || !own.agreed() ? grants.renew(own) : grants.send(own),
-                            loop,
-                            (_, failure) -> ownerAnswered = failure == null));
-        } else if (held != null && held.standby().equals(parts.config().clusterId())) {
-            attend(Duty.GRANTING, grants::tellOfRelease);
         }
     }
 
@@ -132,8 +99,7 @@ final class Succession {
         QueryFile.Header header = copied;
         Tenure.Limit limit = header == null ? null : ownLimit(header.tenure());
         long untilSettled = limit == null ? Long.MAX_VALUE : (limit.tick() - 1) * schedule.tickMillis() - now;
-        long pause =
-                Math.min(schedule.tickMillis() / 2, parts.tenure().enlistment() == null ? 500 : ENLISTED_ASK_MILLIS);
+        long pause = Math.min(schedule.tickMillis() / 2, 500);
         // Nobody takes a change of a query between the handover and the news of it.
         if (now - askedMillis >= (untilSettled <= 0 ? Follower.PERIOD.toMillis() : pause)
                 && !busy.contains(Duty.QUERIES)
@@ -204,21 +170,9 @@ final class Succession {
             lacksRoom = failure != null
                     && Failures.cause(failure) instanceof ChangeException refused
                     && refused.kind() == ChangeException.Kind.TOO_MANY;
-            sendReceipt(source);
             onStep.run();
         });
         return copy;
-    }
-
-    /** The next renewal of the lease makes up for one that is lost. */
-    private void sendReceipt(Source source) {
-        QuerySnapshot here = parts.queries().snapshot();
-        Enlistment own =
-                here.tenure().role() == Tenure.Role.FOLLOWING ? here.tenure().enlistment() : null;
-        if (own != null && own.agreed() && here.lastChange() > toldOfChange) {
-            toldOfChange = here.lastChange();
-            var _ = new Grants(parts, source.id(), source.calls()).send(own);
-        }
     }
 
     /** After news of another tenure a file of changes is refused, and the next one has all queries. */

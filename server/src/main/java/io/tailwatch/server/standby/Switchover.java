@@ -2,7 +2,6 @@ package io.tailwatch.server.standby;
 
 import io.tailwatch.control.Command;
 import io.tailwatch.control.QueryBook.ChangeException;
-import io.tailwatch.log.lease.Enlistment;
 import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
@@ -25,14 +24,14 @@ public final class Switchover {
 
     private final Follower.Parts parts;
     private final Follower follower;
-    private final Forcing forcing;
     private final LastTicks lastTicks;
+    private final MissingRoads missingRoads;
 
-    Switchover(Follower.Parts parts, Follower follower, Forcing forcing, LastTicks lastTicks) {
+    Switchover(Follower.Parts parts, Follower follower, LastTicks lastTicks, MissingRoads missingRoads) {
         this.parts = parts;
         this.follower = follower;
-        this.forcing = forcing;
         this.lastTicks = lastTicks;
+        this.missingRoads = missingRoads;
     }
 
     /** The owner's side: sets a limit for a standby, or notes that it has confirmed that. Gives the limit's tick. */
@@ -43,14 +42,13 @@ public final class Switchover {
                 ? parts.control().submit(new Command.Confirm(confirmed, claim.successor()))
                 : parts.queries()
                         .sync()
+                        .thenRun(() -> new Enlisted(parts).problem().ifPresent(why -> {
+                            throw new ChangeException(ChangeException.Kind.CONFLICT, why);
+                        }))
                         .thenCompose(_ -> parts.control()
                                 .submit(new Command.Limit(firstBeyondTheLease(), claim.successor(), claim.urls())));
         return committed.thenApply(_ -> {
             Tenure.Limit limit = parts.tenure().limit();
-            Enlistment held = parts.tenure().enlistment();
-            if (held != null && !held.standby().equals(claim.successor())) {
-                throw new ChangeException(ChangeException.Kind.CONFLICT, HeldLease.rivalryOf(held));
-            }
             if (limit == null) {
                 throw new ChangeException(ChangeException.Kind.UNAVAILABLE, "this cluster cannot hand over just now");
             }
@@ -61,12 +59,6 @@ public final class Switchover {
             }
             return limit.tick();
         });
-    }
-
-    /** The owner's side too. */
-    public CompletableFuture<Switch.Answer> accept(Switch.Grant grant) {
-        requireSelf(grant.cluster());
-        return new HeldLease(parts).accept(grant);
     }
 
     private long firstBeyondTheLease() {
@@ -80,48 +72,28 @@ public final class Switchover {
         return parts.queries().sync().thenCompose(_ -> {
             Tenure tenure = parts.tenure();
             if (order.release()) {
-                return release(tenure, order.force());
+                return follower.release();
             }
             Optional<String> lostRoute = follower.lostRoute().filter(_ -> tenure.role() != Tenure.Role.OWNING);
             if (lostRoute.isPresent()) {
                 return CompletableFuture.completedFuture(report(Stage.STUCK, lostRoute.get()));
             }
             return switch (tenure.role()) {
-                case OWNING -> owning(tenure, order);
-                case HANDED_OVER -> follow(Objects.requireNonNull(tenure.limit()), order.force());
+                case OWNING -> CompletableFuture.completedFuture(owning(tenure, order));
+                case HANDED_OVER -> follow(Objects.requireNonNull(tenure.limit()));
                 case FOLLOWING -> following(tenure, order);
             };
         });
     }
 
-    private CompletableFuture<Switch.Report> release(Tenure tenure, boolean force) {
-        Enlistment held = tenure.enlistment();
-        if (tenure.role() == Tenure.Role.FOLLOWING) {
-            return forcing.releaseAsStandby(copyOf(tenure));
-        }
-        return held != null && tenure.role() == Tenure.Role.OWNING
-                ? forcing.releaseAsOwner(held, force)
-                : CompletableFuture.completedFuture(report(Stage.RELEASED, "This cluster depends on no standby."));
-    }
-
     private CompletableFuture<Switch.Report> following(Tenure tenure, Switch.Order order) {
         Tenure.Copy copy = copyOf(tenure);
-        Enlistment own = tenure.enlistment();
         if (order.dropOffMap() && !copy.dropsOffMap()) {
             return parts.control()
                     .submit(new Command.DropOffMap(copy.source()))
                     .thenApply(_ -> report(Stage.STARTING, "it drops the positions that are off its map"));
         }
-        if (!order.force() || order.onlyFollow() || order.allowForce()) {
-            return claim(order);
-        }
-        if (own != null && forcing.isFullyEnlisted()) {
-            return forcing.forceUnlessAlive(copy, own, () -> claim(order));
-        }
-        return claim(order)
-                .thenCompose(report -> report.stage() == Stage.STUCK
-                        ? forcing.refuseUnlessOthersReach(copy.source(), report)
-                        : CompletableFuture.completedFuture(report));
+        return claim(order, copy);
     }
 
     private static Tenure.Copy copyOf(Tenure following) {
@@ -141,14 +113,11 @@ public final class Switchover {
         }
     }
 
-    private CompletableFuture<Switch.Report> owning(Tenure tenure, Switch.Order order) {
+    private Switch.Report owning(Tenure tenure, Switch.Order order) {
         Tenure.Limit limit = tenure.limit();
-        if (order.allowForce()) {
-            throw new BadInputException("this cluster owns its ticks: give --allow-force the standby's folder");
-        }
-        if (!order.onlyFollow() && parts.nowTick() > tenure.grantedThrough()) {
-            throw new BadInputException(new HeldLease(parts).problem().orElse("this cluster's lease has run out"));
-        }
+        new Enlisted(parts).problem().filter(_ -> !order.onlyFollow()).ifPresent(why -> {
+            throw new BadInputException(why);
+        });
         if (!order.onlyFollow() && limit != null) {
             throw new BadInputException(
                     "this cluster is about to hand over to cluster %s, at tick %d. Repeat this after that"
@@ -159,12 +128,12 @@ public final class Switchover {
         }
         long first = tenure.firstTick();
         if (tenure.copies() || parts.nowTick() < first) {
-            return lastTicks.advance(first, order.force() && !order.onlyFollow(), follower.ownTrouble());
+            return lastTicks.advance(first, follower.ownTrouble());
         }
-        return CompletableFuture.completedFuture(new Switch.Report(Stage.DONE, first, gapOf(parts)));
+        return new Switch.Report(Stage.DONE, first, gap());
     }
 
-    static String gapOf(Follower.Parts parts) {
+    private String gap() {
         Tenure tenure = parts.tenure();
         Measure longest = parts.control().view().queryLoad().longestMeasure();
         long exactFrom = tenure.knownFrom() + longest.ticksNeeded(parts.config().window()) - 1;
@@ -172,7 +141,7 @@ public final class Switchover {
     }
 
     /** This cluster must go on showing the handover until it has served its last tick, and the successor has copied that. */
-    private CompletableFuture<Switch.Report> follow(Tenure.Limit limit, boolean force) {
+    private CompletableFuture<Switch.Report> follow(Tenure.Limit limit) {
         if (!limit.confirmed()) {
             throw new BadInputException(
                     "this cluster was replaced by force, and its log differs from its successor's: found a new standby");
@@ -180,17 +149,12 @@ public final class Switchover {
         if (parts.liveness().nowMillis() <= parts.config().schedule().deadlineMillis(limit.tick())) {
             return CompletableFuture.completedFuture(report(Stage.STARTING, "it is serving its last tick"));
         }
-        CompletableFuture<LogDescription> successor =
-                parts.callOnce(limit.successor(), limit.urls(), OtherCluster::describe);
-        return failureOf(successor).thenCompose(failure -> {
-            if (failure.isEmpty()) {
-                return followIfTakenOver(limit, successor.resultNow().tenure());
-            }
-            Switch.Report stuck = report(Stage.STUCK, "its successor does not answer: " + failure.get());
-            return force
-                    ? forcing.refuseUnlessOthersReach(limit.successor(), stuck)
-                    : CompletableFuture.completedFuture(stuck);
-        });
+        return parts.callOnce(limit.successor(), limit.urls(), OtherCluster::describe)
+                .handle((description, failure) -> failure == null
+                        ? followIfTakenOver(limit, description.tenure())
+                        : CompletableFuture.completedFuture(
+                                report(Stage.STUCK, "its successor does not answer: " + causeOf(failure))))
+                .thenCompose(step -> step);
     }
 
     private CompletableFuture<Switch.Report> followIfTakenOver(Tenure.Limit limit, LogDescription.Tenure successor) {
@@ -202,11 +166,10 @@ public final class Switchover {
                 : CompletableFuture.completedFuture(report(Stage.STUCK, "its successor has not taken over"));
     }
 
-    private CompletableFuture<Switch.Report> claim(Switch.Order order) {
-        boolean takesOver = !order.onlyFollow() && !order.allowForce();
+    private CompletableFuture<Switch.Report> claim(Switch.Order order, Tenure.Copy copy) {
         follower.stranding()
-                .filter(_ -> takesOver || order.allowForce())
-                .or(() -> follower.offMap().filter(_ -> takesOver))
+                .or(follower::offMap)
+                .filter(_ -> !order.onlyFollow())
                 .ifPresent(why -> {
                     throw new BadInputException(why);
                 });
@@ -219,10 +182,10 @@ public final class Switchover {
         if (status == null || source == null || status.lagMs() == null) {
             return CompletableFuture.completedFuture(report(Stage.STARTING, "it has copied no tick yet"));
         }
-        if (order.allowForce()) {
-            return parts.queries().snapshot().copiedThrough().isPresent()
-                    ? forcing.allow(source)
-                    : CompletableFuture.completedFuture(report(Stage.STARTING, "it has not copied the queries yet"));
+        Optional<Switch.Report> comparing =
+                order.onlyFollow() || copy.dropsOffMap() ? Optional.empty() : compareMaps(source);
+        if (comparing.isPresent()) {
+            return CompletableFuture.completedFuture(comparing.get());
         }
         if (order.onlyFollow() && source.strands(parts.config().clusterId()).isPresent()) {
             return CompletableFuture.completedFuture(
@@ -252,13 +215,24 @@ public final class Switchover {
         });
     }
 
-    static Switch.Report report(Stage stage, String detail) {
-        return new Switch.Report(stage, null, detail);
+    /** Empty once this graph is known to have all of the source's edges. */
+    private Optional<Switch.Report> compareMaps(Source source) {
+        CompletableFuture<Optional<String>> objection = missingRoads.of(source);
+        if (!objection.isDone()) {
+            return Optional.of(report(Stage.STARTING, "it is comparing the two maps"));
+        }
+        if (objection.isCompletedExceptionally()) {
+            return Optional.of(
+                    report(Stage.STUCK, "the maps cannot be compared: " + causeOf(objection.exceptionNow())));
+        }
+        objection.resultNow().ifPresent(why -> {
+            throw new BadInputException(why);
+        });
+        return Optional.empty();
     }
 
-    /** Gives the cause once the call has ended, if it failed. */
-    static CompletableFuture<Optional<String>> failureOf(CompletableFuture<?> call) {
-        return call.handle((_, failure) -> Optional.ofNullable(failure).map(Switchover::causeOf));
+    static Switch.Report report(Stage stage, String detail) {
+        return new Switch.Report(stage, null, detail);
     }
 
     static String causeOf(Throwable failure) {

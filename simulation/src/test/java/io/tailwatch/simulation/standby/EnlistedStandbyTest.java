@@ -1,175 +1,186 @@
 package io.tailwatch.simulation.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailwatch.consensus.Groups;
+import io.tailwatch.control.Command;
+import io.tailwatch.log.lease.Enlistment;
+import io.tailwatch.log.lease.Lease;
+import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Schedule;
-import io.tailwatch.model.wire.Switch;
 import io.tailwatch.model.wire.Switch.Stage;
+import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.simulation.cluster.SimulatedCluster;
 import io.tailwatch.simulation.cluster.SimulatedServer;
 import io.tailwatch.simulation.cluster.SimulatedServer.Running;
+import io.tailwatch.simulation.faults.Fault;
+import io.tailwatch.simulation.faults.Injector;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
+/** Release 0.6.0 has enlisted a standby to be forced. The tests write its entries, since no order does. */
 class EnlistedStandbyTest {
     private static final double FOR_GOOD = 1e8;
 
-    private Sites sites;
-    private SimulatedCluster owner;
-    private SimulatedCluster standby;
+    private final Sites sites = new Sites(0, 3, Schedule.WALL);
+    private final SimulatedCluster owner = sites.clusters.get(0);
+    private final SimulatedCluster standby = sites.clusters.get(1);
+    private final long bound;
 
-    private void found(Schedule schedule) {
-        sites = new Sites(0, 2, schedule);
-        owner = sites.clusters.getFirst();
-        standby = sites.clusters.getLast();
+    EnlistedStandbyTest() {
+        sites.carryOut(standby, Wish.ONLY_FOLLOW, Stage.FOLLOWING);
+        commit(standby, new Command.AllowForce("1"));
+        bound = sites.tick() + Lease.TICKS + 2;
+        var terms = new Enlistment(
+                "1", List.of("http://1"), Sites.tenure(standby).enlistment().number(), bound, true, 0, false);
+        commit(standby, new Command.Grant(terms, false));
+        commit(owner, new Command.Grant(terms, true));
     }
 
-    private void enlist(Schedule schedule) {
-        found(schedule);
-        sites.carryOut(standby, Wish.ALLOW_FORCE, Stage.ENLISTED);
+    private void commit(SimulatedCluster cluster, Command entry) {
+        sites.ended(Sites.ask(cluster, server -> server.core().control().submit(entry)))
+                .join();
     }
 
-    @Test
-    void forceLosesNoAcknowledgedChangeOfAQuery() {
-        enlist(Schedule.WALL);
-        assertThat(sites.ended(Sites.add(owner, 1))).isCompleted();
-        sites.world.run(2000);
-
-        assertThat(sites.ended(CompletableFuture.allOf(Sites.end(owner, 1), Sites.add(owner, 2))))
-                .isCompleted();
-        owner.servers().forEach(server -> server.stop(true));
-        sites.carryOut(standby, Wish.FORCE, Stage.FORCED);
-
-        assertThat(Sites.standing(standby))
-                .extracting(life -> life.query().id())
-                .containsExactly(2L);
+    private void awaitTheBound() {
+        sites.await("the bound", () -> sites.tick() > bound + 1);
     }
 
-    @Test
-    void aStandbyThatLacksAChangeFromBeforeItsEnlistmentIsNotForced() {
-        found(Schedule.WALL);
-        sites.await(standby, tenure -> tenure.copy() != null && tenure.copy().through() > tenure.knownFrom());
-        sites.links(standby, owner).forEach(link -> link.withholdsQueries = true);
-        sites.world.run(100);
-        assertThat(sites.ended(Sites.add(owner, 1))).isCompleted();
-        assertThat(sites.ended(Sites.order(standby, Wish.ALLOW_FORCE)).join().detail())
-                .contains("the newest queries");
-        owner.servers().forEach(server -> server.stop(true));
-        sites.world.run(50_000);
+    private void forceInACut() {
+        sites.cutApart(owner, standby, 50_000);
+        awaitTheBound();
+        commit(standby, new Command.Force(sites.tick(), 0));
+        assertThat(Sites.tenure(standby).owns(sites.tick())).isTrue();
+    }
 
-        assertThat(sites.ended(Sites.order(standby, Wish.FORCE)))
+    private boolean serves(SimulatedCluster cluster) {
+        return sites.ended(Sites.send(cluster, sites.tick() + 1)).join();
+    }
+
+    private void assertRefused(CompletableFuture<?> order, String cause) {
+        assertThat(sites.ended(order))
                 .failsWithin(Duration.ZERO)
                 .withThrowableThat()
-                .withMessageContaining("cannot be forced");
-
-        owner.servers().forEach(SimulatedServer::start);
-        sites.links(standby, owner).forEach(link -> link.withholdsQueries = false);
-        sites.carryOut(standby, Wish.ALLOW_FORCE, Stage.ENLISTED);
-        owner.servers().forEach(server -> server.stop(true));
-        sites.carryOut(standby, Wish.FORCE, Stage.FORCED);
-        assertThat(Sites.standing(standby)).hasSize(1);
+                .withMessageContaining(cause);
+        assertThat(Sites.tenure(owner).grantedThrough()).isEqualTo(bound);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bug-force-undoes-a-change-that-was-shown.md",
-            withExceptions = AssertionError.class)
-    void forceUndoesNoChangeThatTheOwnerHasShown() {
-        enlist(Schedule.WALL);
-        sites.cutApart(owner, standby, FOR_GOOD);
-        var _ = sites.ended(Sites.add(owner, 1));
-        var shown = Sites.standing(owner);
+    void theOwnerServesNothingAndSaysWhyUntilItIsReleased() {
+        awaitTheBound();
 
-        sites.carryOut(standby, Wish.FORCE, Stage.FORCED);
-
-        assertThat(Sites.standing(standby)).hasSameSizeAs(shown);
-    }
-
-    @Test
-    void inACutNeitherAChangeNorItsRepeatIsAcknowledged() {
-        enlist(Schedule.WALL);
-        sites.cutApart(owner, standby, 10_000);
-
+        assertThat(serves(owner)).isFalse();
         assertThat(sites.ended(Sites.add(owner, 1))).isCompletedExceptionally();
-        assertThat(Sites.problems(owner)).anyMatch(problem -> problem.contains("lacks the newest queries"));
-        Running server = owner.server(0).running();
-        assertThat(sites.ended(server.core().whenChangesAreCopied())).isCompletedExceptionally();
-        assertThat(server.core().whenChangesAreCopied()).as("the next, at once").isCompletedExceptionally();
-        assertThat(sites.ended(Sites.add(owner, 1))).isCompletedExceptionally();
+        assertThat(Sites.book(owner).fixedThrough()).isEqualTo(bound);
+        assertThat(Sites.problems(owner)).allMatch(problem -> problem.contains("switch --release"));
+        assertRefused(Sites.order(owner, Wish.SWITCH), "switch --release");
 
-        sites.world.run(10_000);
-        assertThat(sites.ended(Sites.add(owner, 1))).isCompleted();
+        sites.carryOut(owner, Wish.RELEASE, Stage.RELEASED);
+        sites.world.run(5000);
+
+        assertThat(serves(owner)).isTrue();
         assertThat(Sites.problems(owner)).containsOnly("");
+        sites.carryOut(standby, Wish.SWITCH, Stage.DONE);
+        assertThat(serves(standby)).isTrue();
     }
 
     @Test
-    void aServerWithoutARouteLeavesForceToTheOthersWhichSwitchInOrder() {
-        enlist(Schedule.WALL);
-        SimulatedServer leader = standby.server(standby.consensus.leaderOf(Groups.CONTROL));
-        sites.cut(sites.link(leader.host, owner), FOR_GOOD);
-        // The first server copies a shard, however few there are.
-        sites.cut(sites.link(standby.server(0).host, owner), FOR_GOOD);
-        long knownFrom = Sites.tenure(standby).knownFrom();
-        sites.world.run(10_000);
+    void itHandsOverToNobodyMeanwhile() {
+        assertThatThrownBy(() -> sites.carryOut(standby, Wish.SWITCH, Stage.HANDING_OVER))
+                .hasMessageContaining("never came");
 
-        Running asked = leader.running();
-        Switch.Report report = sites.ended(
-                        asked.eventLoop().call(() -> asked.core().advance(Wish.FORCE.to(standby))))
-                .join();
+        assertThat(Sites.tenure(owner).limit()).isNull();
+    }
 
-        assertThat(report.stage()).isEqualTo(Stage.STUCK);
-        assertThat(asked.core().problems()).contains(report.detail());
-        sites.carryOut(standby, Wish.FORCE, Stage.DONE);
-        assertThat(Sites.tenure(standby).knownFrom()).isEqualTo(knownFrom);
+    @Test
+    void theOperatorsWordReleasesItFromAStandbyThatIsGone() {
+        standby.servers().forEach(server -> server.stop(true));
+        awaitTheBound();
+
+        assertThat(sites.carryOut(owner, Wish.RELEASE, Stage.RELEASED).detail()).contains("Never force");
+        sites.world.run(5000);
+        assertThat(serves(owner)).isTrue();
+    }
+
+    @Test
+    void butNotFromOneThatCanStillBeForced() {
+        sites.links(owner, standby).forEach(link -> link.showsItselfForcible = true);
+
+        assertRefused(Sites.order(owner, Wish.RELEASE), "can still be forced");
+    }
+
+    @Test
+    void norWhileSomethingAnswersForIt() {
+        sites.links(owner, standby).forEach(link -> link.refuses = true);
+
+        assertRefused(Sites.order(owner, Wish.RELEASE), "stop those servers first");
     }
 
     @Test
     void anEarlierSilenceReleasesNoStandbyThatAnswersNow() {
-        enlist(Schedule.WALL);
-        sites.cutApart(owner, standby, 50_000);
-        sites.carryOut(standby, Wish.FORCE, Stage.FORCED);
+        forceInACut();
         sites.world.run(sites.cutUntilMillis() - sites.world.millis() - 200.0);
 
-        assertThat(sites.ended(Sites.order(owner, Wish.RELEASE_BY_FORCE)).exceptionNow())
-                .hasMessageContaining("has taken over");
+        assertRefused(Sites.order(owner, Wish.RELEASE), "has taken over");
+    }
+
+    @Test
+    void notEvenAtTheOneServerThatCannotReachIt() {
+        forceInACut();
+        sites.world.run(sites.cutUntilMillis() - sites.world.millis() - 200.0);
+        sites.cut(sites.link(owner.server(0).host, standby), FOR_GOOD);
+        Running asked = owner.server(0).running();
+
+        assertRefused(asked.eventLoop().call(() -> asked.core().advance(Wish.RELEASE.to(owner))), "has taken over");
     }
 
     @Test
     void anOldSiteThatHasHeardOfTheForceIsNeverReleased() {
-        enlist(Schedule.WALL);
-        sites.cutApart(owner, standby, 50_000);
-        sites.carryOut(standby, Wish.FORCE, Stage.FORCED);
+        forceInACut();
         sites.world.run(sites.cutUntilMillis() - sites.world.millis() + 10_000.0);
         sites.cutApart(owner, standby, FOR_GOOD);
         owner.servers().forEach(server -> server.stop(true));
         owner.servers().forEach(SimulatedServer::start);
         sites.world.run(20_000);
 
-        assertThat(sites.ended(Sites.order(owner, Wish.RELEASE_BY_FORCE)))
-                .failsWithin(Duration.ZERO)
-                .withThrowableThat()
-                .withMessageContaining("has taken over");
+        assertRefused(Sites.order(owner, Wish.RELEASE), "has taken over");
         assertThat(Sites.problems(owner))
                 .containsOnly("this cluster has stopped after tick %d: standby 1 has taken over, so remove this cluster"
-                        .formatted(Sites.tenure(owner).grantedThrough()));
+                        .formatted(bound));
     }
 
     @Test
-    void withLongTicksALeaseIsNeverOverdueAndReachesTheHandover() {
-        enlist(new Schedule(false, 10_000, 500));
+    void norOneWhoseReplacementHasSinceBecomeAStandby() {
+        forceInACut();
+        sites.cutApart(owner, standby, 40_000);
+        long limit = sites.tick() + Lease.TICKS + 2;
+        commit(standby, new Command.Limit(limit, "2", List.of("http://2")));
+        commit(standby, new Command.Confirm(limit, "2"));
+        sites.await(standby, tenure -> tenure.role() == Role.HANDED_OVER);
+        commit(standby, new Command.Follow(limit, "2"));
+        assertThat(Sites.tenure(owner).enlistment().forced()).isFalse();
+        sites.await("the cut's end", () -> sites.world.millis() > sites.cutUntilMillis());
 
-        long first = sites.carryOut(standby, Wish.SWITCH, Stage.HANDING_OVER).tick();
-        while (sites.tick() + Schedule.MAX_TICKS_AHEAD < first) {
-            assertThat(Sites.problems(owner)).containsOnly("");
-            assertThat(sites.ended(Sites.send(owner, sites.tick() + Schedule.MAX_TICKS_AHEAD)))
-                    .isCompletedWithValue(true);
-            sites.world.run(300);
+        assertRefused(Sites.order(owner, Wish.RELEASE), "has taken over");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"POWER_CUT", "EMPTY_DISK", "ROLLED_BACK_DISK"})
+    void aReplacedSiteThatRestartsOutOfReachIsNoSecondOwner(Fault ofOneServer) {
+        var injector = new Injector(new Crew(owner, sites.world::trace));
+        forceInACut();
+        sites.cutApart(owner, standby, FOR_GOOD);
+        owner.servers()
+                .forEach(server -> injector.inject(server.host.id == 0 ? ofOneServer : Fault.POWER_CUT, server, 5000));
+
+        for (long end = sites.tick() + 60; sites.tick() < end; sites.world.run(300)) {
+            assertThat(serves(owner)).isFalse();
         }
-
-        assertThat(sites.carryOut(standby, Wish.SWITCH, Stage.DONE))
-                .isEqualTo(new Switch.Report(Stage.DONE, first, ""));
+        assertThat(Sites.book(owner).fixedThrough()).isEqualTo(bound);
+        assertThat(serves(standby)).isTrue();
     }
 }

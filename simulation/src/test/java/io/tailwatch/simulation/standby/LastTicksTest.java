@@ -3,7 +3,6 @@ package io.tailwatch.simulation.standby;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.log.lease.Tenure;
-import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.ShardTick;
 import io.tailwatch.model.wire.Switch.Stage;
@@ -32,7 +31,7 @@ class LastTicksTest {
 
         String cause = "to %d of cluster 0".formatted(first - 1);
         assertThat(Sites.problems(successor)).allMatch(problem -> problem.contains(cause));
-        assertThat(sites.carryOut(successor, Wish.SWITCH, Stage.STUCK).detail()).contains(cause, "switch --force");
+        assertThat(sites.carryOut(successor, Wish.SWITCH, Stage.STUCK).detail()).contains(cause, "restore");
         sites.carryOut(successor, Wish.SWITCH, Stage.DONE);
         assertThat(Sites.tenure(successor).knownFrom()).isLessThan(first - 5);
         sites.world.run(1000);
@@ -74,33 +73,16 @@ class LastTicksTest {
     }
 
     @Test
-    void forceEndsTheWaitAndKeepsWhatWasCopied() {
+    void noOrderEndsTheWaitForAClusterThatIsGone() {
         sites.await(successor, Tenure::awaitsLastTicks);
         old.servers().forEach(server -> server.stop(true));
+        sites.world.run(60_000);
 
-        assertThat(sites.carryOut(successor, Wish.FORCE, Stage.FORCED).detail()).contains("may be lost", "incomplete");
+        for (Wish wish : Wish.values()) {
+            var _ = sites.ended(Sites.order(successor, wish));
+        }
 
-        assertThat(Sites.tenure(successor).firstKnownFrom(first - 1)).isEqualTo(first);
-        assertThat(Sites.tenure(successor).firstKnownFrom(first - 5)).isEqualTo(first - 5);
-        sites.carryOut(successor, Wish.SWITCH, Stage.DONE);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bug-off-map-position-at-the-handover.md", withExceptions = AssertionError.class)
-    void aPositionOffItsMapInTheLastTickCostsNoResults() {
-        var offMap = new PositionBatch.Builder(first - 1);
-        offMap.add(1, Integer.MAX_VALUE, 0);
-        var last = new ShardTick(first - 1, ShardTick.Mark.WHOLE, List.of(offMap.build()));
-        sites.links(successor, old).forEach(link -> link.plantedBug = read -> read.tick() == last.tick() ? last : read);
-
-        sites.await("the handover", () -> sites.tick() > first + 5);
-
-        Tenure owner = Sites.tenure(Sites.tenure(old).owns(first) ? old : successor);
-        assertThat(owner.vouchesFor(first - 2, first)).isTrue();
-    }
-
-    @Test
-    void forceLosesNothingWhileTheOldClusterWorks() {
-        assertThat(sites.carryOut(successor, Wish.FORCE, Stage.DONE).detail()).isEmpty();
+        assertThat(Sites.tenure(successor).awaitsLastTicks()).isTrue();
+        assertThat(sites.carryOut(successor, Wish.SWITCH, Stage.STUCK).detail()).contains("restore");
     }
 }

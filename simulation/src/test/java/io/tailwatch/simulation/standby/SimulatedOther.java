@@ -21,6 +21,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +33,22 @@ import java.util.function.UnaryOperator;
 /** What a cluster's routes under {@code /v1/log} do for another, over the link between their sites. */
 final class SimulatedOther implements OtherCluster {
     static final String GRAPH = "graph";
+    static final int EXTRA_EDGE = Integer.MAX_VALUE;
 
     /** A request that meets a cut is carried out once that is mended, however late. */
     static final class Link {
         double oneWayMillis;
         long cutUntilMillis;
-        boolean withholdsQueries;
+
+        /** Whether the other cluster's map has {@link #EXTRA_EDGE} too. */
+        boolean showsAnExtraEdge;
+
+        /** Whether it describes itself as an enlisted standby of release 0.6.0 does. */
+        boolean showsItselfForcible;
+
+        /** Whether it answers a description with an error. */
+        boolean refuses;
+
         UnaryOperator<ShardTick> plantedBug = UnaryOperator.identity();
     }
 
@@ -54,6 +66,9 @@ final class SimulatedOther implements OtherCluster {
     public CompletableFuture<LogDescription> describe() {
         ClusterConfig config = cluster.config;
         return call(Crew.TIMEOUT_MILLIS, server -> {
+            if (link.get().refuses) {
+                return CompletableFuture.failedFuture(new IOException("no such token"));
+            }
             QueryBook book = server.core().queries();
             return CompletableFuture.completedFuture(new LogDescription(
                     1,
@@ -61,7 +76,7 @@ final class SimulatedOther implements OtherCluster {
                     config.lineage(),
                     null,
                     "",
-                    GRAPH,
+                    link.get().showsAnExtraEdge ? "larger" : GRAPH,
                     config.shards(),
                     config.window(),
                     config.schedule().tickMillis(),
@@ -69,7 +84,15 @@ final class SimulatedOther implements OtherCluster {
                     "wall",
                     book.fixedThrough(),
                     0,
-                    book.tenure().shown(),
+                    link.get().showsItselfForcible
+                            ? new LogDescription.Tenure(
+                                    "following",
+                                    null,
+                                    0L,
+                                    null,
+                                    new LogDescription.Forcible(config.clusterId(), 0),
+                                    true)
+                            : book.tenure().shown(),
                     List.of(),
                     List.of()));
         });
@@ -77,9 +100,6 @@ final class SimulatedOther implements OtherCluster {
 
     @Override
     public CompletableFuture<InputStream> queries(LogDescription described, OptionalLong since) {
-        if (link.get().withholdsQueries) {
-            return CompletableFuture.failedFuture(new IOException("no queries"));
-        }
         return call(
                 2000,
                 server -> server.core().queries().sync().thenApply(_ -> {
@@ -99,8 +119,12 @@ final class SimulatedOther implements OtherCluster {
     }
 
     @Override
-    public CompletableFuture<Switch.Answer> grant(Switch.Grant grant) {
-        return call(2000 + 2 * link.get().oneWayMillis, server -> server.core().accept(grant));
+    public CompletableFuture<InputStream> edgeIds(LogDescription described) {
+        ByteBuffer ids = ByteBuffer.allocate(2 * Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(SimulatedCluster.ROADS.graph().edgeId(0))
+                .putInt(EXTRA_EDGE);
+        return call(2000, _ -> CompletableFuture.completedFuture(new ByteArrayInputStream(ids.array())));
     }
 
     @Override

@@ -123,8 +123,7 @@ final class Sites {
                 .toList();
     }
 
-    private static <T> CompletableFuture<T> ask(
-            SimulatedCluster cluster, Function<Running, CompletableFuture<T>> request) {
+    static <T> CompletableFuture<T> ask(SimulatedCluster cluster, Function<Running, CompletableFuture<T>> request) {
         return new SimulatedOther(cluster, SimulatedOther.Link::new).call(10_000, request);
     }
 

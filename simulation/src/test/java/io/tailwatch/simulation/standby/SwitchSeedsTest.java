@@ -6,21 +6,14 @@ import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.ShardTick;
-import io.tailwatch.simulation.standby.TwoClusters.Cut;
-import io.tailwatch.simulation.standby.TwoClusters.Disks;
 import io.tailwatch.simulation.standby.TwoClusters.Outcome;
 import io.tailwatch.simulation.standby.TwoClusters.Plan;
-import io.tailwatch.simulation.standby.TwoClusters.Return;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dswitches=100-199} on all cores. {@code -Dtrace} prints all that happens. */
 class SwitchSeedsTest {
@@ -31,9 +24,6 @@ class SwitchSeedsTest {
         List<Tally> all = sweep(System.getProperty("switches", "0-29"));
 
         assertThat(failedIn(all)).as("failed seeds").isEmpty();
-        if (System.getProperty("switches") == null) {
-            assertThat(all).anyMatch(Tally::forced);
-        }
     }
 
     @Test
@@ -69,71 +59,12 @@ class SwitchSeedsTest {
         assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void aSiteThatRestartsAfterForceIsNoSecondOwner(Disks disks) {
-        LongStream.range(0, 6)
-                .parallel()
-                .forEach(seed -> assertOneOwner(seed, new Return(Cut.FROM_THE_SUCCESSOR, disks, true)));
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void aSiteThatRestartsWhileForceWaitsIsNoSecondOwner(Disks disks) {
-        LongStream.range(0, 6)
-                .parallel()
-                .forEach(seed -> assertOneOwner(seed, new Return(Cut.FROM_THE_SUCCESSOR, disks, false)));
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void aSiteThatIsCutOffFromItsSuccessorIsNoSecondOwner(Disks disks) {
-        assertOneOwner(0, new Return(Cut.BOTH_WAYS, disks, false));
-        assertOneOwner(0, new Return(Cut.BOTH_WAYS, disks, true));
-    }
-
     @Test
-    @ExpectedToFail(value = "journal/bug-force-loses-what-was-not-copied.md", withExceptions = AssertionError.class)
-    void forceLosesNothingThatWasAcknowledged() {
-        assertThat(TwoClusters.ticksLostToForceInACut(0)).isZero();
-    }
-
-    @Test
-    void theWayBackCannotBeForcedWithoutANewEnlistment() {
+    void theWayBackWaitsForASuccessorThatIsAway() {
         LongStream.range(0, 3)
                 .parallel()
-                .forEach(seed -> assertThat(TwoClusters.rolesAfterForcingTheWayBack(seed))
+                .forEach(seed -> assertThat(TwoClusters.rolesAfterTryingTheWayBack(seed))
                         .containsExactly(Set.of(Role.FOLLOWING), Set.of(Role.OWNING)));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aDeadEnlistedStandbyStopsItsOwnerUntilItReturnsOrIsReleased(boolean returns) {
-        assertThat(TwoClusters.answersAroundADeadLease(0, returns))
-                .anyMatch(seconds -> seconds >= 25 && seconds < 35)
-                .noneMatch(seconds -> seconds >= 35 && seconds < 60)
-                .anyMatch(seconds -> seconds >= 60);
-    }
-
-    @Test
-    void aLeaseIsNeverOverdueThoughTheStandbysLeaderCannotReachTheOwner() {
-        assertThat(LongStream.range(0, 3).map(TwoClusters::shortestLeaseWithALostRoute))
-                .allMatch(ticks -> ticks >= 25);
-    }
-
-    @Test
-    void aReleaseArrivesThoughTheStandbysLeaderCannotReachTheOwner() {
-        assertThat(TwoClusters.releasesWithALostRoute(0)).isTrue();
-    }
-
-    @Test
-    void aForcedStandbyThatAnswersIsNotReleased() {
-        assertThat(TwoClusters.releasesAForcedStandby(0, false)).isFalse();
-    }
-
-    @Test
-    void notEvenByTheOneServerThatCannotReachIt() {
-        assertThat(TwoClusters.releasesAForcedStandby(0, true)).isFalse();
     }
 
     @Test
@@ -176,13 +107,6 @@ class SwitchSeedsTest {
         assertThat(TwoClusters.replacementsThatANearlyFullStandbyLacks(0)).isZero();
     }
 
-    private static void assertOneOwner(long seed, Return how) {
-        Outcome outcome = TwoClusters.run(seed, Plan.siteReturns(how), UnaryOperator.identity());
-
-        assertThat(outcome.broken()).withFailMessage(outcome::toString).isEmpty();
-        assertThat(outcome.forced()).isTrue();
-    }
-
     @Test
     void aDeadStandbyCostsItsClusterOnlySecondsOfARestart() {
         assertThat(TwoClusters.refusalsWithoutTheStandby(0))
@@ -193,8 +117,7 @@ class SwitchSeedsTest {
         System.out.println("Failed: " + failedIn(sweep(System.getProperty("switches"))));
     }
 
-    private record Tally(
-            long seed, boolean failed, int switches, int faults, boolean gap, int dropped, boolean forced) {}
+    private record Tally(long seed, boolean failed, int switches, int faults, boolean gap, int dropped) {}
 
     private static List<Tally> sweep(String seeds) {
         long[] ends = Arrays.stream(seeds.split("-")).mapToLong(Long::parseLong).toArray();
@@ -211,15 +134,13 @@ class SwitchSeedsTest {
                             run.switches().size(),
                             run.faults(),
                             run.gap(),
-                            run.dropped(),
-                            run.forced());
+                            run.dropped());
                 })
                 .toList();
         System.out.printf(
-                "%d switches under %d faults; %d were forced, %d lacked a tick, and %d limits were dropped%n",
+                "%d switches under %d faults; %d lacked a tick, and %d limits were dropped%n",
                 all.stream().mapToInt(Tally::switches).sum(),
                 all.stream().mapToInt(Tally::faults).sum(),
-                all.stream().filter(Tally::forced).count(),
                 all.stream().filter(Tally::gap).count(),
                 all.stream().mapToInt(Tally::dropped).sum());
         return all;

@@ -44,10 +44,9 @@ class ThreeClusterSeedsTest {
         List<ThreeClusters.Outcome> passed =
                 runs.stream().map(Run::outcome).filter(Objects::nonNull).toList();
         System.out.printf(
-                "%d runs had two owners in turn and %d three; %d ended with a forced one; %d tables were compared%n",
+                "%d runs had two owners in turn and %d three; %d tables were compared%n",
                 passed.stream().filter(run -> run.acceptors() == 2).count(),
                 passed.stream().filter(run -> run.acceptors() == 3).count(),
-                passed.stream().filter(ThreeClusters.Outcome::forced).count(),
                 passed.stream().mapToInt(ThreeClusters.Outcome::tablesCompared).sum());
         return runs.stream().filter(run -> run.outcome == null).map(Run::seed).toList();
     }

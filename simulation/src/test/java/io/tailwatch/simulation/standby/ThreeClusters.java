@@ -2,7 +2,6 @@ package io.tailwatch.simulation.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.simulation.clients.Crew;
@@ -22,15 +21,14 @@ import java.util.TreeSet;
  */
 final class ThreeClusters {
     /** @param acceptors how many of the clusters took positions */
-    record Outcome(int acceptors, boolean forced, int tablesCompared) {}
+    record Outcome(int acceptors, int tablesCompared) {}
 
     private static final List<Fault> FAULTS = Fault.usual().stream()
             .filter(fault -> fault != Fault.ADD_SERVER && fault != Fault.RETIRE_SERVER)
             .toList();
 
-    /** A release by force is safe only by the operator's word. */
-    private static final List<Wish> WISHES = List.of(
-            Wish.SWITCH, Wish.SWITCH, Wish.FORCE, Wish.ONLY_FOLLOW, Wish.ALLOW_FORCE, Wish.ALLOW_FORCE, Wish.RELEASE);
+    private static final List<Wish> WISHES =
+            List.of(Wish.SWITCH, Wish.SWITCH, Wish.SWITCH, Wish.ONLY_FOLLOW, Wish.RELEASE);
 
     private static final double BUSY_MILLIS = 170_000;
 
@@ -125,7 +123,7 @@ final class ThreeClusters {
                 others.forEach(other -> {
                     double forLong = world.between(25_000, 45_000);
                     sites.cutApart(one, other, forLong);
-                    insist(other, Wish.FORCE, world.millis() + forLong);
+                    insist(other, Wish.SWITCH, world.millis() + forLong);
                 });
             default -> world.any(injectors).inject(world.chance(0.3) ? Fault.BLACKOUT : world.any(FAULTS), lasts);
         }
@@ -170,8 +168,6 @@ final class ThreeClusters {
                 Sites.standing(owner).stream().map(life -> life.query().id()).toList();
         assertThat(mustStand).isSubsetOf(standing);
         assertThat(standing).noneMatch(mustHaveEnded::contains);
-        Tenure.Copy copy = Sites.tenure(owner).copy();
-        return new Outcome(
-                Set.copyOf(acceptors.values()).size(), copy != null && copy.beforeForce() != null, standbys.size());
+        return new Outcome(Set.copyOf(acceptors.values()).size(), standbys.size());
     }
 }

@@ -10,7 +10,6 @@ import io.tailwatch.faults.check.Findings;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Replies;
-import io.tailwatch.log.lease.Lease;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Measure;
@@ -69,8 +68,7 @@ final class TwoClusters {
             List<Long> switches,
             int faults,
             boolean gap,
-            int dropped,
-            boolean forced) {
+            int dropped) {
         @Override
         public String toString() {
             return "Seed %d broke %s, with switches at %s\n%s".formatted(seed, broken, switches, report);
@@ -79,39 +77,19 @@ final class TwoClusters {
 
     /**
      * @param faultChance at each step
-     * @param losesSite whether the operator allows force, and uses it once the old site has failed or is cut off
+     * @param losesSite whether the old site fails or is cut off for a while during the switch
      * @param viewsLag whether some of a successor's servers are slow to learn what became of the last copies
-     * @param returns unless null, the site that is lost restarts so
      */
-    record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag, Return returns) {
-        static Plan siteReturns(Return how) {
-            return new Plan(0, false, true, false, how);
-        }
+    record Plan(double faultChance, boolean otherWindow, boolean losesSite, boolean viewsLag) {
 
         static Plan plain(double faultChance) {
-            return new Plan(faultChance, false, false, false, null);
+            return new Plan(faultChance, false, false, false);
         }
 
         static Plan drawn(long seed, double faultChance) {
             var random = new SplittableRandom(seed);
-            return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0, null);
+            return new Plan(faultChance, random.nextInt(4) == 0, random.nextInt(5) == 0, random.nextInt(4) == 0);
         }
-    }
-
-    /** @param afterForce otherwise it restarts while force waits for the lease */
-    record Return(Cut cut, Disks disks, boolean afterForce) {}
-
-    enum Disks {
-        INTACT,
-        ONE_EMPTY,
-        ONE_OLD,
-        /** One is empty and one was away while the standby followed. They start first, and may be a majority. */
-        TWO_UNAWARE
-    }
-
-    enum Cut {
-        FROM_THE_SUCCESSOR,
-        BOTH_WAYS
     }
 
     /** As some server's view first shows it. */
@@ -132,9 +110,6 @@ final class TwoClusters {
 
     /** For a renewal, two windows, a limit that is dropped and another. */
     private static final double SWITCH_MILLIS = 400_000;
-
-    /** For a cluster that was replaced to be back, once all faults have ended. */
-    private static final double RETURN_MILLIS = 15_000;
 
     private static final Schedule SCHEDULE = Schedule.WALL;
 
@@ -159,9 +134,6 @@ final class TwoClusters {
     private int faults;
     private boolean lacksRecentTicks;
     private final Set<Tenure> takeovers = new HashSet<>();
-    private boolean mayForce;
-    private boolean forced;
-    private long lastCopied;
 
     private TwoClusters(long seed, Plan plan, UnaryOperator<ShardTick> plantedBug, Consumer<String> trace) {
         this.plan = plan;
@@ -214,12 +186,10 @@ final class TwoClusters {
                 seed, plan, plantedBug, System.getProperty("trace") == null ? null : System.out::println);
         try {
             run.play();
-            List<Event> owed =
-                    run.forced ? Forfeit.from(run.history, run.lastCopied * SCHEDULE.tickMillis()) : run.history;
             Set<Rule> broken = EnumSet.noneOf(Rule.class);
             var report = new StringBuilder(plan.toString());
             for (int cluster = 0; cluster < run.clusters.size(); cluster++) {
-                Findings findings = run.accounts.check(cluster, owed, run.switches);
+                Findings findings = run.accounts.check(cluster, run.history, run.switches);
                 broken.addAll(findings.broken());
                 report.append("\nCluster ").append(cluster).append(findings.report());
             }
@@ -260,58 +230,17 @@ final class TwoClusters {
                 .toList();
     }
 
-    /**
-     * An enlisted standby's site dies for a minute. Then it returns, or the operator releases its owner. Gives the seconds
-     * from its death to each batch that the owner answered.
-     */
-    static List<Long> answersAroundADeadLease(long seed, boolean returns) {
-        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
-        new Clients(run.crew, 10).start();
-        run.allowForce();
-        long died = run.world.millis();
-        run.clusters.getLast().servers().forEach(server -> server.stop(true));
-        run.world.run(60_000);
-        if (returns) {
-            run.clusters.getLast().servers().forEach(SimulatedServer::start);
-        } else {
-            run.carryOut(
-                    run.clusters.getFirst(), new Switch.Order("old", true, false, false, true, false), Stage.RELEASED);
-        }
-        run.world.run(20_000);
-        return run.answeredBy(0)
-                .map(sent -> (sent.exchange().repliedMs() - died) / 1000)
-                .toList();
-    }
-
-    /** The sites are cut apart, and the standby is forced. Gives how many ticks the old one took that the new one lacks. */
-    static long ticksLostToForceInACut(long seed) {
-        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
-        new Clients(run.crew, 10).start();
-        run.world.every(10, run::look);
-        run.allowForce();
-        run.cutSitesApart(SWITCH_MILLIS);
-        run.mayForce = true;
-        run.switchOver();
-        return run.answeredBy(0)
-                .mapToLong(sent -> PositionBatchCodec.decode(sent.batch()).tick())
-                .filter(tick -> tick > run.lastCopied && tick < run.switches.getFirst())
-                .distinct()
-                .count();
-    }
-
-    /** Just after a switch the new site stops, and the operator tries to force the old one back. Gives the roles once both run. */
-    static List<Set<Role>> rolesAfterForcingTheWayBack(long seed) {
+    /** Just after a switch the new site stops, and the operator tries to switch back. Gives the roles once both run. */
+    static List<Set<Role>> rolesAfterTryingTheWayBack(long seed) {
         var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
         new Clients(run.crew, 10).start();
         SimulatedCluster successor = run.clusters.getLast();
-        run.allowForce();
         run.switchOver();
         successor.servers().forEach(server -> server.stop(true));
-        run.mayForce = true;
         run.order(run.target());
         run.world.run(60_000);
         successor.servers().forEach(SimulatedServer::start);
-        run.world.run(RETURN_MILLIS);
+        run.world.run(15_000);
         return run.clusters.stream()
                 .map(cluster ->
                         run.views(cluster).map(view -> view.tenure().role()).collect(Collectors.toSet()))
@@ -324,7 +253,7 @@ final class TwoClusters {
         SimulatedCluster old = run.clusters.getFirst();
         run.order(run.target());
         run.world.every(50, () -> {
-            var _ = send(old, new Switch.Order("old", false, true, false, false, false));
+            var _ = send(old, Wish.ONLY_FOLLOW.to(old));
         });
         Tenure following = run.await(old, tenure -> tenure.role() == Role.FOLLOWING);
         return run.world.millis() - SCHEDULE.closeMillis(following.copy().through());
@@ -336,7 +265,7 @@ final class TwoClusters {
         run.switchOver();
         run.order(run.target());
         run.await(run.clusters.getLast(), tenure -> tenure.limit() != null);
-        var report = send(run.clusters.getLast(), new Switch.Order("new", false, false, false, false, false));
+        var report = send(run.clusters.getLast(), Wish.SWITCH.to(run.clusters.getLast()));
         run.world.runUntil(report::isDone, SWITCH_MILLIS);
         return report;
     }
@@ -363,9 +292,9 @@ final class TwoClusters {
         return settled.knownFrom() == settled.firstTick();
     }
 
-    /** The control leader of an enlisted standby loses its way to the owner for good. */
+    /** The control leader of a standby loses its way to the owner for good. */
     private static TwoClusters withALostRoute(long seed) {
-        TwoClusters run = enlisted(seed);
+        TwoClusters run = following(seed);
         SimulatedCluster standby = run.clusters.getLast();
         var lost = new SimulatedOther.Link();
         lost.cutUntilMillis = run.world.millis() + 10 * (long) SWITCH_MILLIS;
@@ -373,67 +302,16 @@ final class TwoClusters {
         return run;
     }
 
-    private static TwoClusters enlisted(long seed) {
+    private static TwoClusters following(long seed) {
         var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
         new Clients(run.crew, 10).start();
-        run.allowForce();
+        run.carryOut(run.clusters.getLast(), Wish.ONLY_FOLLOW.to(run.clusters.getLast()), Stage.FOLLOWING);
         return run;
-    }
-
-    /** Gives the fewest ticks that were left of the owner's lease, in a minute of the leader's lost route. */
-    static long shortestLeaseWithALostRoute(long seed) {
-        TwoClusters run = withALostRoute(seed);
-        long shortest = Long.MAX_VALUE;
-        for (int look = 0; look < 600; look++) {
-            run.world.run(100);
-            long bound = run.await(run.clusters.getFirst(), tenure -> tenure.enlistment() != null)
-                    .grantedThrough();
-            shortest = Math.min(shortest, bound - SCHEDULE.tickAt(run.world.millis()));
-        }
-        return shortest;
-    }
-
-    /** The order goes to the leader, which has lost its route. Gives whether the owner hears of it. */
-    static boolean releasesWithALostRoute(long seed) {
-        TwoClusters run = withALostRoute(seed);
-        SimulatedCluster standby = run.clusters.getLast();
-        var leader = standby.servers()
-                .get(standby.consensus.leaderOf(Groups.CONTROL))
-                .running();
-        leader.eventLoop().execute(() -> {
-            var _ = leader.core().advance(new Switch.Order("new", false, true, false, true, false));
-        });
-        return run.world.runUntil(
-                () -> run.views(run.clusters.getFirst())
-                        .allMatch(view -> view.tenure().enlistment() == null),
-                10_000);
-    }
-
-    /** A replaced site returns, and its one server that cannot reach the new owner is told to release it by force. */
-    static boolean releasesAForcedStandby(long seed, boolean withALostRoute) {
-        var run = new TwoClusters(seed, Plan.plain(0), UnaryOperator.identity(), null);
-        new Clients(run.crew, 10).start();
-        SimulatedCluster old = run.clusters.getFirst();
-        run.allowForce();
-        old.servers().forEach(server -> server.stop(true));
-        run.mayForce = true;
-        run.switchOver();
-        var route = new SimulatedOther.Link();
-        route.cutUntilMillis = withALostRoute ? run.world.millis() + 10 * (long) SWITCH_MILLIS : 0;
-        run.ownLinks.put(old.servers().getFirst().host, route);
-        old.servers().forEach(SimulatedServer::start);
-        run.world.run(20_000);
-        var asked = old.servers().getFirst().running();
-        asked.eventLoop().execute(() -> {
-            var _ = asked.core().advance(new Switch.Order("old", true, false, false, true, false));
-        });
-        return run.world.runUntil(
-                () -> run.views(old).allMatch(view -> view.tenure().enlistment() == null), 20_000);
     }
 
     /** Gives each standby server's problem just after ticks were given up, or nothing if none are for two minutes. */
     static List<String> problemsOnGivingUpWithBrokenStreams(long seed) {
-        TwoClusters run = enlisted(seed);
+        TwoClusters run = following(seed);
         SimulatedCluster standby = run.clusters.getLast();
         var broken = new SimulatedOther.Link();
         broken.plantedBug = _ -> {
@@ -521,10 +399,6 @@ final class TwoClusters {
                         && sent.exchange().isOk());
     }
 
-    private void allowForce() {
-        carryOut(clusters.getLast(), new Switch.Order("new", false, false, true, false, false), Stage.ENLISTED);
-    }
-
     private void carryOut(SimulatedCluster at, Switch.Order order, Stage last) {
         for (long end = world.millis() + (long) SWITCH_MILLIS; world.millis() < end; world.run(250)) {
             var report = send(at, order);
@@ -550,16 +424,8 @@ final class TwoClusters {
     }
 
     private Outcome outcome(long seed, Set<Rule> broken, String report) {
-        return new Outcome(
-                seed,
-                broken,
-                report,
-                history,
-                switches,
-                faults,
-                lacksRecentTicks,
-                (int) limits.stream().filter(tick -> !switches.contains(tick)).count(),
-                forced);
+        return new Outcome(seed, broken, report, history, switches, faults, lacksRecentTicks, (int)
+                limits.stream().filter(tick -> !switches.contains(tick)).count());
     }
 
     private void play() {
@@ -568,27 +434,16 @@ final class TwoClusters {
         world.every(10, this::look);
         world.every(500, () -> clusters.forEach(cluster -> cluster.observe(event -> recordOf(cluster, event))));
         if (plan.losesSite) {
-            allowForce();
-            world.after(
-                    // After 30 s the switch may have ended in order.
-                    world.between(0, plan.returns == null ? 40_000 : 30_000),
-                    plan.returns == null ? this::loseSite : this::loseSiteAndItsLink);
+            world.after(world.between(0, 40_000), this::loseSite);
         }
         for (int left = !plan.losesSite && world.chance(0.3) ? 2 : 1; left > 0; left--) {
             switchOver();
             world.run(world.spread(10, 8000));
         }
-        if (plan.returns != null && plan.returns.disks == Disks.TWO_UNAWARE) {
-            // Healing would start all servers together.
-            world.run(25_000);
-        }
         injectors.forEach(Injector::heal);
         long healedMillis = Math.max(world.millis(), links.getLast().cutUntilMillis);
         if (lacksRecentTicks && faults == 0) {
             record(new Event.Trouble(world.millis(), "a successor lacked ticks without a fault"));
-        }
-        if (forced) {
-            world.run((double) (healedMillis - world.millis()) + RETURN_MILLIS);
         }
         if (!world.runUntil(() -> hasResultsSince(healedMillis), SWITCH_MILLIS)) {
             record(new Event.Trouble(world.millis(), "results never became exact: " + tenures()));
@@ -613,16 +468,15 @@ final class TwoClusters {
 
     /** As the command does. A pause stands for its death and its repetition. */
     private void order(SimulatedCluster to) {
-        var _ = send(to, new Switch.Order(to.config.clusterId(), mayForce, false, false, false, false))
-                .whenComplete((report, _) -> {
-                    world.trace(report);
-                    if (report != null && report.stage() == Stage.DONE) {
-                        switches.add(report.tick());
-                        reached.clear();
-                    } else {
-                        world.after((double) Math.max(250, operatorBackMillis - world.millis()), () -> order(to));
-                    }
-                });
+        var _ = send(to, Wish.SWITCH.to(to)).whenComplete((report, _) -> {
+            world.trace(report);
+            if (report != null && report.stage() == Stage.DONE) {
+                switches.add(report.tick());
+                reached.clear();
+            } else {
+                world.after((double) Math.max(250, operatorBackMillis - world.millis()), () -> order(to));
+            }
+        });
     }
 
     private Stream<ClusterState> views(SimulatedCluster cluster) {
@@ -656,16 +510,7 @@ final class TwoClusters {
     }
 
     private void noteCopies(SimulatedCluster cluster, Tenure tenure) {
-        Tenure.Copy copy = tenure.copy();
-        if (copy != null && tenure.role() == Role.FOLLOWING) {
-            lastCopied = Math.max(lastCopied, copy.through());
-        } else if (copy != null && tenure.role() == Role.OWNING && takeovers.add(tenure)) {
-            forced |= mayForce && tenure.copy().beforeForce() != null;
-            if (plan.returns != null
-                    && plan.returns.afterForce
-                    && views(other(cluster)).findAny().isPresent()) {
-                world.fail("the site restarted before the force", null);
-            }
+        if (tenure.copy() != null && tenure.role() == Role.OWNING && takeovers.add(tenure)) {
             lacksRecentTicks |= tenure.knownFrom() > Math.max(0, tenure.firstTick() - 2L * cluster.config.window() + 2);
             record(new Event.TookOver(
                     Crew.names(clusters.indexOf(cluster), cluster.ids()),
@@ -679,7 +524,6 @@ final class TwoClusters {
     /** It comes back by itself, as a site does. */
     private void loseSite() {
         faults++;
-        // Force waits for the lease to run out.
         double lasts = world.between(6000, 40_000) + (world.chance(0.8) ? 30_000 : 0);
         if (world.chance(0.3)) {
             cutSitesApart(lasts);
@@ -687,30 +531,6 @@ final class TwoClusters {
             Fault fault = world.any(List.of(Fault.CRASH, Fault.POWER_CUT));
             clusters.getFirst().servers().forEach(server -> injectors.getFirst().inject(fault, server, lasts));
         }
-        mayForce = true;
-    }
-
-    private void loseSiteAndItsLink() {
-        faults++;
-        List<Fault> ofUnaware = switch (plan.returns.disks) {
-            case INTACT -> List.of();
-            case ONE_EMPTY -> List.of(Fault.EMPTY_DISK);
-            case ONE_OLD -> List.of(Fault.ROLLED_BACK_DISK);
-            case TWO_UNAWARE -> List.of(Fault.EMPTY_DISK, Fault.POWER_CUT);
-        };
-        long lease = plan.returns.afterForce ? Lease.TICKS * SCHEDULE.tickMillis() : 0;
-        var servers = clusters.getFirst().servers().iterator();
-        for (Fault fault : ofUnaware) {
-            SimulatedServer server = servers.next();
-            injectors.getFirst().inject(fault, server, lease + 15_000.0);
-            // The successor answers in time, but only after the shards have leaders.
-            links.getFirst().oneWayMillis = 1000;
-        }
-        double lasts = lease + (plan.returns.disks == Disks.TWO_UNAWARE ? 27_000.0 : 15_000.0);
-        servers.forEachRemaining(server -> injectors.getFirst().inject(Fault.POWER_CUT, server, lasts));
-        (plan.returns.cut == Cut.BOTH_WAYS ? links : List.of(links.getLast()))
-                .forEach(link -> link.cutUntilMillis = world.millis() + lease + 45_000);
-        mayForce = true;
     }
 
     /** Mostly the last copies never come, and are given up while those servers still await them. */
@@ -745,7 +565,7 @@ final class TwoClusters {
     }
 
     private Step stepOfOwner(Tenure tenure) {
-        if (forced || tenure.limit() == null || switches.contains(tenure.limit().tick())) {
+        if (tenure.limit() == null || switches.contains(tenure.limit().tick())) {
             return null;
         }
         limits.add(tenure.limit().tick());

@@ -6,19 +6,15 @@ import io.tailwatch.simulation.cluster.SimulatedCluster;
 /** The forms of the command {@code switch}. */
 enum Wish {
     SWITCH,
-    FORCE,
+    DROP_OFF_MAP,
     ONLY_FOLLOW,
-    ALLOW_FORCE,
-    RELEASE,
-    RELEASE_BY_FORCE;
+    RELEASE;
 
     Switch.Order to(SimulatedCluster cluster) {
         return new Switch.Order(
                 cluster.config.clusterId(),
-                this == FORCE || this == RELEASE_BY_FORCE,
-                this != SWITCH && this != FORCE,
-                this == ALLOW_FORCE,
-                this == RELEASE || this == RELEASE_BY_FORCE,
-                false);
+                this == ONLY_FOLLOW || this == RELEASE,
+                this == RELEASE,
+                this == DROP_OFF_MAP);
     }
 }

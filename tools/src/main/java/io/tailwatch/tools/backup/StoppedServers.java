@@ -138,19 +138,17 @@ public final class StoppedServers {
 
     private QueryFileReader replay(Found found) throws IOException {
         StoppedControl control = StoppedControl.replay(found.log());
-        QuerySnapshot queries = control.queries();
         if (control.isBlank()) {
             throw new BadInputException(found.data() + " has never had a tick or a query, as in a restore or a standby"
                     + " that was given none: use other folders, or an earlier backup");
         }
-        Tenure.Role role = queries.tenure().role();
-        if (role == Tenure.Role.FOLLOWING && queries.copiedThrough().isEmpty()) {
-            throw new BadInputException(
-                    found.data() + " is of a restore or a standby that had not yet been given all its queries");
-        }
-        if (role != Tenure.Role.OWNING) {
+        QuerySnapshot queries = control.queries()
+                .orElseThrow(() -> new BadInputException(found.data()
+                        + " is of a restore or a standby, and has no whole copy of the queries: name each other server's"
+                        + " folder alone, or use an earlier backup"));
+        if (queries.tenure().role() != Tenure.Role.OWNING) {
             notes.accept("Warning: another cluster owned the queries, and may have had newer changes.");
-        } else if (queries.tenure().enlistment() != null) {
+        } else if (queries.tenure().mayBeReplaced()) {
             notes.accept("Warning: if this cluster's standby was forced, it may have had newer changes.");
         }
         DataStamp stamp = found.log().stamp();

@@ -31,54 +31,35 @@ public final class Switching {
     }
 
     /** Returns once the cluster owns the current tick. */
-    public Switch.Report takeOver(boolean force, boolean dropOffMap) throws IOException, InterruptedException {
-        return repeat(
-                new Switch.Order(cluster, force, false, false, false, dropOffMap),
-                report -> report.stage() == Stage.DONE || report.stage() == Stage.FORCED);
+    public Switch.Report takeOver(boolean dropOffMap) throws IOException, InterruptedException {
+        return repeat(new Switch.Order(cluster, false, false, dropOffMap), report -> report.stage() == Stage.DONE);
     }
 
     /** Returns once the cluster copies ticks, or has taken over. */
     public Switch.Report follow(boolean dropOffMap) throws IOException, InterruptedException {
         return repeat(
-                new Switch.Order(cluster, false, true, false, false, dropOffMap),
+                new Switch.Order(cluster, true, false, dropOffMap),
                 report -> report.stage() != Stage.STARTING && report.stage() != Stage.STUCK);
     }
 
     /** The same, but it does not wait for a predecessor that is gone: that is when a standby is needed. */
     void startFollowing() throws IOException, InterruptedException {
-        Switch.Report last = repeat(
-                new Switch.Order(cluster, false, true, false, false, false),
-                report -> report.stage() != Stage.STARTING);
+        Switch.Report last =
+                repeat(new Switch.Order(cluster, true, false, false), report -> report.stage() != Stage.STARTING);
         if (last.stage() == Stage.STUCK) {
             notes.accept("Warning: " + last.detail());
         }
     }
 
-    /** Returns once the standby may be forced. */
-    public Switch.Report allowForce(boolean dropOffMap) throws IOException, InterruptedException {
-        try {
-            return reach(Stage.ENLISTED, new Switch.Order(cluster, false, true, true, false, dropOffMap));
-        } catch (IOException | ClientException e) {
-            // It is not withdrawn here, which would also undo an earlier order just when force is needed.
-            notes.accept("Warning: the order may have taken effect, or may yet, and the owner then stops without this"
-                    + " standby. Repeat it, or withdraw it with switch --release and the standby's folder.");
-            throw e;
-        }
-    }
-
-    /** Returns once the owner no longer depends on its standby. */
-    public Switch.Report release(boolean force) throws IOException, InterruptedException {
-        return reach(Stage.RELEASED, new Switch.Order(cluster, force, true, false, true, false));
-    }
-
-    /** Release 0.5.0 would overlook the order's fields, and carry out the rest. */
-    private Switch.Report reach(Stage last, Switch.Order order) throws IOException, InterruptedException {
+    /** Returns once the cluster no longer depends on a standby. */
+    public Switch.Report release() throws IOException, InterruptedException {
         try (var client = new TailwatchClient(options)) {
+            // Release 0.5.0 would overlook the order's field, and carry out the rest.
             if (!client.request("GET", "/v1/status", null).path("tenure").has("forcible")) {
                 throw new BadInputException("this cluster runs a release before 0.6.0, which has no such order");
             }
         }
-        return repeat(order, report -> report.stage() == last);
+        return repeat(new Switch.Order(cluster, true, true, false), report -> report.stage() == Stage.RELEASED);
     }
 
     private Switch.Report repeat(Switch.Order order, Predicate<Switch.Report> isLast)
@@ -97,7 +78,7 @@ public final class Switching {
                 if (now - movingNanos > GIVE_UP_AFTER.toNanos()) {
                     throw new IOException(
                             report.detail()
-                                    + ". Repeat this when both clusters run, or see switch --help if the other is gone for good");
+                                    + ". Repeat this when both clusters run, or restore a backup if the other is gone for good");
                 }
                 if (now - notedNanos > NOTE_EVERY.toNanos() || isNews(report, noted)) {
                     notes.accept("Waiting: " + report.detail() + ".");

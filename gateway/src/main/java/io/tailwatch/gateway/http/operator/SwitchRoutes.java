@@ -1,13 +1,19 @@
 package io.tailwatch.gateway.http.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tailwatch.gateway.http.access.AuditLog;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.gateway.http.request.Source;
 import io.tailwatch.model.wire.Switch;
+import io.tailwatch.roads.RoadGraph;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -15,11 +21,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Takes an operator's order to a standby, and a standby's claim or grant to the cluster that it follows. */
+/** Takes an operator's order to a standby, and a standby's requests to the cluster that it follows. */
 public final class SwitchRoutes {
     private static final int MAX_BYTES = 512 << 10;
     private static final int MAX_ID_CHARS = 128;
     private static final int MAX_URL_CHARS = 300;
+    private static final int EDGES_AT_ONCE = 1 << 14;
 
     private final GatewayParts parts;
     private final Bodies bodies;
@@ -33,12 +40,13 @@ public final class SwitchRoutes {
         return bodies.read(request, MAX_BYTES, (json, _) -> {
             Refusal.requireMajority(parts.liveness());
             JsonNode body = QueryJson.tree(json);
+            if (flag(body, "force") || flag(body, "allow_force")) {
+                throw new Refusal(400, Switch.NO_FORCE);
+            }
             return parts.admin()
                     .advance(new Switch.Order(
                             id(body, "cluster"),
-                            flag(body, "force"),
                             flag(body, "only_follow"),
-                            flag(body, "allow_force"),
                             flag(body, "release"),
                             flag(body, "drop_off_map")));
         });
@@ -58,25 +66,30 @@ public final class SwitchRoutes {
         });
     }
 
-    public CompletableFuture<?> grant(RoutingContext request) {
-        return bodies.read(request, MAX_BYTES, (json, _) -> {
-            Refusal.requireMajority(parts.liveness());
-            JsonNode body = QueryJson.tree(json);
-            if (body.hasNonNull("through") && !flag(body, "enlists")) {
-                AuditLog.markAsPoll(request);
-            }
-            return parts.admin()
-                    .accept(new Switch.Grant(
-                            id(body, "cluster"),
-                            id(body, "standby"),
-                            urls(body),
-                            Numbers.whole("number", Numbers.text(body.path("number")), 0, Long.MAX_VALUE),
-                            tick(body, "through"),
-                            flag(body, "enlists"),
-                            body.hasNonNull("copied")
-                                    ? Numbers.whole("copied", Numbers.text(body.path("copied")), 0, Long.MAX_VALUE)
-                                    : 0));
-        });
+    public void edges(RoutingContext request) {
+        RoadGraph graph = parts.roads().graph();
+        Source.of(parts).nameIn(request.response());
+        write(
+                request.response()
+                        .putHeader(HttpHeaders.CONTENT_TYPE, "application/octet-stream")
+                        .setChunked(true),
+                graph,
+                0);
+    }
+
+    /** Each piece waits for the one before it, so a country's edges take no more memory than a town's. */
+    private static void write(HttpServerResponse response, RoadGraph graph, int from) {
+        int until = Math.min(from + EDGES_AT_ONCE, graph.edgeCount());
+        Buffer ids = Buffer.buffer((until - from) * Integer.BYTES);
+        for (int edge = from; edge < until; edge++) {
+            ids.appendIntLE(graph.edgeId(edge));
+        }
+        if (until == graph.edgeCount()) {
+            response.end(ids);
+        } else {
+            Context context = Vertx.currentContext();
+            response.write(ids).onSuccess(_ -> context.runOnContext(_ -> write(response, graph, until)));
+        }
     }
 
     private List<String> urls(JsonNode body) {

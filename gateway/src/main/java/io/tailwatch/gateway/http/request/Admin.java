@@ -25,12 +25,4 @@ public interface Admin {
 
     /** Gives the tick at which this cluster is to hand over to that standby. */
     CompletableFuture<Long> answer(Switch.Claim claim);
-
-    /** Takes a lease from a standby that may be forced, or its end. */
-    CompletableFuture<Switch.Answer> accept(Switch.Grant grant);
-
-    /** Completes once any standby that may be forced has every change of a query that this server knows of. */
-    default CompletableFuture<Void> whenChangesAreCopied() {
-        return CompletableFuture.completedFuture(null);
-    }
 }

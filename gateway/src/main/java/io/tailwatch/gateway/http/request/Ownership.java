@@ -12,9 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Turns away what is another cluster's to answer, so that to a client a switch is a failover. */
-public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book, Admin admin) {
+public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book) {
     public Ownership(GatewayParts parts) {
-        this(parts.config(), parts.liveness(), parts.book(), parts.admin());
+        this(parts.config(), parts.liveness(), parts.book());
     }
 
     /** For all that concerns the queries or the vehicles as they are now. */
@@ -25,31 +25,10 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
         }
     }
 
-    /** The control log may be ahead of this server's view. No outcome is given that a forced standby could undo. */
+    /** The control log may be ahead of this server's view. */
     public <T> CompletableFuture<T> change(Supplier<CompletableFuture<T>> change) {
         require();
-        return change.get()
-                .exceptionallyCompose(failure -> showsQueries(failure)
-                        ? admin.whenChangesAreCopied().thenCompose(_ -> CompletableFuture.<T>failedFuture(failure))
-                        : CompletableFuture.<T>failedFuture(failure))
-                .thenCompose(changed -> admin.whenChangesAreCopied().thenApply(_ -> changed))
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(refusalOfChange(failure)))
-                .thenApply(changed -> {
-                    if (mayBeReplaced()) {
-                        throw new ChangeException(
-                                ChangeException.Kind.UNKNOWN, "a standby may have taken over meanwhile");
-                    }
-                    return changed;
-                });
-    }
-
-    /** A client may conclude from these that an earlier attempt has taken effect. */
-    private static boolean showsQueries(Throwable failure) {
-        return Failures.cause(failure) instanceof ChangeException refused
-                && switch (refused.kind()) {
-                    case CONFLICT, NOT_FOUND, OVERTAKEN, REPEATED -> true;
-                    default -> false;
-                };
+        return change.get().exceptionallyCompose(failure -> CompletableFuture.failedFuture(refusalOfChange(failure)));
     }
 
     private Throwable refusalOfChange(Throwable failure) {
@@ -57,10 +36,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
                 && refused.kind() == ChangeException.Kind.NOT_OWNER) {
             return Refusal.notOwner(config.clusterId(), "this cluster's ticks have just ended", true);
         }
-        // Only the owner can say that a query is missing or in conflict.
-        return mayBeReplaced() && Refusal.of(failure).status() < 500
-                ? new Refusal(503, "a standby may have taken over; try another server")
-                : failure;
+        return failure;
     }
 
     public void requireStream(long fromTick) {
@@ -70,7 +46,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
         }
     }
 
-    /** The ticks within a lease stay this cluster's when that has run out. */
+    /** The ticks that an enlisted standby had granted stay this cluster's. */
     public Tenure tenureFor(long tick) {
         Tenure tenure = book.tenure();
         return tick <= tenure.grantedThrough() ? tenure : undoubtedTenure();
@@ -89,10 +65,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
     public CompletableFuture<byte[]> save(long tick, long[] points, Supplier<CompletableFuture<byte[]>> save) {
         Tenure tenure = undoubtedTenure();
         if (tenure.owns(tick)) {
-            return save.get()
-                    .thenApply(outcomes -> mayBeReplaced()
-                            ? replacing(outcomes, Outcome.UNKNOWN, Outcome.ACCEPTED, Outcome.CONFLICT, Outcome.LATE)
-                            : outcomes);
+            return save.get();
         }
         if (tenure.role() == Tenure.Role.FOLLOWING || tick > tenure.lastToClose()) {
             throw refusal(tenure);
@@ -107,17 +80,15 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book,
                         codes -> replacing(codes, Outcome.EXPIRED, Outcome.INVALID, Outcome.CONFLICT, Outcome.LATE));
     }
 
-    /** What is committed after that is not acknowledged, since a standby that was forced would not have it. */
-    private boolean mayBeReplaced() {
-        return config.schedule().tickAt(liveness.nowMillis()) > book.tenure().grantedThrough();
-    }
-
     private Tenure undoubtedTenure() {
-        if (mayBeReplaced()) {
+        Tenure tenure = book.tenure();
+        if (tenure.mayBeReplaced()) {
             throw Refusal.notOwner(
-                    config.clusterId(), "this cluster's lease has run out, so its standby may have taken over", true);
+                    config.clusterId(),
+                    "a standby may have taken over by force, under release 0.6.0: see status",
+                    true);
         }
-        return book.tenure();
+        return tenure;
     }
 
     private static byte[] expired(long[] points) {

@@ -281,11 +281,12 @@ class AuditLogTest {
     void aStandbysPollsTakeNoRoomFromItsReadsAndOrders() {
         try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
             api.get("/v1/log");
-            for (String terms : List.of("'through':9,'enlists':true", "'through':10", "'through':null")) {
+            api.get("/v1/log");
+            for (String confirms : List.of("null", "12")) {
                 api.send(
                         "POST",
-                        "/v1/log/lease",
-                        "{'cluster':'a','standby':'b','urls':['http://b:1'],'number':1," + terms + "}");
+                        "/v1/log/successor",
+                        "{'cluster':'a','successor':'b','urls':['http://b:1'],'confirms':" + confirms + "}");
             }
             TestGateway.await(
                     "it is flushed", () -> lines(api.parts.auditFolder()).size() == 4);

@@ -126,7 +126,7 @@ class LogApiTest {
         try (TestGateway replaced = new TestGateway(Schedule.WALL)) {
             replaced.cluster.now = 1_000_000;
             replaced.cluster.book.tenure =
-                    new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("next", List.of(), 1, 900, true));
+                    new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("next", List.of(), 1, 900, true, 0, false));
 
             replaced.get("/v1/queries").assertRefused(503, "lease has run out");
             assertThat(replaced.get("/v1/queries/history").json().has("queries"))
@@ -145,10 +145,8 @@ class LogApiTest {
 
     private void forceAt20WithCopiesOf11And12() {
         api.cluster.book.fix(25);
-        api.cluster.book.tenure = Tenure.standbyOf("old", List.of())
-                .copying("old", 12, 11, true, null)
-                .keepingCopies()
-                .replacing(20, 20);
+        var copy = new Tenure.Copy("old", List.of(), 19, true, null, null, false, new Tenure.Span(11, 12));
+        api.cluster.book.tenure = new Tenure(Tenure.Role.OWNING, 20, 20, null, copy, null);
     }
 
     @Test
