@@ -648,7 +648,7 @@ final class PipelineTest {
         awaitPresent("long", 3);
 
         new Switching(standby.folder().config().clusterId(), standby.clientOptions(), note -> {})
-                .takeOver(false, false);
+                .takeOver(false);
         awaitPresent("long", 3);
 
         awaitCommit("rides", endRide("long", ""));
