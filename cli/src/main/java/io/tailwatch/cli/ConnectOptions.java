@@ -55,7 +55,11 @@ final class ConnectOptions {
             throw new BadInputException("give --cluster only once");
         }
         ClientOptions options = eachCluster(needed).getFirst().read();
-        return urls.isEmpty() && folder().isPresent() ? options.withServers(Roster.urls(folder().get())) : options;
+        if (folder().isEmpty()) {
+            return options;
+        }
+        ClientOptions present = urls.isEmpty() ? options.withServers(Roster.urls(folder().get())) : options;
+        return givenToken() == null ? Credentials.withAcceptedSecret(folder().get(), present) : present;
     }
 
     /** One for each folder, or else just one. They ask no server. */

@@ -1,5 +1,12 @@
 package io.tailwatch.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientException;
+import io.tailwatch.client.TailwatchClient;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Callable;
+import java.util.Objects;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
@@ -87,7 +94,35 @@ final class Credentials {
 
     /** Reaches all of the folder's servers, with a token that has these rights. */
     static ClientOptions clientOptions(ClusterFolder folder, Right... needed) throws IOException {
-        return withToken(folder, secretWith(folder, needed));
+        return withAcceptedSecret(folder, withToken(folder, secretWith(folder, needed)));
+    }
+
+    /**
+     * During a rotation, takes the old secret if any server refuses the new one. All servers have the old one until all
+     * have the new one. It asks no server at other times.
+     */
+    static ClientOptions withAcceptedSecret(ClusterFolder folder, ClientOptions newest) {
+        String before = secretBefore(folder, newest.token());
+        return !Objects.equals(before, newest.token()) && anyServerRefuses(newest)
+                ? newest.withCredentials(newest.caCert(), before)
+                : newest;
+    }
+
+    private static boolean anyServerRefuses(ClientOptions options) {
+        try (var client = new TailwatchClient(options);
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            return threads
+                    .invokeAll(options.servers().stream()
+                            .<Callable<JsonNode>>map(server -> () -> client.status(server))
+                            .toList())
+                    .stream()
+                    .anyMatch(reply -> reply.state() == Future.State.FAILED
+                            && reply.exceptionNow() instanceof ClientException refusal
+                            && refusal.status() == 401);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
     }
 
     static ClientOptions withToken(ClusterFolder folder, @Nullable String token) throws IOException {

@@ -109,7 +109,7 @@ class ArchiveCommandTest {
             Files.copy(folder.resolve("a").resolve(name), copy.resolve(name));
         }
         var _ = Run.of(folder, "token rotate --cluster @/operator --name all");
-        assertThat(optionsOf("operator").token()).isNotEqualTo(optionsOf("a").token());
+        assertThat(Credentials.secretWith(new ClusterFolder(copy))).isNotEqualTo(optionsOf("a").token());
     }
 
     @Test
@@ -138,13 +138,13 @@ class ArchiveCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-rotation-shut-out-the-archive.md", withExceptions = AssertionError.class)
-    void aBackupWorksBeforeTheServersHaveARotatedSecret() throws IOException {
+    void commandsWorkBeforeTheServersHaveARotatedSecret() throws IOException {
         rotateWithoutTellingTheServer();
 
         Run backup = Run.of(folder, "backup --cluster @/operator --out @/saved");
 
         assertThat(backup.exitCode()).as(backup.toString()).isZero();
+        assertThat(Run.succeeding(folder, "status --cluster @/operator")).contains("As server 0 sees it");
     }
 
     @Test

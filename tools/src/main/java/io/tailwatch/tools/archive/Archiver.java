@@ -79,12 +79,9 @@ public final class Archiver {
                 throw new BadInputException("another archive is being written in " + archive.path());
             }
             Expiry expiry = new Expiry(archive, kept, clock, report);
-            Whereabouts whereabouts = new Whereabouts(archive, given::include, report);
             while (true) {
                 given.read(archive.first().exists());
-                Lookout.Round round = lookout.look(ways(whereabouts));
-                take(round, expiry);
-                whereabouts.note(round.sightings());
+                take(lookout.look(ways()), expiry);
                 switch (failures.poll(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
                     case null -> {}
                     case IOException failure -> throw failure;
@@ -95,11 +92,10 @@ public final class Archiver {
         }
     }
 
-    /** A successor has its predecessor's authority and tokens. */
-    private List<Way> ways(Whereabouts whereabouts) throws IOException {
+    /** A handover names every successor, which has its predecessor's authority and tokens. */
+    private List<Way> ways() throws IOException {
         List<Way> ways = new ArrayList<>(given.all());
-        for (List<URI> stored : Stream.concat(open.addresses().stream(), whereabouts.addresses())
-                .toList()) {
+        for (List<URI> stored : open.addresses()) {
             for (Way way : given.all()) {
                 List<URI> more = LogReader.verifiable(way.options(), stored).stream()
                         .filter(url -> !way.servers().contains(url))
@@ -143,7 +139,7 @@ public final class Archiver {
         }
     }
 
-    /** A cluster that was replaced by force never learns of it, and only stays at the end of its lease. */
+    /** One that release 0.6.0 enlisted, and may have replaced, only stays at the end of its lease. */
     private static boolean hasStopped(LogDescription log) {
         LogDescription.Forcible lease = log.tenure().forcible();
         return log.tenure().hasHandedOver() || (lease != null && log.fixedThrough() >= lease.afterTick());
@@ -180,13 +176,14 @@ public final class Archiver {
         Map<URI, ClientException> refusals = new LinkedHashMap<>(round.failures());
         refusals.values()
                 .removeIf(failure -> failure.status() / 100 != 4 || failure.status() == 408 || failure.status() == 429);
-        Optional<ClientException> refusal = refusals.values().stream().findFirst();
         if (followed.isEmpty()
                 && given.all().stream().allMatch(way -> refusals.keySet().containsAll(way.servers()))) {
-            throw refusal.orElseThrow().status() == 404
+            ClientException first = refusals.values().iterator().next();
+            throw first.status() == 404
                     ? new BadInputException("the cluster is of an earlier release; use that release's archive")
-                    : refusal.orElseThrow();
+                    : first;
         }
+        Optional<ClientException> refusal = refusalOfAnOwner(refusals);
         long tickMs = followed.isEmpty()
                 ? Schedule.WALL.tickMillis()
                 : followed.getLast().contact.latest().log().tickMs();
@@ -199,6 +196,15 @@ public final class Archiver {
         report.waiting(refusal.or(() -> round.failures().values().stream().findFirst())
                 .map(failure -> String.valueOf(failure.getMessage()))
                 .orElse("no cluster at these addresses is taking positions"));
+    }
+
+    /** Any other given address may have passed to a standby, or a stranger, whose refusal says nothing of the owner. */
+    private Optional<ClientException> refusalOfAnOwner(Map<URI, ClientException> refusals) throws IOException {
+        List<URI> owners = open.addresses().stream().flatMap(List::stream).toList();
+        return refusals.entrySet().stream()
+                .filter(refusal -> owners.isEmpty() || owners.contains(refusal.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst();
     }
 
     private List<SeriesWriter> writers() {

@@ -33,8 +33,8 @@ class FindingClustersTest extends ArchiverFixture {
     }
 
     @Test
-    void findsAForcedStandbyWhoseServersWereAllReplacedBeforeARestart() throws Exception {
-        MockCluster standby = successor(town, WINDOW, 100, 100);
+    void theHandoverNamesAStandbyWhoseGivenAddressAnotherHasTaken() throws Exception {
+        MockCluster standby = successor(town, WINDOW, 41, 0);
         var owning = standby.tenure;
         standby.tenure = new LogDescription.Tenure("following", null, null, null);
         var atGiven = new AtomicReference<>(standby);
@@ -42,83 +42,21 @@ class FindingClustersTest extends ArchiverFixture {
         standby.servers = List.of(serve(() -> standby));
         start(given);
         closeAndAwait(first, 1, 40);
-        standby.awaitRound();
         stop();
-
-        atGiven.set(null);
-        atAddress = null;
-        standby.tenure = owning;
-        start(given);
-        closeAndAwait(standby, 2, 140);
-
-        assertRight(130, 140);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "journal/bug-archive-dropped-a-standby-for-its-address.md",
-            withExceptions = AssertionError.class)
-    void keepsAStandbyThatIsSilentWhileAnotherTakesItsGivenAddress() throws Exception {
-        MockCluster standby = successor(town, WINDOW, 100, 100);
-        standby.tenure = new LogDescription.Tenure("following", null, null, null);
-        var atGiven = new AtomicReference<>(standby);
-        var atOwn = new AtomicReference<>(standby);
-        URI given = serve(atGiven::get);
-        standby.servers = List.of(serve(atOwn::get));
-        start(given);
-        closeAndAwait(first, 1, 40);
-        standby.awaitRound();
 
         MockCluster other = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
         other.lineage = first.lineage;
         other.tenure = standby.tenure;
-        other.servers = List.of(given, serve(() -> other));
-        atOwn.set(null);
-        standby.awaitRound();
-        standby.awaitRound();
         atGiven.set(other);
-        Path addresses = archive.path().resolve("addresses.json");
-        while (!Files.readString(addresses).contains(other.servers.getLast().toString())) {
-            other.awaitRound();
-        }
-        stop();
-
-        assertThat(addresses).content().contains(standby.servers.getFirst().toString());
-    }
-
-    @Test
-    void findsAForcedStandbyWhoseGivenAddressAnotherStandbyHasTaken() throws Exception {
-        MockCluster standby = successor(town, WINDOW, 100, 100);
-        var owning = standby.tenure;
-        standby.tenure = new LogDescription.Tenure("following", null, null, null);
-        var atGiven = new AtomicReference<>(standby);
-        URI given = serve(atGiven::get);
-        standby.servers = List.of(serve(() -> standby));
-        start(given);
-        closeAndAwait(first, 1, 40);
-        standby.awaitRound();
-
-        MockCluster other = new MockCluster("c", town.fingerprint(), WINDOW, 1, Town::traffic);
-        other.lineage = first.lineage;
-        other.tenure = standby.tenure;
-        other.servers = List.of(given, serve(() -> other));
-        atGiven.set(other);
-        first.awaitRound();
-        first.awaitRound();
-        stop();
-        assertThat(archive.path().resolve("addresses.json"))
-                .content()
-                .contains(
-                        other.servers.getLast().toString(),
-                        standby.servers.getFirst().toString());
-
-        atAddress = null;
         standby.tenure = owning;
+        first.handOver(standby, 41, standby.servers.getFirst());
         start(given);
-        closeAndAwait(standby, 2, 140);
+        closeAndAwait(standby, 2, 60);
 
-        assertRight(130, 140);
+        assertRight(10, 60);
     }
+
+
 
     @Test
     void goesOnReadingOneFolderOnceAnotherIsGoneAlsoAfterARestart() throws Exception {
@@ -239,23 +177,22 @@ class FindingClustersTest extends ArchiverFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bug-archive-asked-reused-hosts-with-an-old-token.md",
-            withExceptions = AssertionError.class)
-    void findsAForcedStandbyOnTheHostsOfAFolderWhoseTokenIsRevoked() throws Exception {
+    void anOutageIsNoRefusalThoughAStandbyOnThoseHostsRefuses() throws Exception {
         first.tickMs = 1;
+        MockCluster standby = standbyOnReusedHosts();
 
-        assertThatCode(() -> {
-                    MockCluster next = standbyOnReusedHosts();
-                    atAddress = null;
-                    closeAndAwait(next, 2, 60);
-                })
-                .doesNotThrowAnyException();
+        first.hasMajority = false;
+        int before = standby.refusals.get();
+ await(() -> standby.refusals.get() > before + 4);
+        first.hasMajority = true;
+        closeAndAwait(first, 1, 60);
+
+        assertRight(10, 60);
     }
 
     private void moveToALearntAddress() throws Exception {
         first.servers = List.of(serve(() -> first));
-        await(() -> Files.exists(archive.path().resolve("addresses.json")));
+        await(() -> archive.first().origin().addresses().containsAll(first.servers));
         atAddress = null;
     }
 

@@ -1,5 +1,6 @@
 package io.tailwatch.tools.archive;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.sun.net.httpserver.HttpExchange;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.ShardTick.Mark;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
 /** Answers an archive's requests. A test moves its clock, and says what each shard has. */
 final class MockCluster {
     private final Semaphore described = new Semaphore(0);
+    final AtomicInteger refusals = new AtomicInteger();
     final String id;
     final String graph;
     final int window;
@@ -111,6 +113,7 @@ final class MockCluster {
                 && !("Bearer " + revokedToken)
                         .equals(exchange.getRequestHeaders().getFirst("Authorization"));
         if (!admits || !hasMajority || (!givesShards && path.startsWith("/v1/log/shards/"))) {
+            refusals.incrementAndGet();
             exchange.sendResponseHeaders(admits ? 503 : 401, -1);
             exchange.close();
             return;
