@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldestTick about how far back the shards keep their ticks. A stream says exactly.
  * @param leaders by shard, and null for one that has none
  * @param copies null unless it has been a standby, and from release 0.5.0
+ * @param names whether its streams can give vehicles' names, which those of release 0.6.0 cannot
  */
 public record LogDescription(
         int format,
@@ -32,7 +33,8 @@ public record LogDescription(
         Tenure tenure,
         List<URI> servers,
         List<@Nullable URI> leaders,
-        @Nullable Copies copies) {
+        @Nullable Copies copies,
+        boolean names) {
     /** Of a cluster that has never been a standby. */
     public LogDescription(
             int format,
@@ -68,7 +70,8 @@ public record LogDescription(
                 tenure,
                 servers,
                 leaders,
-                null);
+                null,
+                true);
     }
 
     /**
@@ -85,7 +88,7 @@ public record LogDescription(
      * @param role {@code following}, {@code owning} or {@code handed_over}
      * @param firstTick null while it follows
      * @param knownFrom it has every acknowledged position from this tick on; null if of none yet
-     * @param forcible null unless this cluster, or a standby of it, may be forced
+     * @param forcible null unless release 0.6.0 has enlisted a standby to be forced. Later ones show it only in the owner.
      * @param copying whether some of its predecessor's ticks are still to come
      */
     public record Tenure(
@@ -117,7 +120,7 @@ public record LogDescription(
      */
     public record Limit(long tick, String successor, List<URI> urls) {}
 
-    /** That standby may be forced after that tick, so its owner takes no later one until the standby has put it off. */
+    /** That standby may have been forced after that tick, so its owner takes no later one. */
     public record Forcible(String standby, long afterTick) {}
 
     public boolean onManualClock() {
