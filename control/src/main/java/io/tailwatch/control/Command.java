@@ -256,7 +256,7 @@ public sealed interface Command {
             @Nullable Remembered remembered,
             @Nullable Restored restored)
             implements Command {
-        /** @param ofIds the rows of this part's ids, in {@link RowCodec} form */
+        /** The rows of this part's ids are in {@link RowCodec} form. */
         public record Remembered(byte[] ofIds, List<FeedRow> ofFeeds) {}
     }
 

@@ -35,10 +35,11 @@ public final class QueryFile {
     /** A backup of such a file. */
     public static final int BACKUP_FORMAT_WITHOUT_ROWS = 2;
 
-    public static final String MEDIA_TYPE = "application/x-ndjson";
+    /** Of a reply, in any format. */
+    public static final String CONTENT_TYPE = "application/x-ndjson";
 
-    /** A reader that does not accept this is given {@link #FORMAT_WITHOUT_ROWS}. */
-    public static final String MEDIA_TYPE_WITH_ROWS = MEDIA_TYPE + ";format=" + FORMAT;
+    /** A reader that does not name this in {@code Accept} is given {@link #FORMAT_WITHOUT_ROWS}. */
+    public static final String MEDIA_TYPE = CONTENT_TYPE + ";format=" + FORMAT;
 
     /**
      * The first line.

@@ -1,12 +1,23 @@
 package io.tailwatch.control;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Change;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.Origin;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -35,6 +46,76 @@ final class AppliedLog {
 
     CommandReply apply(Command command) {
         return apply(Json.write(command));
+    }
+
+    /** An entry's first command. From the first of these on, rows are kept. */
+    AppliedLog atSecond(long second) {
+        apply(Command.Leap.at(1000 * second, "test", true));
+        return this;
+    }
+
+    CommandReply addPlain(long nowTick, Query... queries) {
+        return apply(new Command.AddQueries(
+                nowTick, QueryCodec.encode(List.of(queries)), QueryBook.PLAIN, limit, true, Command.AT_ONCE));
+    }
+
+    CommandReply endPlain(long nowTick, long id) {
+        return apply(new Command.EndQuery(nowTick, id, null, QueryBook.PLAIN, Command.AT_ONCE, true, null, limit));
+    }
+
+    CommandReply endPlain(long nowTick, String feed) {
+        return apply(new Command.EndFeed(nowTick, feed, -1, 100, QueryBook.PLAIN, Command.AT_ONCE, true));
+    }
+
+    List<ChangeReceipt> change(long nowTick, Change... changes) {
+        return apply(new Command.ApplyChanges(nowTick, QueryCodec.encodeChanges(List.of(changes)), limit))
+                .receipts();
+    }
+
+    /** Each tick is a second. */
+    void pass(long fromTick, long untilTick) {
+        for (long tick = fromTick; tick <= untilTick; tick++) {
+            atSecond(tick).apply(new Command.Fix(tick));
+        }
+    }
+
+    /** One that follows the cluster of the other logs here, or is restored from its backup if there are no addresses. */
+    static AppliedLog successor(String... urls) {
+        AppliedLog log = new AppliedLog(Schedule.WALL);
+        log.state = ControlState.founding(new ClusterConfig(
+                2, "next", MEMBERS, 3, 60, Schedule.WALL, "cost", new Origin("test", "test", List.of(urls))));
+        return log;
+    }
+
+    byte[] file(OptionalLong since) {
+        var out = new ByteArrayOutputStream();
+        new QuerySnapshot(state)
+                .file(QueryFile.Source.of(config(Schedule.WALL), "graph"), 0, since)
+                .forEachRemaining(out::writeBytes);
+        return out.toByteArray();
+    }
+
+    /** Copies what has changed in the other, or all of it. Gives the commands that this took. */
+    List<Command> copy(AppliedLog other) {
+        try (var file = new QueryFileReader(
+                new ByteArrayInputStream(other.file(new QuerySnapshot(state).copiedThrough())), "the file")) {
+            List<Command> sent = new ArrayList<>();
+            for (var copy = new QueryCopy(file, limit); !copy.isDone(); ) {
+                sent.add(copy.next(state));
+                assertThat(apply(sent.getLast()).refusal()).isNull();
+            }
+            return sent;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Another cluster, which has taken over at that tick from a backup of this one, or by a switch. */
+    AppliedLog succeededAt(long tick, boolean byRestore) {
+        AppliedLog next = (byRestore ? successor() : successor("http://test")).atSecond(tick);
+        next.copy(this);
+        next.apply(new Command.TakeOver(tick, tick, state.version(), 0, byRestore));
+        return next;
     }
 
     /** A change that is made now, and may be applied later. */

@@ -25,7 +25,7 @@ class ControlTest {
     }
 
     private CompletableFuture<StandingQuery> end(SimulatedControl.Server server, long id) {
-        return server.book.version().thenCompose(since -> server.book.end(id, OptionalLong.empty(), since));
+        return server.book.version().thenCompose(since -> server.book.end(id, null, OptionalLong.empty(), since));
     }
 
     private static Query[] feed(String name, long from, int count) {
@@ -163,7 +163,7 @@ class ControlTest {
         cluster.await(add(voter, Query.of(7, 5, 10)));
         long since = cluster.await(follower.book.version());
         follower.heldProposals = new ArrayList<>();
-        assertFails(follower.book.end(7, OptionalLong.empty(), since), Kind.UNKNOWN);
+        assertFails(follower.book.end(7, null, OptionalLong.empty(), since), Kind.UNKNOWN);
         StandingQuery ended = cluster.await(end(voter, 7));
         StandingQuery next = cluster.await(add(voter, Query.of(7, 6, 10))).getFirst();
 

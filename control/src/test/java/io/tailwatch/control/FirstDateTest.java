@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On the manual clock, the first position has a wrong date. */
 class FirstDateTest {
@@ -31,7 +33,8 @@ class FirstDateTest {
         for (int position = 0; position < 20; position++) {
             log.apply(new Command.Name(RIGHT, 2));
         }
-        assertThat(log.add(-1, Query.of(7, 1, 10)).ticks()[0]).isEqualTo(RIGHT);
+        log.add(-1, Query.of(7, 1, 10));
+        assertThat(log.lives(7).getFirst().firstTick()).isEqualTo(RIGHT);
     }
 
     @Test
@@ -61,13 +64,59 @@ class FirstDateTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-manual-clock-first-fix.md", withExceptions = AssertionError.class)
-    void theReplyToAQueryThatCameBeforeTheFleetHasTheRightDateToo() {
+    void theReplyToAQueryThatCameBeforeTheFleetHasNoWrongDate() {
         log.apply(new Command.Name(RIGHT + 250_000_000, 1));
         long told = log.add(-1, Query.of(7, 1, 10)).ticks()[0];
         log.apply(new Command.Name(RIGHT, 40));
         log.apply(new Command.Fix(RIGHT));
-        assertThat(told).isEqualTo(RIGHT);
+        assertThat(told).isEqualTo(StandingQuery.UNSETTLED);
+        assertThat(log.add(-1, Query.of(7, 1, 10)).ticks()[0]).isEqualTo(RIGHT);
+    }
+
+    @Test
+    void aCloseSettlesTheDateThoughNoPositionsOutvotedTheWrongOne() {
+        log.atSecond(RIGHT);
+        log.apply(new Command.Name(RIGHT + 250_000_000, 2));
+        log.add(-1, Query.of(7, 1, 10));
+        log.apply(new Command.Name(RIGHT, 2));
+        log.apply(new Command.Fix(RIGHT + 1));
+        assertThat(log.at(RIGHT)).hasSize(1);
+        assertThat(log.state.clusterState().firstNamed()).isEqualTo(RIGHT);
+    }
+
+    @Test
+    void ticksNearZeroAndANamedStartAreToldAtOnce() {
+        AppliedLog named = log.restored();
+        log.apply(new Command.Name(5, 2));
+        assertThat(log.add(-1, Query.of(7, 1, 10)).ticks()[0]).isEqualTo(5);
+        assertThat(named.add(-1, new Query(8, 1, 10, "f", List.of(), RIGHT, Query.FOREVER), Query.of(7, 1, 10))
+                        .ticks())
+                .containsExactly(RIGHT, Query.FOREVER, RIGHT, Query.FOREVER);
+    }
+
+    @Test
+    void noFirstTickThatWasToldEverChanges() {
+        long[] dates = {0, 5, RIGHT, RIGHT + 3, RIGHT + 250_000_000};
+        for (int seed = 0; seed < 3000; seed++) {
+            var random = new SplittableRandom(seed);
+            AppliedLog run = new AppliedLog(Schedule.MANUAL).atSecond(RIGHT);
+            Map<Long, Long> told = new HashMap<>();
+            for (long id = 0; id < 8; id++) {
+                long date = dates[random.nextInt(dates.length)];
+                run.apply(random.nextBoolean() ? new Command.Name(date, 1 << random.nextInt(8)) : Command.NOTHING);
+                long from = random.nextInt(6) == 0 ? date : Query.AT_ONCE;
+                told.put(
+                        id,
+                        run.add(-1, new Query(id, 1, 10, "f", List.of(), from, Query.FOREVER))
+                                .ticks()[0]);
+            }
+            long closed = dates[random.nextInt(dates.length)];
+            run.apply(new Command.Fix(closed));
+            told.forEach((id, tick) -> {
+                long first = run.lives(id).getFirst().firstTick();
+                assertThat(first).isBetween(Math.max(0, tick), tick == StandingQuery.UNSETTLED ? closed + 5 : tick);
+            });
+        }
     }
 
     private void nameAsRelease050(long tick, int votes) {

@@ -1,7 +1,6 @@
 package io.tailwatch.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.lease.Enlistment;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the log of a standby that release 0.6.0 forced makes of its copies. */
 class ForcedQueriesTest {
@@ -74,9 +72,10 @@ class ForcedQueriesTest {
         assertThat(standby.add(FORCED_AT, new Query(2, 2, 1, "app", List.of(), Query.AT_ONCE, Query.FOREVER))
                         .refusal())
                 .isNull();
-        var plain = new PlainChanges(standby.restored().state);
-        assertThatThrownBy(() -> plain.checkAddition(Query.of(1, 1, 1))).hasMessageContaining("has been ended");
-        assertThatThrownBy(() -> plain.checkEnd("app")).hasMessageContaining("has been used again");
+        AppliedLog upgraded = standby.restored().atSecond(FORCED_AT);
+        assertThat(upgraded.addPlain(FORCED_AT, Query.of(1, 1, 1)).refusal())
+                .isEqualTo(ChangeException.Kind.NEEDS_VERSION);
+        assertThat(upgraded.endPlain(FORCED_AT, "app").refusal()).isEqualTo(ChangeException.Kind.NEEDS_VERSION);
         assertThat(standby.apply(new Command.EndQuery(FORCED_AT, 2, null, before, Command.AT_ONCE, true))
                         .refusal())
                 .isEqualTo(ChangeException.Kind.OVERTAKEN);
@@ -86,15 +85,13 @@ class ForcedQueriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-force-forgot-recent-ends.md", withExceptions = AssertionError.class)
-    void andSoDoThoseFromBeforeARestore() throws IOException {
+    void andSoDoThoseFromBeforeARestore() {
         old.end(10, 1);
-        copyAll();
 
-        standby.apply(new Command.TakeOver(FORCED_AT, FORCED_AT, old.state.version(), 0, true));
+        AppliedLog restored = old.succeededAt(FORCED_AT, true);
 
-        assertThatThrownBy(() -> new PlainChanges(standby.state).checkAddition(Query.of(1, 1, 1)))
-                .hasMessageContaining("has been ended");
+        assertThat(restored.addPlain(FORCED_AT, Query.of(1, 1, 1)).refusal())
+                .isEqualTo(ChangeException.Kind.NEEDS_VERSION);
     }
 
     private void addBatch(long firstId, int size) {

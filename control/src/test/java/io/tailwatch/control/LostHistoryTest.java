@@ -66,7 +66,7 @@ class LostHistoryTest {
     }
 
     private static ControlState leap(ControlState state, long seconds) {
-        return Transition.apply(state, Json.write(Command.Leap.at(1000 * seconds, "one")))
+        return Transition.apply(state, Json.write(Command.Leap.at(1000 * seconds, "one", true)))
                 .state();
     }
 
@@ -93,7 +93,7 @@ class LostHistoryTest {
 
     @Test
     void twoClustersDifferAtOneMomentAndNoClockTakesAVersionPastJavaScript() {
-        assertThat(Command.Leap.at(1000, "one")).isNotEqualTo(Command.Leap.at(1000, "other"));
-        assertThat(Command.Leap.at(Long.MAX_VALUE, "one").version()).isBetween(0L, 1L << 53);
+        assertThat(Command.Leap.at(1000, "one", true)).isNotEqualTo(Command.Leap.at(1000, "other", true));
+        assertThat(Command.Leap.at(Long.MAX_VALUE, "one", true).version()).isBetween(0L, 1L << 53);
     }
 }

@@ -166,7 +166,7 @@ class QueryCopyTest {
         assertThat(new QuerySnapshot(next.state).copiedThrough()).isEmpty();
 
         List<Integer> sent = copyAll().stream()
-                .map(part -> CopiedRows.decode(part.rows()).ids().size())
+                .map(part -> CopiedRows.decode(part.rows(), List.of()).ids().size())
                 .toList();
 
         assertThat(sent).allMatch(ids -> ids <= 1000);
@@ -228,7 +228,7 @@ class QueryCopyTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "\"format\":1|\"format\":3|has format 3",
+                "\"format\":1|\"format\":4|has format 4",
                 "\"k\":5|\"Measure\":\"trail\",\"k\":5|there is no field",
                 "\"rider\":1,|\"rider\":1,\"rider_text\":\"2\",|disagree",
                 "\"taken_at_ms\"|\"other\"|not a Tailwatch backup",
@@ -265,11 +265,11 @@ class QueryCopyTest {
     @CsvSource({"0,0,0", "0,0,-9000", "9000,9000,0", "9000,0,0", "0,366,0", "0,0,9000", "-9000,-9000,-9000"})
     void aRestoredClusterGivesNoVersionAgainAndRefusesAllFromBefore(long atBackup, long later, long restored)
             throws IOException {
-        old.apply(Command.Leap.at(NOW + atBackup * DAY, "test"));
+        old.apply(Command.Leap.at(NOW + atBackup * DAY, "test", true));
         addMany(10, 0, 2);
         byte[] backup = file(OptionalLong.empty());
         long backedUp = old.state.version();
-        old.apply(Command.Leap.at(NOW + (7 + later) * DAY, "test"));
+        old.apply(Command.Leap.at(NOW + (7 + later) * DAY, "test", true));
         long lost = old.add(20, Query.of(9, 9, 5)).version();
 
         long first = restore(backup, NOW + (8 + restored) * DAY);
@@ -292,7 +292,7 @@ class QueryCopyTest {
         assertThat(table(next)).hasSize(2).noneMatch(QueryFile.Life::deleted);
         assertThat(next.add(-1, Query.of(9, 9, 5)).refusal()).isNull();
 
-        next.apply(Command.Leap.at(NOW + (8 + restored) * DAY + 60_000, "next"));
+        next.apply(Command.Leap.at(NOW + (8 + restored) * DAY + 60_000, "next", true));
         long lastOfTheFirstTry = next.state.version();
         next = successor();
         assertThat(restore(backup, NOW + (9 + restored) * DAY)).isGreaterThan(lastOfTheFirstTry);
@@ -324,7 +324,7 @@ class QueryCopyTest {
     }
 
     private long restore(byte[] backup, long nowMillis) throws IOException {
-        next.apply(Command.Leap.at(nowMillis, "next"));
+        next.apply(Command.Leap.at(nowMillis, "next", true));
         copy(backup, Integer.MAX_VALUE);
         return next.apply(Restorer.takeOver(reader(backup).header(), nowMillis, nowMillis))
                 .version();

@@ -13,7 +13,7 @@ class RiderFilterTest {
     private final RiderFilter filter = new RiderFilter();
 
     private static QueryTable adding(QueryTable table, long rider, long tick) {
-        return table.adding(new Query(rider, rider, 1, "app", List.of(), Query.AT_ONCE, tick + 5), 1, tick);
+        return table.adding(new Query(rider, rider, 1, "app", List.of(), Query.AT_ONCE, tick + 5), 1, tick, -1);
     }
 
     private long strangersPassing(QueryTable table) {
@@ -32,7 +32,7 @@ class RiderFilterTest {
             for (int starts = tick == 150 ? 30_000 : random.nextInt(300); starts > 0; starts--) {
                 table = adding(table, random.nextLong(Long.MAX_VALUE), tick);
             }
-            table = table.fixing(tick).forgettingEndedBefore(tick, tick, Integer.MAX_VALUE);
+            table = table.fixing(tick).forgettingEndedBefore(tick, tick, Integer.MAX_VALUE, (_, _) -> {});
             byTick.add(table);
             // Another thread may ask with an older table.
             for (int asked : new int[] {tick, Math.max(0, tick - random.nextInt(10))}) {

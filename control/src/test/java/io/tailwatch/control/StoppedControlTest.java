@@ -59,7 +59,7 @@ class StoppedControlTest {
                 copyOfTheOwner().getFirst()));
 
         assertThat(replayed.tenure().role()).isEqualTo(Tenure.Role.HANDED_OVER);
-        assertThat(fileOf(replayed).nextLives())
+        assertThat(fileOf(replayed).nextId().orElseThrow().lives())
                 .extracting(life -> life.query().id())
                 .containsExactly(7L);
         assertThat(replayed.fixedThrough()).isEqualTo(1039);
@@ -69,7 +69,7 @@ class StoppedControlTest {
     void aClusterThatBeganAsAStandbyHasWhatItCopied() throws IOException {
         owner.apply(addition);
 
-        assertThat(fileOf(replay(copyOfTheOwner())).nextLives())
+        assertThat(fileOf(replay(copyOfTheOwner())).nextId().orElseThrow().lives())
                 .extracting(life -> life.query().id())
                 .containsExactly(7L);
     }
@@ -87,8 +87,10 @@ class StoppedControlTest {
 
         QueryFileReader file = fileOf(replay(commands));
 
-        assertThat(file.nextLives()).extracting(life -> life.query().id()).containsExactly(7L);
-        assertThat(file.nextLives()).isEmpty();
+        assertThat(file.nextId().orElseThrow().lives())
+                .extracting(life -> life.query().id())
+                .containsExactly(7L);
+        assertThat(file.nextId().orElseThrow().lives()).isEmpty();
     }
 
     @Test
@@ -117,7 +119,7 @@ class StoppedControlTest {
                 true,
                 Command.AT_ONCE));
 
-        assertThat(fileOf(replay(commands)).nextLives())
+        assertThat(fileOf(replay(commands)).nextId().orElseThrow().lives())
                 .extracting(life -> life.query().id())
                 .containsExactly(7L);
     }

@@ -195,9 +195,9 @@ class SuccessionTest {
     void anotherTenureOfTheSourceMustGiveAllQueriesAfresh() {
         var first = new Command.FeedFrom("old", new Tenure.Feed("from-0", 500));
         byte[] rows = new CopiedRows(List.of(), List.of()).encode();
-        var changes = new Command.CopyQueries("old", 9, 7L, rows, 0, -1, true);
+        var changes = new Command.CopyQueries("old", 9, 7L, rows, 0, -1, true, null, null);
         standby.apply(first);
-        standby.apply(new Command.CopyQueries("old", 7, null, rows, 0, -1, true));
+        standby.apply(new Command.CopyQueries("old", 7, null, rows, 0, -1, true, null, null));
         standby.apply(first);
         assertThat(standby.apply(changes).refusal()).isNull();
 

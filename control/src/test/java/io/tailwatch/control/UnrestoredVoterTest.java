@@ -22,7 +22,7 @@ class UnrestoredVoterTest {
     void lose() {
         AppliedLog log = new AppliedLog(Schedule.WALL);
         log.add(100, Query.of(7, 5, 10));
-        lost = Transition.apply(log.state, Json.write(Command.Leap.at(5_000_000, "one")))
+        lost = Transition.apply(log.state, Json.write(Command.Leap.at(5_000_000, "one", true)))
                 .state();
     }
 

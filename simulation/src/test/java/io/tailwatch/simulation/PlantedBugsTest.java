@@ -78,7 +78,7 @@ class PlantedBugsTest {
                 QueryBook.class,
                 "end",
                 (_, book, arguments, _) -> book.version()
-                        .thenCompose(newest -> book.end((Long) arguments[0], OptionalLong.empty(), newest)));
+                        .thenCompose(newest -> book.end((Long) arguments[0], null, OptionalLong.empty(), newest)));
         assertCaught(bug, Rule.UNDONE_CHANGE);
     }
 

@@ -1,6 +1,7 @@
 package io.tailwatch.server.standby;
 
 import com.fasterxml.jackson.core.JacksonException;
+import io.tailwatch.control.QueryFile;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +51,7 @@ record Exchange(URI server, HttpURLConnection connection) {
         connection.setConnectTimeout((int) request.patience.toMillis());
         connection.setReadTimeout((int) request.patience.toMillis());
         connection.setInstanceFollowRedirects(false);
-        connection.setRequestProperty("Accept", "*/*");
+        connection.setRequestProperty("Accept", QueryFile.MEDIA_TYPE + ", */*");
         if (bearer != null) {
             connection.setRequestProperty("Authorization", "Bearer " + bearer);
         }

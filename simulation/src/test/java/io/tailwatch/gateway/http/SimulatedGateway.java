@@ -1,7 +1,6 @@
 package io.tailwatch.gateway.http;
 
 import io.tailwatch.control.QueryBook;
-import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Admin;
@@ -20,16 +19,13 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.roads.RoadGraph;
-import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -80,30 +76,17 @@ public record SimulatedGateway(
     }
 
     public CompletableFuture<?> put(Query query, OptionalLong unchangedSince) {
+        Refusal.requireMajority(liveness);
         return ownership()
-                .change(() -> change(
-                        unchangedSince,
-                        ifPlain(
-                                unchangedSince,
-                                () -> book.admitPlainAddition(List.of(query)),
-                                since -> book.add(List.of(query), since))))
+                .change(() -> book.add(List.of(query), unchangedSince.orElse(QueryBook.PLAIN)))
                 .thenApply(added -> QueryJson.Added.of(added.getFirst()));
     }
 
     public CompletableFuture<?> delete(long id, OptionalLong unchangedSince) {
+        Refusal.requireMajority(liveness);
         return ownership()
-                .change(() -> change(
-                        unchangedSince,
-                        ifPlain(
-                                unchangedSince,
-                                () -> book.admitPlainEnd(id),
-                                since -> book.end(id, OptionalLong.empty(), since))))
+                .change(() -> book.end(id, null, OptionalLong.empty(), unchangedSince.orElse(QueryBook.PLAIN)))
                 .thenApply(WireQuery::shown);
-    }
-
-    private static <T> LongFunction<CompletableFuture<T>> ifPlain(
-            OptionalLong named, Supplier<CompletableFuture<?>> admit, LongFunction<CompletableFuture<T>> change) {
-        return named.isPresent() ? change : since -> admit.get().thenCompose(_ -> change.apply(since));
     }
 
     public CompletableFuture<Void> close(long tick) {
@@ -145,36 +128,6 @@ public record SimulatedGateway(
         return needed
                 ? Refusal.unavailableIfFails(book.sync(), "read the queries").thenRun(ownership()::require)
                 : CompletableFuture.completedFuture(null);
-    }
-
-    private <T> CompletableFuture<T> change(OptionalLong unchangedSince, LongFunction<CompletableFuture<T>> change) {
-        Refusal.requireMajority(liveness);
-        if (unchangedSince.isPresent()) {
-            return change.apply(unchangedSince.getAsLong());
-        }
-        // As in ChangeOrder, a request that may have waited out a pause must not undo what was changed meanwhile.
-        OptionalLong beforePause = book.versionBeforePause();
-        if (beforePause.isPresent()) {
-            return change.apply(beforePause.getAsLong())
-                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                            isOvertaken(failure) ? new Refusal(503, "this request may be old") : failure));
-        }
-        long hangsUpAt = liveness.nowMillis() + (long) Crew.TIMEOUT_MILLIS;
-        return book.version()
-                .thenComposeAsync(
-                        version -> liveness.nowMillis() < hangsUpAt
-                                ? change.apply(version)
-                                : CompletableFuture.<T>failedFuture(new Refusal(503, "the client has hung up")),
-                        eventLoop)
-                .exceptionallyCompose(failure -> isOvertaken(failure)
-                        ? change(unchangedSince, change)
-                        : CompletableFuture.failedFuture(failure));
-    }
-
-    private static boolean isOvertaken(Throwable failure) {
-        return Failures.cause(failure) instanceof ChangeException refused
-                && (refused.kind() == ChangeException.Kind.OVERTAKEN
-                        || refused.kind() == ChangeException.Kind.REPEATED);
     }
 
     private record Receipt(long tick, int accepted, List<Rejection> rejected) {}

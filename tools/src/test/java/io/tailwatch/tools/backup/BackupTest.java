@@ -33,7 +33,7 @@ class BackupTest {
         var writer = new QueryFileWriter(
                 out,
                 new QueryFile.Header(
-                        QueryFile.FORMAT,
+                        QueryFile.FORMAT_WITHOUT_ROWS,
                         "a",
                         "a",
                         1,
@@ -45,8 +45,9 @@ class BackupTest {
                         null,
                         Tenure.FOUNDER,
                         "graph",
-                        QueryFile.Settings.of(1, 60, Schedule.WALL, "cost")));
-        writer.write(LIFE);
+                        QueryFile.Settings.of(1, 60, Schedule.WALL, "cost"),
+                        null));
+        writer.write(new QueryFile.OfId(LARGE, List.of(LIFE), List.of()));
         writer.finish();
         return out.toByteArray();
     }
@@ -59,7 +60,7 @@ class BackupTest {
 
     private static List<Life> read(byte[] file) throws IOException {
         try (var in = new QueryFileReader(new ByteArrayInputStream(file), "the backup")) {
-            List<Life> lives = in.nextLives();
+            List<Life> lives = in.nextId().map(QueryFile.OfId::lives).orElse(List.of());
             in.finish();
             return lives;
         }

@@ -100,9 +100,12 @@ public final class QueryFileRoute {
         } else {
             HttpServerResponse response = request.response();
             Source.of(parts).nameIn(response);
-            response.setChunked(true).putHeader("Content-Type", QueryFile.MEDIA_TYPE);
+            response.setChunked(true).putHeader("Content-Type", QueryFile.CONTENT_TYPE);
             var source = QueryFile.Source.of(parts.config(), parts.graph());
-            writeNext(request, snapshot.file(source, parts.liveness().nowMillis(), since));
+            long now = parts.liveness().nowMillis();
+            boolean readsRows = request.request().headers().getAll("Accept").stream()
+                    .anyMatch(types -> types.replace(" ", "").contains(QueryFile.MEDIA_TYPE));
+            writeNext(request, readsRows ? snapshot.file(source, now, since) : snapshot.fileWithoutRows(source, now, since));
         }
     }
 
