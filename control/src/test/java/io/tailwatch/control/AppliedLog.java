@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -77,6 +78,16 @@ final class AppliedLog {
         for (long tick = fromTick; tick <= untilTick; tick++) {
             atSecond(tick).apply(new Command.Fix(tick));
         }
+    }
+
+    /** As if every tick up to that one had passed long ago, so that all that has had its time is forgotten. */
+    void skipTo(long tick) {
+        atSecond(tick).apply(new Command.Fix(tick));
+        Draft draft = new Draft(state);
+        draft.recentlyFixed = Collections.nCopies(Draft.ENDED_KEPT_TICKS + 1, tick);
+        state = draft.state();
+        apply(Command.NOTHING);
+        atSecond(tick + 1);
     }
 
     /** One that follows the cluster of the other logs here, or is restored from its backup if there are no addresses. */

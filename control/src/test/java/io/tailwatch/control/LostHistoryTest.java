@@ -40,7 +40,7 @@ class LostHistoryTest {
     }
 
     private void assertThatEndIsRefused(OptionalLong addedVersion, long unchangedSince) {
-        assertThatThrownBy(() -> restored.await(book(restored).end(7, addedVersion, unchangedSince)))
+        assertThatThrownBy(() -> restored.await(book(restored).end(7, null, addedVersion, unchangedSince)))
                 .hasMessageContaining("query 7");
         assertThat(book(restored).standing(-1, 10).queries())
                 .map(StandingQuery::query)
