@@ -7,6 +7,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.model.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -80,13 +81,18 @@ class LostHistoryTest {
         assertThat(leap(ControlState.restore(backup, false), 1070).version()).isGreaterThan(state.version());
     }
 
-    /** Format 6 is the same, but for the three bytes on copying and the lead, after its number. */
+    /** Format 6 is the same, but for the three bytes on copying and the lead, after its number, and the rows before the queries. */
     @Test
     void aCheckpointWithoutALeadOpensWhole() {
         AppliedLog log = new AppliedLog(Schedule.WALL);
         log.add(100, FIRST);
         byte[] newest = log.state.snapshot();
-        byte[] older = Arrays.copyOfRange(newest, 4, newest.length);
+        var rowsAndQueries = new ByteWriter(0);
+        log.state.rows().write(rowsAndQueries);
+        log.state.queries().write(rowsAndQueries);
+        ByteWriter out = new ByteWriter(0).raw(newest, 4, newest.length - 4 - rowsAndQueries.size());
+        log.state.queries().write(out);
+        byte[] older = out.toArray();
         older[0] = 6;
         assertThat(ControlState.restore(older, false).snapshot()).isEqualTo(newest);
     }

@@ -3,6 +3,7 @@ package io.tailwatch.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
@@ -27,10 +28,11 @@ class ReleasedFormatsTest {
         return new String(read(name), UTF_8).lines().toList();
     }
 
-    /** Those releases had only the default measure. Any other is left in, and fails the comparison. */
+    /** Those releases had only the default measure, and no names. Anything else is left in, and fails the comparison. */
     private static String asReleased(Object value) {
         return new String(Json.write(value), UTF_8)
                 .replace(",\"measure\":\"SAME_TICK\"", "")
+                .replace(",\"names\":" + new String(Json.write(QueryNames.NONE), UTF_8), "")
                 .replace(",\"trails\":0", "");
     }
 

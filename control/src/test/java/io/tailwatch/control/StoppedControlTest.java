@@ -90,7 +90,7 @@ class StoppedControlTest {
         assertThat(file.nextId().orElseThrow().lives())
                 .extracting(life -> life.query().id())
                 .containsExactly(7L);
-        assertThat(file.nextId().orElseThrow().lives()).isEmpty();
+        assertThat(file.nextId()).isEmpty();
     }
 
     @Test
