@@ -125,8 +125,10 @@ class ChangeOrdersTest {
 
     private void goOn(History history) {
         if (history.sent().size() == 3) {
-            // Any one that changed nothing leaves the others what they would have found without it.
-            history.sent().reversed().stream().reduce(history, History::delivering, (_, last) -> last);
+            History again = history;
+            for (Change record : history.sent().reversed()) {
+                again = again.delivering(record);
+            }
             return;
         }
         for (Change record : records()) {

@@ -115,7 +115,9 @@ class QueryNamesTest {
         // One id's queries must fit a single command.
         Query reused = largest(400);
         List<ChangeOutcome> outcomes = IntStream.range(0, 200)
-                .mapToObj(i -> log.change(NOW + i, Rides.start(reused.by(Measure.values()[i % 2]), NOW + i))
+                .mapToObj(i -> log.change(
+                                NOW + i,
+                                Rides.start(reused.by(i % 2 == 0 ? Measure.TRAIL : Measure.SAME_TICK), NOW + i))
                         .getFirst()
                         .outcome())
                 .toList();
