@@ -113,7 +113,7 @@ paths:
       summary: Every query that stands or is yet to start, in order of id. Each can be posted as it is.
       security: [{}, token: [query]]
       parameters:
-        - {name: after, in: query, description: The next_after of the page before., schema: {$ref: '#/components/schemas/Whole'}}
+        - {name: after, in: query, description: 'The next_after of the page before, or any id.', schema: {$ref: '#/components/schemas/NumberOrName'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
       responses:
         '200':
@@ -153,7 +153,7 @@ paths:
       security: [{}, token: [export]]
       parameters:
         - {name: from, in: query, schema: {type: integer, format: int64, minimum: 0, default: 0}}
-        - {name: after, in: query, description: The next_after of the page before., schema: {$ref: '#/components/schemas/Whole'}}
+        - {name: after, in: query, description: 'The next_after of the page before, or any id.', schema: {$ref: '#/components/schemas/NumberOrName'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
       responses:
         '200':
@@ -203,10 +203,10 @@ paths:
                   version: {type: integer, format: int64}
         default: {$ref: '#/components/responses/Error'}
   /v1/queries/{id}:
-    parameters: [$ref: '#/components/parameters/id']
+    parameters: [$ref: '#/components/parameters/id', $ref: '#/components/parameters/queryName']
     put:
       operationId: addQuery
-      summary: Add a query. The same body again is harmless; a different one is 409, unless added_version names the query to replace.
+      summary: Add a query. The same body again is harmless; a different one is 409, unless added_version names the query to replace, or as_of is newer.
       parameters:
         - $ref: '#/components/parameters/addedVersion'
         - $ref: '#/components/parameters/unchangedSince'
@@ -221,7 +221,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
     get:
       operationId: getQuery
-      summary: Show a query. One that has ended stays known while its results can be resumed.
+      summary: Show a query, by default the newest with its id. One that has ended stays known while its results can be resumed.
       parameters: [$ref: '#/components/parameters/addedVersion']
       security: [{}, token: [query]]
       responses:
@@ -233,9 +233,12 @@ paths:
       parameters:
         - $ref: '#/components/parameters/addedVersion'
         - $ref: '#/components/parameters/unchangedSince'
+        - {name: as_of, in: query, description: Not with added_version., schema: {$ref: '#/components/schemas/AsOf'}}
       security: [{}, token: [query]]
       responses:
-        '200': {$ref: '#/components/responses/Query'}
+        '200':
+          description: The query. With as_of it is a receipt, also if there was no query to end.
+          content: {application/json: {schema: {anyOf: [$ref: '#/components/schemas/Query', $ref: '#/components/schemas/ChangeReceipt']}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/queries/{id}/results:
     get:
@@ -244,6 +247,7 @@ paths:
       security: [{}, token: [query], queryToken: []]
       parameters:
         - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/queryName'
         - $ref: '#/components/parameters/addedVersion'
         - $ref: '#/components/parameters/lastEventId'
         - $ref: '#/components/parameters/lastEventIdInAddress'
@@ -257,6 +261,7 @@ paths:
             Tailwatch-Added-Version: {description: Give it as added_version to reconnect., schema: {$ref: '#/components/schemas/Whole'}}
             Tailwatch-First-Tick: {$ref: '#/components/headers/FirstTick'}
             Tailwatch-Rider: {description: The query's rider., schema: {$ref: '#/components/schemas/Whole'}}
+            Tailwatch-Rider-Name: {description: 'The name of the rider, if it has one, percent-encoded.', schema: {type: string}}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
             application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -272,6 +277,7 @@ paths:
       security: [{}, token: [query]]
       parameters:
         - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/queryName'
         - $ref: '#/components/parameters/addedVersion'
         - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 14400, default: 900}}
         - {name: origin, in: query, description: The one site whose pages may use it. Without it any may., schema: {type: string}}
@@ -343,6 +349,55 @@ paths:
                 required: [ended, last_tick]
                 properties: {ended: {type: integer}, last_tick: {type: integer, format: int64}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/feeds/{feed}/floor:
+    parameters: [$ref: '#/components/parameters/feed']
+    get:
+      operationId: getFloor
+      summary: The time at or before which the feed takes no start.
+      security: [{}, token: [query]]
+      responses:
+        '200': {$ref: '#/components/responses/Floor'}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: raiseFloor
+      summary: Raise the floor, at most to the present, and give that time to the feed's queries that have none.
+      security: [{}, token: [query]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [as_of], additionalProperties: false, properties: {as_of: {$ref: '#/components/schemas/AsOf'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Floor'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/changes:
+    post:
+      operationId: applyChanges
+      summary: Start and end queries in order, each by itself. The cluster orders an id's changes by as_of, so sending one again is safe.
+      security: [{}, token: [query]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              maxItems: 10000
+              items:
+                title: Change
+                description: A start has the fields of a NewQuery. An end has only these, and leaves a query of another feed alone.
+                type: object
+                required: [query, as_of]
+                additionalProperties: true
+                properties:
+                  query: {$ref: '#/components/schemas/NumberOrName'}
+                  as_of: {$ref: '#/components/schemas/AsOf'}
+                  feed: {type: string, default: default}
+                  end: {type: boolean, default: false}
+      responses:
+        '200':
+          description: One entry for each change, in the same order.
+          content: {application/json: {schema: {type: array, items: {$ref: '#/components/schemas/ChangeReceipt'}}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/vehicles/{id}/path:
     get:
       operationId: getPath
@@ -405,7 +460,7 @@ paths:
       operationId: retireMember
       summary: Begin to retire a server.
       security: [{}, token: [admin]]
-      parameters: [$ref: '#/components/parameters/id']
+      parameters: [{name: id, in: path, required: true, schema: {type: integer}}]
       responses:
         '200':
           description: Its work is being moved to the others.
@@ -591,7 +646,7 @@ components:
       name: access_token
       description: Reads one query's results and, if made with paths=true, its latest matches' paths. It may also be sent as a bearer token.
   parameters:
-    id: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/Whole'}}
+    id: {name: id, in: path, required: true, description: 'A number, or a name in percent-encoded UTF-8.', schema: {$ref: '#/components/schemas/NumberOrName'}}
     feed: {name: feed, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 128}}
     unchangedSince:
       name: unchanged_since
@@ -601,8 +656,13 @@ components:
     addedVersion:
       name: added_version
       in: query
-      description: Means the query with this added_version, and no other that has the id before or after it. Give it if the id is ever used again.
+      description: Means the query with this added_version, and no other that has the id before or after it. Without it, a change, a stream or a token reaches only the id's first query.
       schema: {$ref: '#/components/schemas/Whole'}
+    queryName:
+      name: query_name
+      in: query
+      description: The name of the query in the path. With its number there, any name passes any proxy. A GET of a query named version or history needs it.
+      schema: {type: string}
     counted:
       name: counted
       in: query
@@ -626,7 +686,7 @@ components:
     FirstTick: {description: Where a stream that named no tick begins., schema: {$ref: '#/components/schemas/Whole'}}
   responses:
     Error:
-      description: 400, 401, 403, 404, 405, 408, 409, 412, 413, 428, 429, 503 or 504.
+      description: 400, 401, 403, 404, 405, 409, 412, 413, 428, 429, 503 or 504.
       content:
         application/json:
           schema:
@@ -637,6 +697,9 @@ components:
               error: {type: string, minLength: 1}
               not_owner: {type: boolean, description: 'With 503 and the header Tailwatch-Not-Owner: this is for another cluster to answer.'}
               repeated: {type: boolean, description: 'With 412: an earlier copy added the query, and it has ended since.'}
+    Floor:
+      description: It has no as_of if the feed has no floor.
+      content: {application/json: {schema: {type: object, additionalProperties: false, properties: {as_of: {type: string}}}}}
     Query:
       description: The query.
       content: {application/json: {schema: {$ref: '#/components/schemas/Query'}}}
@@ -646,6 +709,12 @@ components:
       description: From 0 to 2^63-1, as a number or a string.
       anyOf: [$ref: '#/components/schemas/Whole', {type: string, pattern: '^[0-9]+$'}]
     IdText: {type: string, pattern: '^[0-9]+$', description: 'The same id, if it is over 2^53, where JavaScript rounds numbers.'}
+    NumberOrName:
+      description: A number from 0 to 2^63-1, or its digits with no leading zero. Any other text is a name.
+      anyOf: [$ref: '#/components/schemas/Whole', {type: string, minLength: 1, maxLength: 256}]
+    AsOf:
+      description: The caller's time for a change. It is ISO 8601 with a zone, or Unix time in s, ms, µs or ns, and at most an hour ahead.
+      anyOf: [{type: string}, {type: number, minimum: 0}]
     AddedVersion:
       description: With its id, a query's identity in one cluster. It is under 2^53, and 0 for a query that was added before release 0.4.0.
       type: integer
@@ -697,19 +766,23 @@ components:
               reason: {type: string, enum: [invalid, early, expired, unavailable, unknown, conflict, late]}
               detail: {type: string, description: 'Why it is invalid, or the limit that made it unavailable. For early and expired, the current tick.'}
     NewQuery:
-      description: Needs rider, and in an array query. An id's two forms must agree, and an empty one is absent.
+      description: Needs rider, and in an array query. An id's forms must agree, and an empty one is absent.
       type: object
       additionalProperties: false
       properties:
-        query: {$ref: '#/components/schemas/Id'}
-        rider: {$ref: '#/components/schemas/Id'}
+        query: {$ref: '#/components/schemas/NumberOrName'}
+        rider: {$ref: '#/components/schemas/NumberOrName'}
         k: {type: integer, minimum: 1, maximum: 100, default: 10}
         measure: {enum: [same_tick, trail], default: same_tick, description: 'With trail, vehicles are ranked by how closely they kept to where the rider has just been.'}
         feed: {type: string, minLength: 1, maxLength: 128, default: default, description: At most 128 bytes of UTF-8.}
-        exclude: {type: array, maxItems: 16, items: {$ref: '#/components/schemas/Id'}}
+        exclude: {type: array, maxItems: 16, items: {$ref: '#/components/schemas/NumberOrName'}}
         query_text: {type: string, description: 'The same id as query, or in its place.'}
         rider_text: {type: string, description: 'The same id as rider, or in its place.'}
         exclude_text: {type: array, maxItems: 16, items: {type: string}, description: 'The same ids as exclude, or in its place.'}
+        query_name: {type: string, description: 'The name of query, or in its place.'}
+        rider_name: {type: string, description: 'The name of rider, or in its place.'}
+        exclude_names: {type: array, maxItems: 16, items: {type: string}, description: 'The names of those in exclude that have one, or in its place.'}
+        as_of: {$ref: '#/components/schemas/AsOf'}
         from_tick: {$ref: '#/components/schemas/Id', description: "By default now. Before a manual clock's first close, that is the first tick that positions named."}
         until_tick: {$ref: '#/components/schemas/Id', description: 'It is 400 if it passed over 120 ticks ago, or in a PUT with a from_tick if it has passed at all.'}
         added_version: {$ref: '#/components/schemas/AddedVersion', description: Only in a listing. It is ignored in a request.}
@@ -720,11 +793,26 @@ components:
       properties:
         query: {$ref: '#/components/schemas/Whole'}
         query_text: {$ref: '#/components/schemas/IdText'}
+        query_name: {type: string}
+        first_tick: {type: [integer, 'null'], format: int64, minimum: 0, description: Null while a manual clock's first date could change.}
+        added_version: {$ref: '#/components/schemas/AddedVersion'}
+    ChangeReceipt:
+      description: The ticks and the version are those of the query that the change started or ended, if any.
+      type: object
+      required: [outcome]
+      additionalProperties: false
+      properties:
+        query: {$ref: '#/components/schemas/Whole', description: Left out if it could not be read.}
+        query_text: {$ref: '#/components/schemas/IdText'}
+        query_name: {type: string}
+        outcome: {type: string, enum: [applied, superseded, too_old, name_taken, other_feed, full, invalid]}
+        detail: {type: string}
         first_tick: {$ref: '#/components/schemas/Whole'}
+        last_tick: {type: integer, format: int64}
         added_version: {$ref: '#/components/schemas/AddedVersion'}
     Query:
       type: object
-      required: [query, rider, k, feed, exclude, first_tick, added_version]
+      required: [query, rider, k, feed, exclude, added_version]
       additionalProperties: false
       properties:
         query: {$ref: '#/components/schemas/Whole'}
@@ -737,8 +825,12 @@ components:
         exclude: {type: array, items: {$ref: '#/components/schemas/Whole'}}
         exclude_text: {type: array, items: {$ref: '#/components/schemas/IdText'}}
         from_tick: {$ref: '#/components/schemas/Whole'}
+        query_name: {type: string}
+        rider_name: {type: string}
+        exclude_names: {type: array, items: {type: string}}
+        as_of: {type: string, description: 'The time of its newest start, in ISO 8601.'}
         until_tick: {$ref: '#/components/schemas/Whole'}
-        first_tick: {$ref: '#/components/schemas/Whole'}
+        first_tick: {$ref: '#/components/schemas/Whole', description: Left out while a manual clock's first date could change.}
         last_tick: {type: integer, format: int64, description: Before first_tick if the query never ran.}
         added_version: {$ref: '#/components/schemas/AddedVersion'}
     Result:
@@ -771,7 +863,7 @@ components:
               silent_ticks: {type: integer, minimum: 0, description: Ticks since this vehicle's latest position.}
               lag_ticks: {type: integer, minimum: 0, description: 'Only for a trail query: how many ticks ago the rider was nearest to where this vehicle is.'}
     Started:
-      description: The queries whose first tick this is, if there are any. An earlier result with such an id was another query's.
+      description: The queries whose first tick this is, and at a restored cluster's first tick all, unless the stream named a version. An earlier result with such an id may be another query's.
       type: array
       items: {$ref: '#/components/schemas/Whole'}
     Deadline: {type: [integer, 'null'], format: int64, description: Unix milliseconds. Null on the manual clock.}

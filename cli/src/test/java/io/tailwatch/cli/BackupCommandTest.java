@@ -56,7 +56,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters of one server in this JVM. The old one has closed ticks 100 to 104 on the manual clock. */
 @Timeout(120)
@@ -185,7 +184,6 @@ class BackupCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-resume-after-a-restore.md", withExceptions = AssertionError.class)
     void aResumeNeverPassesToTheRiderThatARestoreRevives() throws Exception {
         client.replaceQuery(ride, Query.of(7, 9, 3));
         play(105, 106);
@@ -202,6 +200,7 @@ class BackupCommandTest {
             var reply = http.send(resume, BodyHandlers.ofInputStream());
             reply.body().close();
             assertThat(reply.headers().allValues(ApiNames.RIDER_HEADER)).doesNotContain("5");
+            assertThat(reply.statusCode()).isEqualTo(428);
         }
     }
 

@@ -23,7 +23,14 @@ final class Queries {
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(2);
 
     /** What a reply says of one of the queries that have had an id. */
-    record Life(long addedVersion, long firstTick, @Nullable Long lastTick) {
+    record Life(
+            long addedVersion,
+            @Nullable Long firstTick,
+            @Nullable Long lastTick) {
+        long first() {
+            return Objects.requireNonNullElse(firstTick, StandingQuery.UNSETTLED);
+        }
+
         long last() {
             return Objects.requireNonNullElse(lastTick, Query.FOREVER);
         }
@@ -43,7 +50,7 @@ final class Queries {
         Life[] lives = Json.read(new VersionedChange(router).make(call), Life[].class);
         return IntStream.range(0, queries.size())
                 .mapToObj(i -> new StandingQuery(
-                        queries.get(i), lives[i].firstTick(), queries.get(i).untilTick(), lives[i].addedVersion()))
+                        queries.get(i), lives[i].first(), queries.get(i).untilTick(), lives[i].addedVersion()))
                 .toList();
     }
 
@@ -55,7 +62,7 @@ final class Queries {
         Call call = Call.json("PUT", QueryId.of(next).path(), WireQuery.stated(next))
                 .with(ADDED_VERSION, standing.addedVersion());
         Life life = Json.read(new VersionedChange(router).make(call), Life.class);
-        return new StandingQuery(next, life.firstTick(), next.untilTick(), life.addedVersion());
+        return new StandingQuery(next, life.first(), next.untilTick(), life.addedVersion());
     }
 
     /** Ends the query with that added version, or without one whichever has the id now. */

@@ -250,7 +250,7 @@ public final class Subscription implements AutoCloseable {
      */
     synchronized void endsWith(Queries.Life ended, boolean wasNewest) {
         long next = cursor.nextTick();
-        boolean hasBegun = next == FROM_NOW || next >= ended.firstTick();
+        boolean hasBegun = next == FROM_NOW || next >= ended.first();
         if (query != null && hasBegun && (wasNewest || (next != FROM_NOW && next <= ended.last()))) {
             query.identify(ended.addedVersion());
         }
@@ -314,7 +314,9 @@ public final class Subscription implements AutoCloseable {
         int status = connection.status();
         Reply reply = connection.reply(leg.endpoint.url);
         router.learnOfOwner(leg.endpoint, leg.request.firstTick(), reply);
-        if (query != null && leg.request.addedVersion() == null && (reply.isSuccess() || status == 404)) {
+        if (query != null
+                && leg.request.addedVersion() == null
+                && (reply.isSuccess() || status == 404 || status == 428)) {
             Long version = connection.number(ApiNames.ADDED_VERSION_HEADER);
             if (status == 200) {
                 query.identify(version);

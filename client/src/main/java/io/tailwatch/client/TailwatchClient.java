@@ -180,11 +180,12 @@ public final class TailwatchClient implements AutoCloseable {
     /** Follows a query that was added, and never another with its id, from its first tick until it ends. */
     public Subscription subscribeToQuery(StandingQuery standing, ResultListener listener) {
         FollowedQuery query = new FollowedQuery(standing.query().id(), standing.addedVersion());
-        Cursor cursor = new Cursor(standing.firstTick(), standing.lastTick());
+        // A server begins no stream before its query, so one with no first tick yet misses none.
+        Cursor cursor = new Cursor(Math.max(0, standing.firstTick()), standing.lastTick());
         return subscriptions.open(QueryId.of(standing.query()).path(RESULTS), query, cursor, listener);
     }
 
-    /** Follows the query that has this id at a tick, usually its first, until it ends. It fails if that could be another rider's. */
+    /** Follows this id's first query from a tick until it ends. It fails with 428 if the tick could be a later query's. */
     public Subscription subscribeToQuery(long id, long fromTick, ResultListener listener) {
         return subscribeToQuery(id, fromTick, Query.FOREVER, listener);
     }
@@ -230,6 +231,10 @@ public final class TailwatchClient implements AutoCloseable {
             return Json.read(router.settle(call), JsonNode.class);
         }
         VersionedChange change = new VersionedChange(router);
+        if (path.contains(ApiNames.AS_OF + "=")
+                || (body != null && Json.read(call.body(), JsonNode.class).findValue(ApiNames.AS_OF) != null)) {
+            return Json.read(change.makeAsDated(call), JsonNode.class);
+        }
         boolean endsById = method.equals("DELETE") && path.startsWith("/v1/queries/");
         return Json.read(endsById ? change.makeOnce(call) : change.make(call), JsonNode.class);
     }

@@ -41,6 +41,11 @@ final class VersionedChange {
         }
     }
 
+    /** For one with a time of its own, which no newer version would help. */
+    byte[] makeAsDated(Call call) throws InterruptedException {
+        return send(call).bodyOfChange();
+    }
+
     /** For an end that names no query but by its id. Behind a proxy that repeats, any refusal may follow a copy's success. */
     byte[] makeOnce(Call call) throws InterruptedException {
         Reply reply = send(call);

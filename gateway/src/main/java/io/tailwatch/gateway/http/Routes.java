@@ -114,10 +114,10 @@ final class Routes {
         router.route().handler(UrlPaths::admit);
         Api api = new Api(router);
         api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
-        api.get("/v1/positions", "from", "until", "partial")
+        api.get("/v1/positions", "from", "until", "partial", "names")
                 .handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
         api.get("/v1/log").handler(access.withServerPassOr(Right.EXPORT, json(audit.of(log::describe))));
-        api.get("/v1/log/shards/:shard", "from", "until", "partial")
+        api.get("/v1/log/shards/:shard", "from", "until", "partial", "names")
                 .handler(access.withServerPassOr(Right.EXPORT, audit.ofStream(log::stream)));
         api.post("/v1/queries", ApiNames.UNCHANGED_SINCE)
                 .handler(access.with(Right.QUERY, json(audit.of(queries::post))));

@@ -106,7 +106,8 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
                 if (share.lines.size() == ticks && !(event.isEmpty() && subject instanceof Subject.Single)) {
                     // Asked after the queries, so that it covers any that were forgotten meanwhile.
                     boolean partial = subject instanceof Subject.Feed && fromTick + ticks <= book.forgottenThrough();
-                    boolean allStart = subject.goesByIds() && restoredAt > 0 && fromTick + ticks == restoredAt;
+                    boolean allStart =
+                            restoredAt > 0 && fromTick + ticks == Math.max(restoredAt, subject.restartTick());
                     share.lines.add(line(event, fromTick + ticks, queries, partial, allStart));
                     weight += lost ? (long) RESULT_WEIGHT * event.size() : share.lines.getLast().weight;
                     bytes += share.bytesOf(share.lines.getLast(), lost);
@@ -122,7 +123,8 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
         return found;
     }
 
-    private static Line line(List<StandingQuery> event, long tick, WantedQueries queries, boolean partial, boolean allStart) {
+    private static Line line(
+            List<StandingQuery> event, long tick, WantedQueries queries, boolean partial, boolean allStart) {
         int[] places = new int[event.size()];
         List<Long> started = new ArrayList<>(0);
         int weight = EVENT_WEIGHT;

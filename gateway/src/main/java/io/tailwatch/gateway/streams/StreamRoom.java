@@ -29,7 +29,11 @@ public final class StreamRoom {
     /** @param resumes since the server started */
     private record Told(long most, long places, long resumes) {
         byte[] encode() {
-            return new ByteWriter(16).unsigned(most).unsigned(places).unsigned(resumes).toArray();
+            return new ByteWriter(16)
+                    .unsigned(most)
+                    .unsigned(places)
+                    .unsigned(resumes)
+                    .toArray();
         }
 
         static Told decode(byte[] bytes) {
@@ -112,7 +116,8 @@ public final class StreamRoom {
             Told told = up.get(before.getKey());
             if (told == null) {
                 change += before.getValue().places;
-                displacedUntilMillis = now + Schedule.RESUMABLE_TICKS * parts.schedule().tickMillis();
+                displacedUntilMillis =
+                        now + Schedule.RESUMABLE_TICKS * parts.schedule().tickMillis();
             } else {
                 change -= Math.max(0, told.resumes - before.getValue().resumes);
             }

@@ -90,10 +90,10 @@ public final class Streams {
         return room.isTooLarge(subscription);
     }
 
-    /** Where a stream that names no tick would begin. Empty until the manual clock has a tick. */
+    /** Where a stream that names no tick would begin. Empty until the manual clock has a date that cannot change. */
     public OptionalLong nextTick() {
         return parts.schedule().manual()
-                ? parts.book().currentTick()
+                ? (parts.book().isDateSettled() ? parts.book().currentTick() : OptionalLong.empty())
                 : OptionalLong.of(Math.max(
                         parts.schedule().lastClosedAt(parts.liveness().nowMillis()) + 1,
                         parts.book().tenure().firstTick()));
@@ -121,8 +121,11 @@ public final class Streams {
         if (firstTick > subscription.subject().lastTick(parts.book())) {
             return Optional.empty();
         }
-        var stream =
-                new Subscriber(subscription, sink, wanted.isPresent() && subscription.subject().isSettled() ? firstTick : Subscriber.BEFORE_ANY_TICK, now);
+        var stream = new Subscriber(
+                subscription,
+                sink,
+                wanted.isPresent() && subscription.subject().isSettled() ? firstTick : Subscriber.BEFORE_ANY_TICK,
+                now);
         places.incrementAndGet();
         parts.meters().opened(sink);
         parts.loop().execute(() -> add(stream));

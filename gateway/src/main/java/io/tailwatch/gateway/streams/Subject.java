@@ -2,9 +2,11 @@ package io.tailwatch.gateway.streams;
 
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** What a stream is about. Streams with equal subjects share the work of collecting and encoding. */
 public sealed interface Subject {
@@ -29,8 +31,16 @@ public sealed interface Subject {
                         .orElse(0);
     }
 
-    /** Whether its subscriber knows queries by their ids alone, which a restore may give back to earlier riders. */
-    boolean goesByIds();
+    /**
+     * A restore may give an id back to an earlier rider. So a restored cluster lists every query as started, at this tick
+     * or at its own first, whichever is later.
+     */
+    long restartTick();
+
+    /** A restored manual clock goes through the old cluster's last ticks again, so no tick tells whose event a subscriber had. */
+    static long restartTick(QueryBook book, Schedule schedule, OptionalLong from) {
+        return schedule.manual() && book.restoredAt() > 0 ? from.orElse(0) : 0;
+    }
 
     /** The last tick that gets an event, as far as is known now. */
     long lastTick(QueryBook book);
@@ -39,7 +49,11 @@ public sealed interface Subject {
     long lastTickOf(List<StandingQuery> own);
 
     /** All the queries of a feed. It has an event for every tick, even with no queries. */
-    record Feed(String name) implements Subject {
+    record Feed(String name, long restartTick) implements Subject {
+        public Feed(String name) {
+            this(name, 0);
+        }
+
         @Override
         public List<StandingQuery> queries(QueryBook book, long fromTick, long toTick) {
             return book.ofFeed(name, fromTick, toTick);
@@ -48,11 +62,6 @@ public sealed interface Subject {
         @Override
         public long firstTick() {
             return 0;
-        }
-
-        @Override
-        public boolean goesByIds() {
-            return true;
         }
 
         @Override
@@ -67,14 +76,14 @@ public sealed interface Subject {
     }
 
     /** One query, and none that has its id before or after it. */
-    record Single(Query query, long firstTick, long addedVersion, boolean goesByIds) implements Subject {
+    record Single(Query query, long firstTick, long addedVersion, long restartTick) implements Subject {
+        /** For a subscriber that named its version, which no restore gives to another query. */
         public static Single of(StandingQuery standing) {
-            return new Single(standing.query(), standing.firstTick(), standing.addedVersion(), false);
+            return new Single(standing.query(), standing.firstTick(), standing.addedVersion(), Query.FOREVER);
         }
 
-        /** For a subscriber that named no version. */
-        public static Single byIdAlone(StandingQuery standing) {
-            return new Single(standing.query(), standing.firstTick(), standing.addedVersion(), true);
+        public static Single byIdAlone(StandingQuery standing, long restartTick) {
+            return new Single(standing.query(), standing.firstTick(), standing.addedVersion(), restartTick);
         }
 
         @Override

@@ -2,14 +2,20 @@ package io.tailwatch.gateway.http;
 
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QuerySnapshot;
+import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.request.NamedQuery;
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.Change;
+import io.tailwatch.model.ChangeOutcome;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A query book in memory. The added versions of an id's queries count from 1. */
@@ -24,16 +31,15 @@ public final class FakeBook implements QueryBook {
     /** Changes fail in this way, if it is set. */
     public volatile ChangeException.Kind failure;
 
-    public volatile CompletableFuture<Long> version = CompletableFuture.completedFuture(40L);
-    public volatile CompletableFuture<?> plainAdmitted = CompletableFuture.completedFuture(true);
-    public volatile OptionalLong versionBeforePause = OptionalLong.empty();
-
-    /** The event loop stands still at each change until this is done. */
-    public volatile CompletableFuture<Boolean> woken = CompletableFuture.completedFuture(true);
-
     /** The version that each change named. */
     public final List<Long> namedVersions = new CopyOnWriteArrayList<>();
 
+    /** The changes that came with a time, or beside one that did. */
+    public final List<Change> timed = new CopyOnWriteArrayList<>();
+
+    public volatile ChangeOutcome outcome = ChangeOutcome.APPLIED;
+    public volatile boolean isDateSettled = true;
+    public volatile long restoredAt;
     public volatile long forgottenThrough = -1;
     public volatile Tenure tenure = Tenure.FOUNDER;
 
@@ -44,6 +50,7 @@ public final class FakeBook implements QueryBook {
     public final List<Query> unsynced = new CopyOnWriteArrayList<>();
 
     private final Map<Long, List<StandingQuery>> lives = new ConcurrentSkipListMap<>();
+    private final Map<String, Long> floors = new ConcurrentSkipListMap<>();
     private final Set<Long> deleted = new HashSet<>();
     private final NavigableMap<Long, CompletableFuture<Void>> waiting = new TreeMap<>();
     private volatile long fixedThrough = -1;
@@ -106,13 +113,83 @@ public final class FakeBook implements QueryBook {
 
     @Override
     public CompletableFuture<Long> version() {
-        return version;
+        return CompletableFuture.completedFuture(40L);
     }
 
     @Override
     public OptionalLong versionBeforePause() {
-        woken.join();
-        return versionBeforePause;
+        throw new UnsupportedOperationException();
+    }
+
+    /** It does not order them: each is applied, or else has the {@link #outcome} that is set. */
+    @Override
+    public CompletableFuture<List<ChangeReceipt>> apply(List<Change> changes) {
+        timed.addAll(changes);
+        return CompletableFuture.supplyAsync(
+                () -> changes.stream().map(this::applyNow).toList());
+    }
+
+    private ChangeReceipt applyNow(Change change) {
+        if (outcome != ChangeOutcome.APPLIED) {
+            return ChangeReceipt.refused(change.id(), outcome, "planted outcome");
+        }
+        if (change.isEnd() && lives(change.id()).isEmpty()) {
+            return new ChangeReceipt(change.id(), outcome, null, null, null, null);
+        }
+        StandingQuery life = change.isEnd()
+                ? endNow(change.id())
+                : addNow(List.of(change.query())).getFirst();
+        Long lastTick = change.isEnd() ? life.lastTick() : null;
+        return new ChangeReceipt(change.id(), outcome, null, life.firstTick(), lastTick, life.addedVersion());
+    }
+
+    @Override
+    public CompletableFuture<List<StandingQuery>> startAll(List<Change> starts, long unchangedSince) {
+        timed.addAll(starts);
+        return add(starts.stream().map(Change::query).toList(), unchangedSince);
+    }
+
+    @Override
+    public CompletableFuture<Long> raiseFloor(String feed, long asOf) {
+        return CompletableFuture.completedFuture(floors.merge(feed, asOf, Math::max));
+    }
+
+    @Override
+    public OptionalLong floor(String feed) {
+        return floors.containsKey(feed) ? OptionalLong.of(floors.get(feed)) : OptionalLong.empty();
+    }
+
+    @Override
+    public boolean isDateSettled() {
+        return isDateSettled;
+    }
+
+    @Override
+    public Optional<StandingQuery> firstQuery(long id) {
+        return lives(id).stream().filter(life -> life.addedVersion() == 1).findFirst();
+    }
+
+    @Override
+    public boolean hasOtherName(long id, String name) {
+        return lives(id).stream()
+                .map(life -> life.query().names().query())
+                .anyMatch(held -> held != null && !held.equals(name));
+    }
+
+    @Override
+    public long restoredAt() {
+        return restoredAt;
+    }
+
+    /** Puts another in place of the id's newest query. */
+    public synchronized void rewrite(long id, UnaryOperator<StandingQuery> change) {
+        List<StandingQuery> changed = new ArrayList<>(lives(id));
+        changed.add(change.apply(changed.removeLast()));
+        lives.put(id, List.copyOf(changed));
+    }
+
+    public synchronized void forgetOldest(long id) {
+        lives.put(id, lives(id).stream().skip(1).toList());
     }
 
     @Override
@@ -123,29 +200,38 @@ public final class FakeBook implements QueryBook {
 
     @Override
     public CompletableFuture<List<StandingQuery>> replace(long addedVersion, Query next, long unchangedSince) {
-        return end(next.id(), OptionalLong.of(addedVersion), unchangedSince).thenApply(_ -> addNow(List.of(next)));
+        return end(next.id(), null, OptionalLong.of(addedVersion), unchangedSince)
+                .thenApply(_ -> addNow(List.of(next)));
     }
 
     @Override
     public CompletableFuture<?> admitPlainAddition(List<Query> queries) {
-        return plainAdmitted;
+        throw new UnsupportedOperationException();
     }
 
     @Override
     public CompletableFuture<?> admitPlainEnd(long id) {
-        return plainAdmitted;
+        throw new UnsupportedOperationException();
     }
 
     @Override
     public CompletableFuture<?> admitPlainEnd(String feed) {
-        return plainAdmitted;
+        throw new UnsupportedOperationException();
     }
 
     @Override
     public CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<StandingQuery> end(long id, String name, OptionalLong addedVersion, long unchangedSince) {
         namedVersions.add(unchangedSince);
         return CompletableFuture.supplyAsync(() -> {
-            StandingQuery named = new NamedQuery(id, addedVersion).newest(this);
+            if (failure != null) {
+                throw new ChangeException(failure, "planted failure");
+            }
+            StandingQuery named = new NamedQuery(new Id(id, name), addedVersion).newest(this);
             return named.equals(lives(id).getLast()) ? endNow(id) : named;
         });
     }
@@ -153,6 +239,9 @@ public final class FakeBook implements QueryBook {
     @Override
     public synchronized CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
         namedVersions.add(unchangedSince);
+        if (failure != null) {
+            return CompletableFuture.failedFuture(new ChangeException(failure, "planted failure"));
+        }
         List<StandingQuery> standing =
                 select(life -> life.query().feed().equals(feed) && life.lastTick() > fixedThrough);
         standing.forEach(life -> endNow(life.query().id()));

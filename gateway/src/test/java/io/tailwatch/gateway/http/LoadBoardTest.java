@@ -28,7 +28,9 @@ class LoadBoardTest {
 
         assertThat(List.of(resumed.nextSummary(), resumed.nextSummary(), resumed.nextSummary(), resumed.nextSummary()))
                 .containsExactly("997 [LATE]", "998 [LATE]", "999 [LATE]", "1000 [EXACT]");
-        await("the counts are in", () -> api.get("/v1/status").json().at("/loads/0/on_time").asInt() == 1);
+        await(
+                "the counts are in",
+                () -> api.get("/v1/status").json().at("/loads/0/on_time").asInt() == 1);
         assertThat(api.get("/v1/status").json().at("/loads/0/stale").asInt()).isEqualTo(3);
         assertThat(api.get("/metrics").body()).contains("tailwatch_results_total{status=\"overdue\"} 3.0");
     }
@@ -48,6 +50,7 @@ class LoadBoardTest {
         board.post();
 
         JsonNode load = Json.read(catchingUp.announced(0, "load").orElseThrow(), JsonNode.class);
-        assertThat(load.get("cores").asDouble()).isBetween(0.0, 2.0 * Runtime.getRuntime().availableProcessors());
+        assertThat(load.get("cores").asDouble())
+                .isBetween(0.0, 2.0 * Runtime.getRuntime().availableProcessors());
     }
 }

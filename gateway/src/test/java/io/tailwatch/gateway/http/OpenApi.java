@@ -32,7 +32,7 @@ public final class OpenApi {
         if (response.isMissingNode()) {
             assertThat(status)
                     .as("%s %s gave %s", method, target, body)
-                    .isIn(400, 401, 403, 404, 405, 408, 409, 412, 413, 428, 429, 503, 504);
+                    .isIn(400, 401, 403, 404, 405, 409, 412, 413, 428, 429, 503, 504);
             response = DOCUMENT.at("/components/responses/Error");
         }
         if (response.has("$ref")) {
@@ -56,7 +56,8 @@ public final class OpenApi {
 
     private static JsonNode operation(String method, String path) {
         for (Map.Entry<String, JsonNode> entry : DOCUMENT.get("paths").properties()) {
-            if (path.matches(entry.getKey().replaceAll("\\{\\w+}", "[^/]+"))) {
+            if (path.matches(entry.getKey().replaceAll("\\{\\w+}", "[^/]+"))
+                    && entry.getValue().has(method.toLowerCase(Locale.ROOT))) {
                 return entry.getValue().path(method.toLowerCase(Locale.ROOT));
             }
         }

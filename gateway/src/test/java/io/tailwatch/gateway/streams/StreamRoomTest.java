@@ -37,7 +37,8 @@ class StreamRoomTest {
     /** A letter for each server's zone, or a dash. */
     private void start(String zones) {
         Member[] members = IntStream.range(0, zones.length())
-                .mapToObj(id -> new Member(id, "a", 1, 2).inZone(zones.substring(id, id + 1).replace("-", "")))
+                .mapToObj(id -> new Member(id, "a", 1, 2)
+                        .inZone(zones.substring(id, id + 1).replace("-", "")))
                 .toArray(Member[]::new);
         for (Member self : members) {
             var liveness = new FakeCluster(Schedule.WALL, members) {
@@ -62,8 +63,7 @@ class StreamRoomTest {
                 }
             };
             var places = new AtomicInteger();
-            var room = new StreamRoom(
-                    new Streams.Parts(time, loop, Schedule.WALL, liveness, null, null, null), places);
+            var room = new StreamRoom(new Streams.Parts(time, loop, Schedule.WALL, liveness, null, null, null), places);
             room.begin(self.id(), MOST);
             servers.add(new Server(self.id(), room, places));
         }
@@ -91,7 +91,10 @@ class StreamRoomTest {
     }
 
     private int open() {
-        return servers.stream().filter(server -> !down.contains(server.id)).mapToInt(server -> server.places.get()).sum();
+        return servers.stream()
+                .filter(server -> !down.contains(server.id))
+                .mapToInt(server -> server.places.get())
+                .sum();
     }
 
     @ParameterizedTest

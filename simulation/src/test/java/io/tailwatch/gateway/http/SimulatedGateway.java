@@ -5,6 +5,7 @@ import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Admin;
+import io.tailwatch.gateway.http.request.LastEventId;
 import io.tailwatch.gateway.http.request.NamedQuery;
 import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
@@ -128,8 +129,11 @@ public record SimulatedGateway(
         return sync(!certain)
                 .thenApplyAsync(
                         _ -> {
-                            Subject subject =
-                                    Subject.Single.of(resumes ? named.after(book, from - 1) : named.from(book, from));
+                            Subject subject = named.followed(
+                                    book,
+                                    config.schedule(),
+                                    OptionalLong.of(from),
+                                    resumes ? Optional.of(new LastEventId(from - 1, true)) : Optional.empty());
                             return open(subject, Format.QUERY_EVENTS, from, sink);
                         },
                         eventLoop);

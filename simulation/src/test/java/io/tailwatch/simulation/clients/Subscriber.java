@@ -3,6 +3,7 @@ package io.tailwatch.simulation.clients;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
+import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.request.NamedQuery;
 import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;
@@ -110,8 +111,7 @@ final class Subscriber {
                             ? at.gateway().followFeed(topic.feed(), from, this)
                             : at.gateway()
                                     .followQuery(
-                                            new NamedQuery(
-                                                    topic.query(), resumes ? OptionalLong.empty() : addedVersion),
+                                            new NamedQuery(new Id(topic.query(), null), addedVersion),
                                             from,
                                             resumes,
                                             this))

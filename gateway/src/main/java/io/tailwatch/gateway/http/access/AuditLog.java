@@ -1,11 +1,11 @@
 package io.tailwatch.gateway.http.access;
 
-import io.tailwatch.model.Change;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.micrometer.core.instrument.Counter;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
+import io.tailwatch.model.Change;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Loop;
@@ -53,10 +53,18 @@ public final class AuditLog {
     /** An end has no rider. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Concern(
-            long query, @Nullable String queryName, @Nullable Long rider, @Nullable String riderName, @JsonInclude(JsonInclude.Include.NON_EMPTY) String feed) {
+            long query,
+            @Nullable String queryName,
+            @Nullable Long rider,
+            @Nullable String riderName,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String feed) {
         static Concern of(Query query) {
             return new Concern(
-                    query.id(), query.names().query(), query.rider(), query.names().rider(), query.feed());
+                    query.id(),
+                    query.names().query(),
+                    query.rider(),
+                    query.names().rider(),
+                    query.feed());
         }
 
         static Concern of(Change change) {
@@ -270,7 +278,7 @@ public final class AuditLog {
                 AuditedRequest.methodAndPath(request),
                 AuditedRequest.parameters(request),
                 status,
-queries,
+                queries,
                 null);
     }
 

@@ -1,11 +1,11 @@
 package io.tailwatch.gateway.http.access;
 
 import io.tailwatch.gateway.http.request.Id;
-import io.tailwatch.model.wire.ApiNames;
-import io.tailwatch.model.Names;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.WholeNumbers;
+import io.tailwatch.model.wire.ApiNames;
 import io.vertx.ext.web.RoutingContext;
 import java.util.Arrays;
 import java.util.List;
@@ -17,8 +17,17 @@ import java.util.stream.Collectors;
 /** A request as the server read it. A number has many spellings, and a search of the audit log must find them all. */
 public final class AuditedRequest {
     /** The parameters that say what was read. Others may be secret, or of any length. */
-    private static final List<String> PARAMETERS =
-            List.of("from", "until", "after", "since", "added_version", "seconds", "origin", "paths", ApiNames.QUERY_NAME, ApiNames.AS_OF);
+    private static final List<String> PARAMETERS = List.of(
+            "from",
+            "until",
+            "after",
+            "since",
+            "added_version",
+            "seconds",
+            "origin",
+            "paths",
+            ApiNames.QUERY_NAME,
+            ApiNames.AS_OF);
 
     private static final String PATH = "audited-path";
     private static final String ACTED_ON = "acted-on";
@@ -40,15 +49,17 @@ public final class AuditedRequest {
 
     /** To be called first in the route's handler, since a request that fails has left its route. */
     static String methodAndPath(RoutingContext request) {
-        return (String) request.data().computeIfAbsent(PATH, _ -> fillRoute(request));
+        if (request.get(PATH) == null) {
+            request.put(PATH, fillRoute(request));
+        }
+        return Objects.requireNonNull(request.get(PATH));
     }
 
     private static String fillRoute(RoutingContext request) {
-        String route = Objects.requireNonNull(Objects.requireNonNull(request.currentRoute()).getPath());
+        String route = Objects.requireNonNull(
+                Objects.requireNonNull(request.currentRoute()).getPath());
         return Arrays.stream(route.split("/"))
-                .map(step -> step.startsWith(":")
-                        ? fill(request, route, step.substring(1))
-                        : step)
+                .map(step -> step.startsWith(":") ? fill(request, route, step.substring(1)) : step)
                 .collect(Collectors.joining("/", request.request().method() + " ", ""));
     }
 
@@ -62,7 +73,8 @@ public final class AuditedRequest {
             Id id = Id.inPath(request, step);
             String name = id.name();
             if (name != null) {
-                request.put(NAME, Map.of(route.startsWith("/v1/queries/") ? ApiNames.QUERY_NAME : "vehicle_name", name));
+                request.put(
+                        NAME, Map.of(route.startsWith("/v1/queries/") ? ApiNames.QUERY_NAME : "vehicle_name", name));
             }
             return Long.toString(id.number());
         } catch (Refusal notActedOn) {

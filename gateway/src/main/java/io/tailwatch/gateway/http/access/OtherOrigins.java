@@ -37,7 +37,7 @@ public record OtherOrigins(GatewayParts parts) {
                                     ", ",
                                     ApiNames.ADDED_VERSION_HEADER,
                                     ApiNames.RIDER_HEADER,
-ApiNames.RIDER_NAME_HEADER,
+                                    ApiNames.RIDER_NAME_HEADER,
                                     ApiNames.FIRST_TICK_HEADER));
         }
         if (sent(request) && request.request().method().equals(HttpMethod.OPTIONS)) {

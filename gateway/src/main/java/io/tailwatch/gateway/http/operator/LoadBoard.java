@@ -59,7 +59,10 @@ public final class LoadBoard {
         Load load = new Load(
                 parts.self().id(),
                 recentMean(ticks, "match_cpu_ms"),
-                Math.round(100.0 * (double) (now.cpuNanos - cpuBefore.cpuNanos) / (double) Math.max(1, now.nanos - cpuBefore.nanos)) / 100.0,
+                Math.round(100.0
+                                * (double) (now.cpuNanos - cpuBefore.cpuNanos)
+                                / (double) Math.max(1, now.nanos - cpuBefore.nanos))
+                        / 100.0,
                 now.onTime - before.onTime,
                 now.stale - before.stale);
         parts.liveness().mention(SUBJECT, Json.write(load));

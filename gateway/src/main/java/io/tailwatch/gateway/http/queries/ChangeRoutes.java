@@ -1,11 +1,9 @@
 package io.tailwatch.gateway.http.queries;
 
-import java.util.Objects;
-import io.tailwatch.gateway.http.access.AuditedRequest;
-import io.tailwatch.model.wire.ApiNames;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.http.access.AuditLog;
+import io.tailwatch.gateway.http.access.AuditedRequest;
 import io.tailwatch.gateway.http.queries.QueryParser.Entry;
 import io.tailwatch.gateway.http.queries.QueryParser.Invalid;
 import io.tailwatch.gateway.http.queries.QueryParser.Valid;
@@ -20,6 +18,7 @@ import io.tailwatch.model.ChangeOutcome;
 import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LargeIds;
 import io.tailwatch.runtime.Priority;
@@ -27,6 +26,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -89,7 +89,7 @@ public final class ChangeRoutes {
             Executor executor = bodies.executor(json.length > QueryRoutes.SMALL_BYTES, Priority.BACKGROUND);
             return CompletableFuture.supplyAsync(
                             () -> QueryParser.readChanges(json).stream()
-                                    .map(this::inTicks)
+                                    .map(this::checked)
                                     .toList(),
                             executor)
                     .thenCompose(entries -> apply(request, changesOf(entries))
@@ -123,7 +123,8 @@ public final class ChangeRoutes {
 
     /** To be called after a sync. */
     Object floorOf(String feed) {
-        return new Floor(book.floor(feed).stream().mapToObj(AsOf::format).findFirst().orElse(null));
+        return new Floor(
+                book.floor(feed).stream().mapToObj(AsOf::format).findFirst().orElse(null));
     }
 
     private static int status(ChangeOutcome outcome) {
@@ -136,10 +137,11 @@ public final class ChangeRoutes {
         };
     }
 
-    private Entry inTicks(Entry entry) {
-        if (entry instanceof Valid(Change change) && change.query() instanceof Query query) {
+    private Entry checked(Entry entry) {
+        Query query = entry instanceof Valid(Change change) ? change.query() : null;
+        if (query != null) {
             try {
-                QueryTimes.requireTicks(parts, query);
+                QueryTicks.requireTicks(parts, query);
             } catch (Refusal notATick) {
                 return new Invalid(Id.of(query), String.valueOf(notATick.getMessage()));
             }

@@ -1,12 +1,12 @@
 package io.tailwatch.gateway.http.queries;
 
-import io.tailwatch.model.AsOf;
-import io.tailwatch.model.BadInputException;
-import io.tailwatch.gateway.http.request.Numbers;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.AsOf;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
@@ -20,7 +20,15 @@ public final class QueryJson {
 
     /** The answer to adding a query. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    public record Added(long query, @Nullable String queryText, @Nullable String queryName, @Nullable Long firstTick, long addedVersion) {
+    public record Added(
+            long query,
+            @Nullable String queryText,
+            @Nullable String queryName,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long firstTick,
+
+            long addedVersion) {
         public static Added of(StandingQuery standing) {
             return new Added(
                     standing.query().id(),

@@ -1,9 +1,9 @@
 package io.tailwatch.gateway.http.queries;
 
-import io.tailwatch.gateway.http.request.Id;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Source;

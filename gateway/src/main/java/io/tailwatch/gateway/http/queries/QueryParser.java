@@ -1,28 +1,27 @@
 package io.tailwatch.gateway.http.queries;
 
-import io.tailwatch.model.StandingQuery;
-import io.tailwatch.gateway.http.queries.StatedIds.Value;
-import io.tailwatch.gateway.http.request.Id;
-import io.tailwatch.model.Change;
-import io.tailwatch.model.QueryNames;
-import io.tailwatch.model.wire.ApiNames;
-import java.util.OptionalLong;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.tailwatch.gateway.http.queries.StatedIds.Value;
+import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.Change;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
-import io.tailwatch.model.wire.LargeIds;
+import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ApiNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads queries token by token and stops at the first mistake, so that no body costs more than its valid part. */
@@ -46,7 +45,8 @@ final class QueryParser {
     /** A query, with the caller's time for it if it has one. */
     record Stated(Query query, OptionalLong asOf) {
         Change start() {
-            return new Change(query.id(), query.names().query(), query.feed(), asOf.orElse(StandingQuery.NO_TIME), query);
+            return new Change(
+                    query.id(), query.names().query(), query.feed(), asOf.orElse(StandingQuery.NO_TIME), query);
         }
     }
 
@@ -240,8 +240,10 @@ final class QueryParser {
         if (untilTick < fromTick) {
             throw new Refusal(400, "until_tick %d is before from_tick %d".formatted(untilTick, fromTick));
         }
-        List<String> names =
-                excluded.stream().map(Id::name).<String>flatMap(Stream::ofNullable).toList();
+        List<String> names = excluded.stream()
+                .map(Id::name)
+                .<String>flatMap(Stream::ofNullable)
+                .toList();
         return new Query(
                 query.number(),
                 riding.number(),

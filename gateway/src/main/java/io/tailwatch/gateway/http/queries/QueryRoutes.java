@@ -1,13 +1,11 @@
 package io.tailwatch.gateway.http.queries;
 
-import io.tailwatch.gateway.http.request.Id;
-import io.tailwatch.gateway.http.queries.QueryParser.Stated;
-import io.tailwatch.model.wire.ApiNames;
-import java.util.function.Supplier;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.http.access.AuditLog;
+import io.tailwatch.gateway.http.queries.QueryParser.Stated;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.request.NamedQuery;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Ownership;
@@ -15,17 +13,18 @@ import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.runtime.Priority;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Adds, shows and ends standing queries. */
@@ -65,7 +64,8 @@ public final class QueryRoutes {
                 },
                 (one, since) -> named.addedVersion().isEmpty()
                         ? start(one, since)
-                        : book.replace(named.addedVersion().getAsLong(), one.getFirst().query(), since),
+                        : book.replace(
+                                named.addedVersion().getAsLong(), one.getFirst().query(), since),
                 added -> QueryJson.Added.of(added.getFirst()));
     }
 
@@ -166,7 +166,7 @@ public final class QueryRoutes {
 
     private CompletableFuture<List<StandingQuery>> add(
             RoutingContext request, List<Query> queries, Supplier<CompletableFuture<List<StandingQuery>>> addition) {
-        queries.forEach(query -> QueryTimes.requireTicks(parts, query));
+        queries.forEach(query -> QueryTicks.requireTicks(parts, query));
         return queries.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
                 : refuseIfOver(request, queries).thenCompose(_ -> audited(request, queries, addition));

@@ -62,7 +62,9 @@ final class StatedIds {
     /** The texts list all of them, and the names only those that have one. */
     static List<Id> excluded(List<Value> plain, List<Value> texts, List<Value> names) {
         String field = "an id in exclude";
-        List<Id> named = names.stream().map(name -> name.named("a name in exclude_names")).toList();
+        List<Id> named = names.stream()
+                .map(name -> name.named("a name in exclude_names"))
+                .toList();
         if (plain.isEmpty() && texts.isEmpty()) {
             return named;
         }

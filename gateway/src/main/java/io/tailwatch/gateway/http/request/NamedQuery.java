@@ -9,6 +9,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The query that a request is about. An added version names exactly one. Without it, only the id's first is reached. */
@@ -33,10 +34,17 @@ public record NamedQuery(Id id, OptionalLong addedVersion) {
 
     /** Oldest first, and none of another name. */
     public List<StandingQuery> candidates(QueryBook book) {
+        if (isOfAnotherName(book)) {
+            return List.of();
+        }
         return book.lives(id.number()).stream()
                 .filter(life -> life.addedVersion() == addedVersion.orElse(life.addedVersion()))
-                .filter(life -> id.means(Id.of(life.query())))
                 .toList();
+    }
+
+    public boolean isOfAnotherName(QueryBook book) {
+        String name = id.name();
+        return name != null && book.hasOtherName(id.number(), name);
     }
 
     /** For a reply that shows which query it is. */
@@ -46,19 +54,16 @@ public record NamedQuery(Id id, OptionalLong addedVersion) {
 
     /** For a request that names no tick. */
     public StandingQuery only(QueryBook book) {
-        StandingQuery newest = newest(book);
-        if (addedVersion.isEmpty() && book.isReused(id.number())) {
-            throw usedAgain();
-        }
-        return newest;
+        return addedVersion.isPresent() ? newest(book) : first(book, _ -> false);
     }
 
     /** What a stream follows. With a last event's id, {@code from} is the tick after it. */
-    public Subject.Single followed(QueryBook book, OptionalLong from, Optional<LastEventId> last) {
+    public Subject.Single followed(QueryBook book, Schedule schedule, OptionalLong from, Optional<LastEventId> last) {
         if (addedVersion.isPresent()) {
             return Subject.Single.of(withVersion(book, from, last));
         }
-        return Subject.Single.byIdAlone(from.isEmpty() ? only(book) : first(book, from.getAsLong(), last));
+        StandingQuery first = from.isEmpty() ? only(book) : first(book, schedule, from.getAsLong(), last);
+        return Subject.Single.byIdAlone(first, Subject.restartTick(book, schedule, from));
     }
 
     /** Queries of a release before 0.4.0 may share a version. */
@@ -68,14 +73,22 @@ public record NamedQuery(Id id, OptionalLong addedVersion) {
         return lives.stream().filter(life -> life.covers(tick)).findFirst().orElse(lives.getLast());
     }
 
-    private StandingQuery first(QueryBook book, long from, Optional<LastEventId> last) {
-        StandingQuery newest = newest(book);
-        StandingQuery first = book.isReused(id.number())
-                ? book.firstQuery(id.number())
-                        .filter(life -> id.means(Id.of(life.query())) && hasTick(book, life, from, last))
-                        .orElseThrow(this::usedAgain)
-                : newest;
-        if (from < book.restoredAt() && (last.isPresent() || first.firstTick() < book.restoredAt())) {
+    /** The id's first query, if that is the only one or else passes the test. */
+    private StandingQuery first(QueryBook book, Predicate<StandingQuery> isMeant) {
+        boolean isAlone = known(book).size() == 1;
+        return book.firstQuery(id.number())
+                .filter(first -> isAlone || isMeant.test(first))
+                .orElseThrow(() -> new Refusal(
+                        428,
+                        "the id %s has been used again, and with no version a request reaches only its first query; give %s"
+                                .formatted(id, ADDED_VERSION)));
+    }
+
+    private StandingQuery first(QueryBook book, Schedule schedule, long from, Optional<LastEventId> last) {
+        StandingQuery first = first(book, life -> hasTick(book, life, from, last));
+        if (last.isPresent()
+                ? isOfTheOldCluster(book, schedule, last.get())
+                : Math.max(from, first.firstTick()) < book.restoredAt()) {
             throw new Refusal(
                     428,
                     ("this cluster was restored at tick %d, and cannot know whose query %s was before then; give %s,"
@@ -89,6 +102,12 @@ public record NamedQuery(Id id, OptionalLong addedVersion) {
                             .formatted(id, last.get().tick(), first.firstTick()));
         }
         return first;
+    }
+
+    /** The old cluster's manual clock may have got further than this one has. */
+    private static boolean isOfTheOldCluster(QueryBook book, Schedule schedule, LastEventId last) {
+        boolean isToCome = schedule.manual() && last.wasRead() && last.tick() > book.fixedThrough();
+        return last.tick() + 1 < book.restoredAt() || (isToCome && book.restoredAt() > 0);
     }
 
     /** Any other tick may be meant for a later query, which must get neither this one's results nor its end. */
@@ -110,23 +129,15 @@ public record NamedQuery(Id id, OptionalLong addedVersion) {
                 : last.tick() + 1 != first.firstTick();
     }
 
-    private Refusal usedAgain() {
-        return new Refusal(
-                428,
-                "the id %s has been used again, and with no version a request reaches only its first query; give %s"
-                        .formatted(id, ADDED_VERSION));
-    }
-
     private List<StandingQuery> known(QueryBook book) {
         List<StandingQuery> lives = candidates(book);
         if (!lives.isEmpty()) {
             return lives;
         }
-        String name = id.name();
         throw new Refusal(
                 404,
                 "there is no query " + id
-                        + (name != null && book.hasOtherName(id.number(), name)
+                        + (isOfAnotherName(book)
                                 ? ": another name has its number"
                                 : addedVersion.isEmpty()
                                         ? ""

@@ -1,10 +1,10 @@
 package io.tailwatch.gateway.http.request;
 
-import java.util.OptionalLong;
-import io.vertx.ext.web.RoutingContext;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.WholeNumbers;
+import io.vertx.ext.web.RoutingContext;
 import java.util.Locale;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Whole numbers in paths, parameters and JSON, where they may be numbers or strings. */

@@ -1,6 +1,5 @@
 package io.tailwatch.gateway.http.request;
 
-import java.net.URLEncoder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import io.tailwatch.model.Names;
 import io.tailwatch.model.wire.ApiNames;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Objects;

@@ -1,10 +1,10 @@
 package io.tailwatch.gateway.http.results;
 
-import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.QueryTokens.Grant;
 import io.tailwatch.gateway.http.queries.QueryRoutes;
 import io.tailwatch.gateway.http.request.GatewayParts;
+import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;

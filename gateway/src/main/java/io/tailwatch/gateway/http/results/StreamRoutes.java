@@ -1,8 +1,5 @@
 package io.tailwatch.gateway.http.results;
 
-import io.tailwatch.gateway.http.request.Id;
-import io.tailwatch.gateway.http.request.UrlPaths;
-import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.steering.Warmth;
 import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.AuditedRequest;
@@ -16,6 +13,7 @@ import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
+import io.tailwatch.gateway.http.request.UrlPaths;
 import io.tailwatch.gateway.streams.Format;
 import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;
@@ -91,7 +89,11 @@ public final class StreamRoutes {
         boolean certain = from.isPresent()
                 && from.getAsLong() <= parts.book().fixedThrough()
                 && named.candidates(parts.book()).stream().anyMatch(life -> life.covers(from.getAsLong()));
-        open(request, Format.QUERY_EVENTS, !certain, () -> named.followed(parts.book(), from, LastEventId.of(request.request())));
+        open(
+                request,
+                Format.QUERY_EVENTS,
+                !certain,
+                () -> named.followed(parts.book(), parts.config().schedule(), from, LastEventId.of(request.request())));
     }
 
     private void ofGrant(RoutingContext request, NamedQuery named, QueryTokens.Grant grant) {
@@ -101,7 +103,7 @@ public final class StreamRoutes {
         granted.countStream(grant, request);
         Replies.whenDone(request, granted.subject(grant), subject -> {
             if (subject.addedVersion() != named.addedVersion().orElse(subject.addedVersion())
-                    || !named.id().means(Id.of(subject.query()))) {
+                    || named.isOfAnotherName(parts.book())) {
                 throw new Refusal(403, "this token is for another query with that id");
             }
             open(request, Format.QUERY_EVENTS, parts.config().schedule().manual(), () -> subject);
@@ -109,10 +111,16 @@ public final class StreamRoutes {
     }
 
     public void ofFeed(RoutingContext request) {
-        Subject feed = new Subject.Feed(QueryJson.feedName(request.pathParam("feed")));
+        String feed = QueryJson.feedName(request.pathParam("feed"));
+        OptionalLong from = fromTick(request.request());
         LastEventId.of(request.request()).ifPresent(last -> requireOfThisClock(last.tick()));
         // Without a wall clock, which tick is next depends on closes that other servers may have acknowledged.
-        open(request, Format.FEED_EVENTS, parts.config().schedule().manual(), () -> feed);
+        open(
+                request,
+                Format.FEED_EVENTS,
+                parts.config().schedule().manual(),
+                () -> new Subject.Feed(
+                        feed, Subject.restartTick(parts.book(), parts.config().schedule(), from)));
     }
 
     /** A feed has an event for every tick, so one from before a restore with shorter ticks would be hours behind. */
@@ -187,8 +195,7 @@ public final class StreamRoutes {
                     .ifPresent(name -> response.putHeader(ApiNames.RIDER_NAME_HEADER, UrlPaths.encoded(name)));
         }
         String opening = EventSources.sent(request) ? EventSources.RECONNECT_SOON : "";
-        OptionalLong next =
-                subscription.subject().isSettled() ? parts.streams().nextTick() : OptionalLong.empty();
+        OptionalLong next = subscription.subject().isSettled() ? parts.streams().nextTick() : OptionalLong.empty();
         long firstTick = Math.max(
                 subscription.fromTick().orElse(next.orElse(0)),
                 subscription.subject().firstTick());

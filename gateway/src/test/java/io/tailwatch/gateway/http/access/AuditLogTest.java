@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.TestGateway;
+import io.tailwatch.gateway.http.request.UrlPaths;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.leader.DiskWatch;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.DiskRoom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -92,12 +95,47 @@ class AuditLogTest {
     }
 
     @Test
+    void aNameStaysTextInOneLineBesideItsNumber() {
+        String name = "a/token\"}\n{";
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            api.send("PUT", "/v1/queries/" + UrlPaths.encoded(name), "{'rider':'Zoë'}");
+
+            TestGateway.await(
+                    "it is flushed", () -> !lines(api.parts.auditFolder()).isEmpty());
+            assertThat(lines(api.parts.auditFolder())).singleElement().satisfies(text -> {
+                JsonNode line = Json.read(text.getBytes(UTF_8), JsonNode.class);
+                assertThat(line.get("request").asText()).isEqualTo("PUT /v1/queries/" + Names.number(name));
+                assertThat(line.findValuesAsText("query_name")).containsExactly(name, name);
+                assertThat(line.at("/queries/0/rider_name").asText()).isEqualTo("Zoë");
+            });
+        }
+    }
+
+    @Test
+    void changesAreListedOnceHoweverOftenTheyAreRepeated() {
+        try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
+            String start = "[{'query':7,'rider':5,'as_of':1}]";
+            String end = "[{'query':7,'end':true,'as_of':2}]";
+            for (String changes : List.of(start, start, end, end)) {
+                api.send("POST", "/v1/changes", changes);
+            }
+
+            TestGateway.await(
+                    "it is flushed", () -> lines(api.parts.auditFolder()).size() == 4);
+            assertThat(lines(api.parts.auditFolder()))
+                    .map(line -> line.replaceAll(".*\"status\":200,?|\"|}$", ""))
+                    .containsExactly(
+                            "queries:[{query:7,rider:5,feed:default}]", "", "queries:[{query:7,feed:default}]", "");
+        }
+    }
+
+    @Test
     void aLineHasTheValuesThatWereActedOnHoweverTheyWereSpelt() {
         String zeros = "0".repeat(600);
         try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
-            api.get("/v1/vehicles/" + zeros + "98/path");
-            api.get("/v1/vehicles/%2B98/path");
-            api.get("/v1/vehicles/9.80e1/path");
+            api.get("/v1/vehicles/%39%38/path");
+            api.get("/v1/queries/98?added_version=" + zeros + "3");
+            api.get("/v1/queries/98?added_version=3.0e0");
             api.get("/v1/queries/history?FROM=" + zeros + "12");
             api.get("/v1/feeds/00%37/queries");
 
@@ -105,10 +143,10 @@ class AuditLogTest {
                     "it is flushed", () -> lines(api.parts.auditFolder()).size() == 5);
             assertThat(lines(api.parts.auditFolder()))
                     .map(line -> line.replaceAll(".*\"request\":|,\"status\".*|\"", ""))
-                    .containsExactly(
+                    .containsExactlyInAnyOrder(
                             "GET /v1/vehicles/98/path",
-                            "GET /v1/vehicles/98/path",
-                            "GET /v1/vehicles/98/path",
+                            "GET /v1/queries/98,parameters:{added_version:3}",
+                            "GET /v1/queries/98,parameters:{added_version:3}",
                             "GET /v1/queries/history,parameters:{from:12}",
                             "GET /v1/feeds/007/queries");
         }

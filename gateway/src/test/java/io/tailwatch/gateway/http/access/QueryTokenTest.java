@@ -15,6 +15,7 @@ import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
+import io.tailwatch.testkit.Clashes;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -117,6 +118,32 @@ class QueryTokenTest {
         try (EventStream stream = api.stream("/v1/queries/7/results?" + later, "Last-Event-ID", "1")) {
             assertThat(stream.nextSummary()).isEqualTo("5 [EXACT]");
         }
+    }
+
+    @Test
+    void isGivenOutAndUsedByNameButNeverByAnotherNameWithItsNumber() throws IOException {
+        api.cluster.book.addNow(List.of(Query.of(Clashes.ONE.first(), "5", 2)));
+        api.cluster.book.close(5).join();
+        String own = "/v1/queries/" + Clashes.ONE.first();
+        String other = "/v1/queries/" + Clashes.ONE.second();
+
+        api.send("POST", other + "/token", "", as(Right.QUERY)).assertRefused(404, "another name");
+        String token = api.send("POST", own + "/token", "", as(Right.QUERY))
+                .json()
+                .required("token")
+                .asText();
+        api.get(other + "/results?from=5&access_token=" + token).assertRefused(403, "another query");
+        try (EventStream stream = api.stream(own + "/results?from=5&access_token=" + token)) {
+            assertThat(stream.nextSummary()).isEqualTo("5 [EXACT]");
+        }
+    }
+
+    @Test
+    void isNotGivenForALaterQueryEvenOnceTheFirstIsForgotten() {
+        api.cluster.book.endNow(7);
+        api.cluster.book.addNow(List.of(Query.of(7, 6, 4)));
+        api.cluster.book.forgetOldest(7);
+        ask("").assertRefused(428, "added_version");
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.tokens.TokenFile;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.testkit.SimulatedTime;
@@ -62,6 +63,7 @@ class SecurityTest {
                         if (operation.has("responses")) {
                             // With nonsense for parameters and body, a request that is let in changes nothing.
                             String target = path.replaceAll("\\{\\w+}", "x")
+                                            .replaceFirst("(queries|vehicles)/x", "$0" + "x".repeat(Names.MAX_CHARS))
                                     + (method.equals("get") && path.matches(".*/(positions|results)") ? "?from=x" : "")
                                     + (path.equals("/v1/log/queries") ? "?since=x" : "");
                             checkRights(

@@ -4,22 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
-import io.tailwatch.control.QueryBook.ChangeException;
+import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryBook.ChangeException.Kind;
 import io.tailwatch.gateway.http.TestGateway;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.Socket;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -81,20 +76,12 @@ class QueriesApiTest {
     @Test
     void aChangeThatTheClusterDoubtsNeedsAVersion() {
         api.send("PUT", "/v1/queries/7", "{'rider':5}");
-        api.cluster.book.plainAdmitted =
-                CompletableFuture.failedFuture(new ChangeException(Kind.NEEDS_VERSION, "used again"));
+        api.cluster.book.failure = Kind.NEEDS_VERSION;
 
-        api.send("DELETE", "/v1/queries/7", "").assertRefused(428, "used again");
-        api.send("DELETE", "/v1/feeds/default/queries", "").assertRefused(428, "used again");
-        api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(428, "used again");
-        api.send("POST", "/v1/queries", "[{'query':8,'rider':5}]").assertRefused(428, "used again");
-        assertThat(api.cluster.book.namedVersions).hasSize(1);
-
-        assertThat(api.send("DELETE", "/v1/queries/7?added_version=1", "").status())
-                .isEqualTo(200);
-        assertThat(api.send("PUT", "/v1/queries/8?unchanged_since=40", "{'rider':5}")
-                        .status())
-                .isEqualTo(200);
+        api.send("DELETE", "/v1/queries/7", "").assertRefused(428, "planted");
+        api.send("DELETE", "/v1/feeds/default/queries", "").assertRefused(428, "planted");
+        api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(428, "planted");
+        api.send("POST", "/v1/queries", "[{'query':8,'rider':5}]").assertRefused(428, "planted");
     }
 
     @Test
@@ -156,7 +143,7 @@ class QueriesApiTest {
                         "{'rider':5,'query':8}",
                         "the path names 7")
                 .forEach((body, cause) -> api.send("PUT", "/v1/queries/7", body).assertRefused(400, cause));
-        api.send("PUT", "/v1/queries/x", "{'rider':5}").assertRefused(400, "query id");
+        api.send("PUT", "/v1/queries/" + "x".repeat(257), "{'rider':5}").assertRefused(400, "query id");
     }
 
     @Test
@@ -212,64 +199,17 @@ class QueriesApiTest {
     }
 
     @Test
-    void aChangeNamesTheClientsVersionOrElseTheNewest() {
+    void aChangeNamesTheClientsVersionAndNeverOneThatTheServerChose() {
         api.get("/v1/queries/version").assertJson("{'version':40}");
         api.send("PUT", "/v1/queries/7?unchanged_since=12", "{'rider':5}");
         api.send("DELETE", "/v1/queries/7?unchanged_since=13", "");
         api.send("PUT", "/v1/queries/7", "{'rider':5}");
         api.send("DELETE", "/v1/feeds/default/queries", "").assertJson("{'ended':1,'last_tick':-1}");
-        assertThat(api.cluster.book.namedVersions).containsExactly(12L, 13L, 40L, 40L);
+        assertThat(api.cluster.book.namedVersions).containsExactly(12L, 13L, QueryBook.PLAIN, QueryBook.PLAIN);
 
         api.send("DELETE", "/v1/queries/7?unchanged_since=x", "").assertRefused(400, "unchanged_since");
         api.cluster.book.failure = Kind.OVERTAKEN;
         api.send("PUT", "/v1/queries/7?unchanged_since=12", "{'rider':5}").assertRefused(412, "planted");
-        api.send("PUT", "/v1/queries/7", "{'rider':5}").assertRefused(429, "at once");
-    }
-
-    @Test
-    void justAfterAPauseAChangeNamesTheVersionFromBeforeIt() {
-        api.cluster.book.versionBeforePause = OptionalLong.of(3);
-        api.send("PUT", "/v1/queries/7", "{'rider':5}").assertJson("{'query':7,'first_tick':0,'added_version':1}");
-        api.cluster.book.failure = Kind.OVERTAKEN;
-        api.send("PUT", "/v1/queries/8", "{'rider':5}").assertRefused(503, "paused");
-        api.send("DELETE", "/v1/feeds/default/queries", "").assertRefused(503, "paused");
-        assertThat(api.cluster.book.namedVersions).containsExactly(3L, 3L);
-    }
-
-    @Test
-    void aChangeWhoseClientHasHungUpIsDropped() throws IOException {
-        api.cluster.book.version = new CompletableFuture<>();
-        URI server = api.uri("");
-        try (Socket socket = new Socket(server.getHost(), server.getPort())) {
-            socket.getOutputStream()
-                    .write("DELETE /v1/queries/7 HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(StandardCharsets.UTF_8));
-            TestGateway.await("it asks for the version", () -> api.cluster.book.version.getNumberOfDependents() > 0);
-            socket.shutdownOutput();
-            assertThat(socket.getInputStream().read()).isEqualTo(-1);
-        }
-        api.cluster.book.version.complete(41L);
-        TestGateway.await("it is refused", () -> api.parts.registry().scrape().contains("status=\"408\""));
-        assertThat(api.cluster.book.namedVersions).isEmpty();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"PUT, false", "PUT, true", "DELETE, false", "DELETE, true"})
-    void aHangUpThatIsStillInTheSocketDropsTheChange(String method, boolean justPaused) throws IOException {
-        api.cluster.book.versionBeforePause = justPaused ? OptionalLong.of(3) : OptionalLong.empty();
-        api.cluster.book.woken = new CompletableFuture<>();
-        URI server = api.uri("");
-        try (Socket socket = new Socket(server.getHost(), server.getPort())) {
-            String head = method + " /v1/queries/7 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 11\r\n\r\n";
-            socket.getOutputStream().write((head + "{\"rider\":5}").getBytes(StandardCharsets.UTF_8));
-            TestGateway.await("it sees the request", () -> api.cluster.book.woken.getNumberOfDependents() > 0);
-        } finally {
-            api.cluster.book.woken.complete(true);
-        }
-        TestGateway.await(
-                "it is refused or made",
-                () -> api.parts.registry().scrape().contains("status=\"408\"")
-                        || !api.cluster.book.namedVersions.isEmpty());
-        assertThat(api.cluster.book.namedVersions).isEmpty();
     }
 
     @Test

@@ -29,7 +29,7 @@ class QueryListingTest {
                 .map(added -> added.get("query").asLong())
                 .containsExactly(Long.MAX_VALUE);
         api.get("/v1/queries?limit=10001").assertRefused(400, "limit");
-        api.get("/v1/queries?after=x").assertRefused(400, "after");
+        api.get("/v1/queries?after=" + "x".repeat(257)).assertRefused(400, "after");
     }
 
     @Test

@@ -20,7 +20,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Streams on the wall clock. Each test begins just after tick 1000 closed, with query 7 standing since tick 900. */
 class LiveStreamsTest {
@@ -214,7 +213,6 @@ class LiveStreamsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-opening-id-after-a-rebooking.md", withExceptions = AssertionError.class)
     void theOpeningIdOfABookingThatWasBroughtForwardSaysThatItIsOver() {
         cluster.book.addNow(List.of(new Query(8, 5, 1, Query.DEFAULT_FEED, List.of(), 1100, 1300)));
         cluster.book.endNow(8);
@@ -237,10 +235,23 @@ class LiveStreamsTest {
 
         assertThat(api.get("/v1/queries/8/results", "Last-Event-ID", "1004").status())
                 .isEqualTo(204);
-        api.get("/v1/queries/8/results", "Last-Event-ID", opening).assertRefused(409, "added_version");
+        api.get("/v1/queries/8/results", "Last-Event-ID", opening).assertRefused(428, "added_version");
         EventStream resumed = api.stream("/v1/queries/8/results?added_version=2", "Last-Event-ID", opening);
         assertThat(resumed.header("Tailwatch-Rider")).isEqualTo("6");
         assertThat(resumed.next().tick()).isEqualTo(1005);
+    }
+
+    @Test
+    void onlyTheFirstTickAfterARestoreSaysThatEveryQueryHasStarted() throws IOException {
+        cluster.book.restoredAt = 999;
+        EventStream feed = api.stream("/v1/feeds/default/results", "Last-Event-ID", "997");
+        assertThat(List.of(feed.next(), feed.next(), feed.next()))
+                .map(FeedEvent::started)
+                .containsExactly(List.of(), List.of(7L), List.of());
+        assertThat(api.stream("/v1/queries/7/results", "Last-Event-ID", "999")
+                        .next()
+                        .started())
+                .isEmpty();
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.FeedCodec;
 import io.tailwatch.transport.Drain;
@@ -105,8 +106,8 @@ class ManualStreamsTest {
         }
         assertThat(api.get(results + "?from=0", "Last-Event-ID", "4").status()).isEqualTo(204);
         api.get(results).assertRefused(428, "added_version");
-        api.get(results + "?from=5").assertRefused(409, "added_version");
-        api.get(results + "?from=6").assertRefused(409, "added_version");
+        api.get(results + "?from=5").assertRefused(428, "added_version");
+        api.get(results + "?from=6").assertRefused(428, "added_version");
         for (String target : List.of(results + "?from=5&added_version=2", "/v1/feeds/default/results?from=5")) {
             EventStream stream = api.stream(target);
             FeedEvent first = stream.next();
@@ -145,7 +146,8 @@ class ManualStreamsTest {
         api.send("PUT", "/v1/queries/7", "{'rider':5,'k':2}");
         close(10);
 
-        try (EventStream stream = api.stream("/v1/queries/7/results?from=4")) {
+        api.get("/v1/queries/7/results?from=4").assertRefused(428, "added_version");
+        try (EventStream stream = api.stream("/v1/queries/7/results?from=4&added_version=1")) {
             assertThat(stream.next().tick()).isEqualTo(5);
         }
     }
@@ -159,7 +161,7 @@ class ManualStreamsTest {
         api.send("PUT", "/v1/queries/7", "{'rider':6}");
         close(10);
 
-        api.get("/v1/queries/7/results?from=4").assertRefused(409, "added_version");
+        api.get("/v1/queries/7/results?from=4").assertRefused(428, "added_version");
     }
 
     @Test
@@ -168,11 +170,11 @@ class ManualStreamsTest {
         api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':9}");
         api.send("DELETE", "/v1/queries/7", "");
         api.send("PUT", "/v1/queries/7", "{'rider':6,'from_tick':12}");
-        assertThat(api.get("/v1/queries/7/results?from=9").status()).isEqualTo(204);
+        api.get("/v1/queries/7/results?from=9").assertRefused(428, "added_version");
 
         api.send("DELETE", "/v1/queries/7", "");
         api.send("PUT", "/v1/queries/7", "{'rider':6}");
-        api.get("/v1/queries/7/results?from=9").assertRefused(409, "added_version");
+        api.get("/v1/queries/7/results?from=9").assertRefused(428, "added_version");
         assertThat(api.get("/v1/queries/7/results?from=9&added_version=1").status())
                 .isEqualTo(204);
     }
@@ -185,9 +187,9 @@ class ManualStreamsTest {
         api.send("PUT", "/v1/queries/7", "{'rider':6,'from_tick':9,'until_tick':9}");
         close(9);
 
-        api.get("/v1/queries/7/results?from=9").assertRefused(409, "added_version");
+        api.get("/v1/queries/7/results?from=9").assertRefused(428, "added_version");
         for (String lastId : List.of("08", "8", "6", "-1")) {
-            api.get("/v1/queries/7/results", "Last-Event-ID", lastId).assertRefused(409, "added_version");
+            api.get("/v1/queries/7/results", "Last-Event-ID", lastId).assertRefused(428, "added_version");
         }
     }
 
@@ -199,7 +201,7 @@ class ManualStreamsTest {
         api.send("PUT", "/v1/queries/7", "{'rider':6,'from_tick':9,'until_tick':9}");
         close(9);
 
-        api.get("/v1/queries/7/results?from=9").assertRefused(409, "added_version");
+        api.get("/v1/queries/7/results?from=9").assertRefused(428, "added_version");
     }
 
     @Test
@@ -215,7 +217,114 @@ class ManualStreamsTest {
                 "");
         api.send("PUT", "/v1/queries/7", "{'rider':6,'k':2}");
 
-        api.get("/v1/queries/7/results?from=9").assertRefused(409, "added_version");
+        api.get("/v1/queries/7/results?from=9").assertRefused(428, "added_version");
+    }
+
+    @Test
+    void aLaterQueryOfTheSameRiderNeedsAVersionToo() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':0}");
+        close(4);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'until_tick':6}");
+        close(6);
+
+        api.get("/v1/queries/7/results?from=5").assertRefused(428, "added_version");
+        api.get("/v1/queries/7/results", "Last-Event-ID", "5").assertRefused(428, "added_version");
+    }
+
+    @Test
+    void andStillDoesOnceTheFirstIsForgotten() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':0}");
+        close(4);
+        api.send("DELETE", "/v1/queries/7", "");
+        api.send("PUT", "/v1/queries/7", "{'rider':6,'until_tick':6}");
+        close(6);
+        api.cluster.book.forgetOldest(7);
+
+        for (String parameters : List.of("", "?from=0", "?from=5", "?lastEventId=4", "?lastEventId=5")) {
+            api.get("/v1/queries/7/results" + parameters).assertRefused(428, "added_version");
+        }
+    }
+
+    @Test
+    void aRestoredClusterRefusesAResumeThatNamesNoVersion() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':0,'until_tick':12}");
+        close(9);
+        api.cluster.book.restoredAt = 10;
+        api.send("PUT", "/v1/queries/8", "{'rider':6,'until_tick':12}");
+        close(12);
+
+        api.get("/v1/queries/7/results", "Last-Event-ID", "8").assertRefused(428, "restored at tick 10");
+        api.get("/v1/queries/7/results?from=9").assertRefused(428, "restored at tick 10");
+        api.get("/v1/queries/8/results", "Last-Event-ID", "8").assertRefused(428, "restored at tick 10");
+        api.get("/v1/queries/7/results", "Last-Event-ID", "13").assertRefused(428, "restored at tick 10");
+        assertThat(api.stream("/v1/queries/8/results?from=0").next().started()).containsExactly(8L);
+        assertThat(api.stream("/v1/queries/7/results", "Last-Event-ID", "10")
+                        .next()
+                        .tick())
+                .isEqualTo(11);
+        assertThat(api.stream("/v1/queries/7/results?added_version=1", "Last-Event-ID", "8")
+                        .next()
+                        .tick())
+                .isEqualTo(9);
+    }
+
+    @Test
+    void atItsFirstTickEveryQueryHasStartedForWhoeverKnowsItByItsIdAlone() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':0}");
+        api.cluster.book.restoredAt = 10;
+        close(12);
+
+        EventStream feed = api.stream("/v1/feeds/default/results?from=9");
+        assertThat(List.of(feed.next(), feed.next(), feed.next()))
+                .map(FeedEvent::started)
+                .containsExactly(List.of(), List.of(7L), List.of());
+        assertThat(api.stream("/v1/queries/7/results", "Last-Event-ID", "9")
+                        .next()
+                        .started())
+                .containsExactly(7L);
+        assertThat(api.stream("/v1/queries/7/results?added_version=1&from=10")
+                        .next()
+                        .started())
+                .isEmpty();
+    }
+
+    @Test
+    void andWhereverTheyResumeSinceTheOldClusterMayHaveHadThatTickToo() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'from_tick':0}");
+        api.cluster.book.restoredAt = 10;
+        close(13);
+
+        for (String results : List.of("/v1/feeds/default/results", "/v1/queries/7/results")) {
+            EventStream stream = api.stream(results, "Last-Event-ID", "11");
+            assertThat(stream.next().started()).containsExactly(7L);
+            assertThat(stream.next().started()).isEmpty();
+        }
+    }
+
+    @Test
+    void streamsThatOpenBeforeTheDateIsSettledBeginWhereTheQueryDoes() throws IOException {
+        api.send("PUT", "/v1/queries/7", "{'rider':5}");
+        api.cluster.book.rewrite(
+                7, life -> new StandingQuery(life.query(), StandingQuery.UNSETTLED, life.lastTick(), 1));
+        api.cluster.book.nameTick(1000, 1).join();
+        api.cluster.book.isDateSettled = false;
+
+        api.send("PUT", "/v1/queries/7", "{'rider':5}").assertJson("{'query':7,'first_tick':null,'added_version':1}");
+        assertThat(api.get("/v1/queries/7").body()).doesNotContain("first_tick");
+        assertThat(api.stream("/v1/feeds/default/results").header("Tailwatch-First-Tick"))
+                .isNull();
+        EventStream fromNow = api.stream("/v1/queries/7/results");
+        EventStream fromZero = api.stream("/v1/queries/7/results?from=0");
+        EventStream fromLater = api.stream("/v1/queries/7/results?from=1003");
+        assertThat(fromNow.header("Tailwatch-First-Tick")).isNull();
+
+        api.cluster.book.rewrite(7, life -> new StandingQuery(life.query(), 1002, life.lastTick(), 1));
+        api.cluster.book.isDateSettled = true;
+        close(1003);
+        assertThat(fromNow.nextSummary()).isEqualTo("1002 [EXACT]");
+        assertThat(fromZero.nextSummary()).isEqualTo("1002 [EXACT]");
+        assertThat(fromLater.nextSummary()).isEqualTo("1003 [EXACT]");
     }
 
     @Test

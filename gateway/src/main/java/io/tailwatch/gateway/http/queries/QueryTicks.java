@@ -8,10 +8,10 @@ import io.tailwatch.model.Schedule;
 import java.time.Duration;
 
 /** Refuses a time in place of a tick, which would give a query that never starts or never ends. */
-final class QueryTimes {
+final class QueryTicks {
     private static final long FURTHEST_START_MILLIS = Duration.ofDays(366).toMillis();
 
-    private QueryTimes() {}
+    private QueryTicks() {}
 
     static void requireTicks(GatewayParts parts, Query query) {
         Schedule schedule = parts.config().schedule();

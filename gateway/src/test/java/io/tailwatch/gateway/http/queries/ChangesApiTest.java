@@ -1,0 +1,119 @@
+package io.tailwatch.gateway.http.queries;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.control.QueryBook;
+import io.tailwatch.gateway.http.TestGateway;
+import io.tailwatch.model.Change;
+import io.tailwatch.model.ChangeOutcome;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ChangeJson;
+import io.tailwatch.model.wire.Json;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ChangesApiTest {
+    private static final long SECOND = 1_000_000_000;
+
+    @AutoClose
+    private final TestGateway api = new TestGateway(Schedule.MANUAL);
+
+    @Test
+    void whatTheClientWritesIsWhatTheClusterGets() {
+        List<Change> changes = List.of(
+                Change.start(Query.of("ride", "ann", 3), Instant.ofEpochSecond(1_800_000_000, 1)),
+                Change.end("ride", "default", Instant.ofEpochSecond(1_800_000_001)),
+                Change.end(8, "other", Instant.EPOCH));
+
+        String body = new String(Json.write(changes.stream().map(ChangeJson::of).toList()), UTF_8);
+        JsonNode receipts = api.send("POST", "/v1/changes", body).json();
+
+        assertThat(api.cluster.book.timed).isEqualTo(changes);
+        assertThat(receipts.findValuesAsText("outcome")).containsOnly("applied").hasSize(3);
+        assertThat(receipts.findValuesAsText("query_name")).containsExactly("ride", "ride");
+    }
+
+    @Test
+    void aMistakeInOneChangeRefusesOnlyThatOne() {
+        JsonNode receipts = api.send("POST", "/v1/changes", """
+                        [{'query':1,'rider':5},
+                         {'k':{'a':[1,{}]},'exclude':[[2],3],'query':2,'rider':5,'as_of':1},
+                         {'query':3,'rider':5,'as_of':'2026-01-01T00:00:00'},
+                         {'query':4,'as_of':1},
+                         {'query':-5,'rider':5,'as_of':1},
+                         {'query':6,'rider':5,'as_of':1}]""").json();
+
+        assertThat(receipts)
+                .map(receipt -> receipt.path("query").asText() + " "
+                        + receipt.get("outcome").asText())
+                .containsExactly("1 invalid", "2 invalid", "3 invalid", "4 invalid", " invalid", "6 applied");
+        assertThat(String.join("\n", receipts.findValuesAsText("detail")))
+                .containsSubsequence(
+                        "as_of is missing", "k must be", "with a zone", "rider is missing", "query must be");
+        assertThat(api.cluster.book.timed).map(Change::id).containsExactly(6L);
+    }
+
+    @Test
+    void aBodyThatIsNoArrayOfChangesChangesNothing() {
+        String valid = "{'query':1,'rider':5,'as_of':1}";
+        api.send("POST", "/v1/changes", valid).assertRefused(400, "array of changes");
+        api.send("POST", "/v1/changes", "[" + valid + ",7]").assertRefused(400, "index 1");
+        api.send("POST", "/v1/changes", "[" + valid + ",{'k':[").assertRefused(400, "not valid JSON");
+        api.send("POST", "/v1/changes", "[" + valid + ",{'k':" + Collections.nCopies(1000, 1) + "}]")
+                .assertRefused(400, "k must be");
+        api.send("POST", "/v1/changes", Collections.nCopies(10_001, valid).toString())
+                .assertRefused(413, "10000 changes");
+        api.send("POST", "/v1/changes", "[]").assertJson("[]");
+        assertThat(api.cluster.book.timed).isEmpty();
+    }
+
+    @Test
+    void everyChangeOfAQueryTakesATime() {
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'as_of':'1970-01-01T00:00:01Z'}")
+                .assertJson("{'query':7,'first_tick':0,'added_version':1}");
+        api.send("POST", "/v1/queries", "[{'query':8,'rider':5,'as_of':2},{'query':9,'rider':5,'as_of':''}]");
+        api.send("DELETE", "/v1/queries/7?as_of=3", "")
+                .assertJson("{'query':7,'outcome':'applied','first_tick':0,'last_tick':-1,'added_version':1}");
+        api.send("DELETE", "/v1/queries/6?as_of=4", "").assertJson("{'query':6,'outcome':'applied'}");
+
+        assertThat(api.cluster.book.timed)
+                .map(Change::asOf)
+                .containsExactly(SECOND, 2 * SECOND, StandingQuery.NO_TIME, 3 * SECOND, 4 * SECOND);
+        assertThat(api.cluster.book.timed.getLast().feed()).isEqualTo(QueryBook.ANY_FEED);
+    }
+
+    @Test
+    void aTimeDoesNotGoWithAnAddedVersion() {
+        api.send("PUT", "/v1/queries/7?added_version=1", "{'rider':5,'as_of':1}")
+                .assertRefused(400, "only one");
+        api.send("DELETE", "/v1/queries/7?added_version=1&as_of=1", "").assertRefused(400, "only one");
+        api.send("PUT", "/v1/queries/7", "{'rider':5,'as_of':1,'end':true}").assertRefused(400, "no field 'end'");
+    }
+
+    @Test
+    void anEndThatIsNotAppliedIsAnError() {
+        Map.of(ChangeOutcome.SUPERSEDED, 412, ChangeOutcome.NAME_TAKEN, 409, ChangeOutcome.FULL, 429)
+                .forEach((outcome, status) -> {
+                    api.cluster.book.outcome = outcome;
+                    api.send("DELETE", "/v1/queries/7?as_of=1", "").assertRefused(status, "planted");
+                });
+    }
+
+    @Test
+    void aFloorIsRaisedAndShown() {
+        api.get("/v1/feeds/a/floor").assertJson("{}");
+        api.send("PUT", "/v1/feeds/a/floor", "{'as_of':60}").assertJson("{'as_of':'1970-01-01T00:01:00Z'}");
+        api.get("/v1/feeds/a/floor").assertJson("{'as_of':'1970-01-01T00:01:00Z'}");
+        for (String body : List.of("", "{}", "{'as_of':null}", "{'as_of':1,'k':2}", "{'as_of':[1]}")) {
+            api.send("PUT", "/v1/feeds/a/floor", body).assertRefused(400, "as_of");
+        }
+    }
+}
