@@ -45,7 +45,7 @@ class RidesTest {
     private TailwatchClient client;
 
     @BeforeEach
-    void start(@TempDir Path folder) {
+    void start(@TempDir Path folder) throws Exception {
         Run.succeeding(folder, "graph generate --intersections 100 --out @/g");
         String host = "127.0.0.1:" + Ports.freeRun(2, 0, 0);
         Run.succeeding(folder, "init --hosts " + host + " --clock manual --window 3 --shards 2 --out @/c");

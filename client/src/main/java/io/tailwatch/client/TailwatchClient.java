@@ -227,7 +227,7 @@ public final class TailwatchClient implements AutoCloseable {
         if (method.equals("GET")) {
             return read(call);
         }
-        if (!CHANGES_QUERIES.matcher(path).matches() || path.contains(ApiNames.UNCHANGED_SINCE)) {
+        if (!CHANGES_QUERIES.matcher(path).matches() || path.contains(ApiNames.UNCHANGED_SINCE + "=")) {
             return Json.read(router.settle(call), JsonNode.class);
         }
         VersionedChange change = new VersionedChange(router);
