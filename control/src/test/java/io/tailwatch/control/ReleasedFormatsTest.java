@@ -8,10 +8,12 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,5 +114,37 @@ class ReleasedFormatsTest {
                     .map(part -> "stood " + asReleased(part))
                     .containsExactlyElementsOf(lines.subList(lines.size() - 5, lines.size()));
         }
+    }
+
+    /** Written by 16a7ad5a. Ids are used again, ended with no query, and forgotten between its checkpoints. */
+    @Test
+    void replicasOfRelease060GetTheSameRowsFromAnyCheckpoint() throws IOException {
+        List<AppliedLog> replicas = new ArrayList<>(List.of(new AppliedLog(Schedule.WALL)));
+        for (String line : lines("control-9-wall.txt")) {
+            String[] words = line.split(" ", -1);
+            if (words[0].equals("checkpoint")) {
+                replicas.add(new AppliedLog(Schedule.WALL));
+                replicas.getLast().state =
+                        ControlState.restore(Base64.getDecoder().decode(words[1]), false);
+                continue;
+            }
+            for (AppliedLog replica : replicas) {
+                CommandReply reply = replica.apply(words[1].getBytes(UTF_8));
+                assertThat(reply.refusal() + Arrays.toString(reply.ticks()).replace(" ", "") + reply.ended())
+                        .as(line)
+                        .isEqualTo(words[2]);
+            }
+        }
+
+        ControlState released = replicas.getLast().state;
+        long now = released.clusterState().fixedThrough();
+        assertThat(replicas)
+                .hasSize(6)
+                .allSatisfy(replica -> assertThat(replica.state.snapshot()).isEqualTo(released.snapshot()));
+        replicas.forEach(replica -> replica.pass(now, now + 200));
+        ControlState upgraded = replicas.getLast().state;
+        assertThat(upgraded.rows().bytes()).isPositive();
+        assertThat(replicas)
+                .allSatisfy(replica -> assertThat(replica.state.snapshot()).isEqualTo(upgraded.snapshot()));
     }
 }
