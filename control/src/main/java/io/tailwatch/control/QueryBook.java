@@ -117,9 +117,6 @@ public interface QueryBook {
     /** No start of the feed at or below this time applies. */
     OptionalLong floor(String feed);
 
-    /** Whether more than one query has had the id, so that a request with no version cannot mean its newest. */
-    boolean isReused(long id);
-
     /** The only query that a request with no version can mean. Empty once that has been forgotten. */
     Optional<StandingQuery> firstQuery(long id);
 

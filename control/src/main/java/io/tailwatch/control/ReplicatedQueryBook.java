@@ -288,13 +288,6 @@ public final class ReplicatedQueryBook implements QueryBook {
     }
 
     @Override
-    public boolean isReused(long id) {
-        ControlState state = view.state();
-        Row row = state.rows().of(id, state.queries());
-        return row != null && row.use() == Row.Use.LATER;
-    }
-
-    @Override
     public Optional<StandingQuery> firstQuery(long id) {
         ControlState state = view.state();
         Row row = state.rows().stored(id);

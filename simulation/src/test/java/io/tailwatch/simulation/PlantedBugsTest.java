@@ -11,7 +11,9 @@ import io.tailwatch.control.QueryBook;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.batch.LeaseBugs;
+import io.tailwatch.model.Change;
 import io.tailwatch.model.Outcome;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.faults.Disaster;
@@ -79,6 +81,17 @@ class PlantedBugsTest {
                 "end",
                 (_, book, arguments, _) -> book.version()
                         .thenCompose(newest -> book.end((Long) arguments[0], null, OptionalLong.empty(), newest)));
+        assertCaught(bug, Rule.UNDONE_CHANGE);
+    }
+
+    @Test
+    void anEndThatIgnoresItsTime() {
+        Seams bug = plant(QueryBook.class, "apply", (_, book, arguments, real) -> {
+            Change end = (Change) ((List<?>) arguments[0]).getFirst();
+            long newest = book.find(end.id()).map(StandingQuery::asOf).orElse(0L);
+            arguments[0] = List.of(new Change(end.id(), end.name(), end.feed(), Math.max(end.asOf(), newest), null));
+            return real.get();
+        });
         assertCaught(bug, Rule.UNDONE_CHANGE);
     }
 

@@ -116,11 +116,6 @@ public final class FakeBook implements QueryBook {
         return CompletableFuture.completedFuture(40L);
     }
 
-    @Override
-    public OptionalLong versionBeforePause() {
-        throw new UnsupportedOperationException();
-    }
-
     /** It does not order them: each is applied, or else has the {@link #outcome} that is set. */
     @Override
     public CompletableFuture<List<ChangeReceipt>> apply(List<Change> changes) {
@@ -202,26 +197,6 @@ public final class FakeBook implements QueryBook {
     public CompletableFuture<List<StandingQuery>> replace(long addedVersion, Query next, long unchangedSince) {
         return end(next.id(), null, OptionalLong.of(addedVersion), unchangedSince)
                 .thenApply(_ -> addNow(List.of(next)));
-    }
-
-    @Override
-    public CompletableFuture<?> admitPlainAddition(List<Query> queries) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<?> admitPlainEnd(long id) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<?> admitPlainEnd(String feed) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince) {
-        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -15,6 +15,10 @@ import io.tailwatch.gateway.streams.Subject;
 import io.tailwatch.gateway.streams.Subscription;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.AsOf;
+import io.tailwatch.model.Change;
+import io.tailwatch.model.ChangeOutcome;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
@@ -22,7 +26,9 @@ import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +94,31 @@ public record SimulatedGateway(
         return ownership()
                 .change(() -> book.end(id, null, OptionalLong.empty(), unchangedSince.orElse(QueryBook.PLAIN)))
                 .thenApply(WireQuery::shown);
+    }
+
+    public CompletableFuture<?> put(Query query, Instant asOf) {
+        Refusal.requireMajority(liveness);
+        return ownership()
+                .change(() -> book.startAll(List.of(Change.start(query, asOf)), QueryBook.PLAIN))
+                .thenApply(added -> QueryJson.Added.of(added.getFirst()));
+    }
+
+    /** The checker needs the rider, so the reply is the query that the receipt names. */
+    public CompletableFuture<?> delete(Query query, Instant asOf) {
+        Refusal.requireMajority(liveness);
+        var end = new Change(query.id(), query.names().query(), query.feed(), AsOf.of(asOf), null);
+        return ownership().change(() -> book.apply(List.of(end))).thenApply(receipts -> {
+            ChangeReceipt receipt = receipts.getFirst();
+            if (receipt.outcome() != ChangeOutcome.APPLIED) {
+                throw new Refusal(
+                        receipt.outcome() == ChangeOutcome.FULL ? 429 : 412, String.valueOf(receipt.detail()));
+            }
+            return book.lives(query.id()).stream()
+                    .filter(life -> Objects.equals(life.addedVersion(), receipt.addedVersion()))
+                    .map(WireQuery::shown)
+                    .findFirst()
+                    .orElseThrow(() -> new Refusal(404, "the end found no query"));
+        });
     }
 
     public CompletableFuture<Void> close(long tick) {

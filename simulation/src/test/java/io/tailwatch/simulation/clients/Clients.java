@@ -66,7 +66,9 @@ public final class Clients {
         feedsFrom = crew.tick() + 1;
         askers.addStanding(WATCHED, Habit.STEADY);
         askers.addStanding(BUSY, Habit.RESTLESS);
-        new Reuser(crew, askers, BUSY).useAgain();
+        for (Reuser.Order order : Reuser.Order.values()) {
+            new Reuser(crew, askers, BUSY, order).useAgain();
+        }
         new Subscriber(crew, Topic.ofFeed(BUSY), Habit.STEADY, feedsFrom).start();
         crew.during(feedsFrom, 0, () -> turn(feedsFrom));
     }

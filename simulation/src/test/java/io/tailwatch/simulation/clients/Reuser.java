@@ -5,23 +5,33 @@ import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
 import io.tailwatch.model.Query;
 import io.tailwatch.simulation.world.World;
+import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Uses one query id for one rider after another. It is hasty, so it leaves old copies of its changes behind. */
 final class Reuser {
+    enum Order {
+        BY_VERSION,
+        BY_TIME
+    }
+
+    private final Order order;
     private final Crew crew;
     private final World world;
     private final Askers askers;
     private final Crew.Job job;
     private Query query;
     private int use;
+    private Instant asOf;
 
-    Reuser(Crew crew, Askers askers, String feed) {
+    Reuser(Crew crew, Askers askers, String feed, Order order) {
+        this.order = order;
         this.crew = crew;
         this.askers = askers;
         world = crew.world;
         query = askers.query(askers.newId(), feed);
+        asOf = Instant.ofEpochMilli(world.millis());
         job = crew.begin("the reuse of query " + query.id());
     }
 
@@ -53,23 +63,37 @@ final class Reuser {
     }
 
     private void change(boolean ends, Consumer<Exchange> then) {
-        crew.insist(
-                server -> server.gateway().version(),
-                _ -> {},
-                version -> new Change(ends, OptionalLong.of(Long.parseLong(version.reply())), then).repeat(100));
+        Query stated = query;
+        if (order == Order.BY_TIME) {
+            // An end wins a tie.
+            asOf = asOf.plusNanos(ends && world.chance(0.5) ? 0 : 1);
+            Instant time = asOf;
+            Crew.Request request = server -> ends
+                    ? server.gateway().delete(stated, time)
+                    : server.gateway().put(stated, time);
+            new Change(ends, request, then).repeat(100);
+            return;
+        }
+        crew.insist(server -> server.gateway().version(), _ -> {}, reply -> {
+            OptionalLong version = OptionalLong.of(Long.parseLong(reply.reply()));
+            Crew.Request request = server -> ends
+                    ? server.gateway().delete(stated.id(), version)
+                    : server.gateway().put(stated, version);
+            new Change(ends, request, then).repeat(100);
+        });
     }
 
     private final class Change {
         private final Query stated = query;
         private final int number = use;
         private final boolean ends;
-        private final OptionalLong version;
+        private final Crew.Request request;
         private final Consumer<Exchange> then;
         private boolean settled;
 
-        Change(boolean ends, OptionalLong version, Consumer<Exchange> then) {
+        Change(boolean ends, Crew.Request request, Consumer<Exchange> then) {
             this.ends = ends;
-            this.version = version;
+            this.request = request;
             this.then = then;
         }
 
@@ -81,13 +105,7 @@ final class Reuser {
         }
 
         private void send() {
-            crew.call(
-                    crew.anyServer(),
-                    Crew.TIMEOUT_MILLIS,
-                    server -> ends
-                            ? server.gateway().delete(stated.id(), version)
-                            : server.gateway().put(stated, version),
-                    this::replied);
+            crew.call(crew.anyServer(), Crew.TIMEOUT_MILLIS, request, this::replied);
         }
 
         private void replied(Exchange exchange) {
