@@ -269,7 +269,20 @@ class BackupCommandTest {
                 new Enlistment("new", List.of(), 1, leasedThrough, true, 0, false));
         var settings = QueryFile.Settings.of(1, 3, Schedule.WALL, "cost");
         return Json.write(new QueryFile.Header(
-                QueryFile.FORMAT, "old", "old", 901_000, 1, 0, 900, 0, -1, null, leased, "graph", settings));
+                QueryFile.FORMAT_WITHOUT_ROWS,
+                "old",
+                "old",
+                901_000,
+                1,
+                0,
+                900,
+                0,
+                -1,
+                null,
+                leased,
+                "graph",
+                settings,
+                null));
     }
 
     private Run backUpAtTick901(long leasedThrough) throws Exception {

@@ -56,7 +56,7 @@ public record SimulatedGateway(
     }
 
     private Ownership ownership() {
-        return new Ownership(config, liveness, book, admin);
+        return new Ownership(config, liveness, book);
     }
 
     public CompletableFuture<?> save(PositionBatch batch) {
