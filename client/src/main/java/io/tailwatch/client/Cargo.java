@@ -1,9 +1,11 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One tick's positions, in either of the forms that a caller can give. */
 sealed interface Cargo {
@@ -18,6 +20,9 @@ sealed interface Cargo {
 
     int size();
 
+    /** The memory that it holds, counted in positions without a name. */
+    int weight();
+
     Cargo select(int[] indexes);
 
     /** These, which are all of this one's tick and form, end to end. */
@@ -25,12 +30,25 @@ sealed interface Cargo {
 
     Call post(String path, boolean json);
 
+    /** A string takes 44 bytes and up to two for each character, where a position takes 21. */
+    private static int weightOf(@Nullable String name) {
+        return name == null ? 0 : 3 + name.length() / 10;
+    }
+
     record OnEdges(PositionBatch batch) implements Cargo {
         static OnEdges copyOf(PositionBatch batch) {
-            if (batch.edgeIds().length != batch.size() || batch.offsetsDm().length != batch.size()) {
+            if (batch.edgeIds().length != batch.size()
+                    || batch.offsetsDm().length != batch.size()
+                    || (batch.hasNames() && batch.names().length != batch.size())) {
                 throw new IllegalArgumentException("a batch's arrays must have equal lengths");
             }
-            return new OnEdges(batch.slice(0, batch.size()));
+            PositionBatch copy = batch.slice(0, batch.size());
+            for (String name : copy.names()) {
+                if (name != null) {
+                    Names.check(name);
+                }
+            }
+            return new OnEdges(copy);
         }
 
         @Override
@@ -41,6 +59,12 @@ sealed interface Cargo {
         @Override
         public int size() {
             return batch.size();
+        }
+
+        @Override
+        public int weight() {
+            return size()
+                    + Arrays.stream(batch.names()).mapToInt(Cargo::weightOf).sum();
         }
 
         @Override
@@ -56,8 +80,16 @@ sealed interface Cargo {
 
         @Override
         public Call post(String path, boolean json) {
-            return json
-                    ? new Call("POST", path, Call.JSON, PositionsJson.write(batch), tick())
+            if (json) {
+                return new Call("POST", path, Call.JSON, PositionsJson.write(batch), tick());
+            }
+            return batch.hasNames()
+                    ? new Call(
+                            "POST",
+                            path,
+                            PositionBatchCodec.NAMED_MEDIA_TYPE,
+                            PositionBatchCodec.encodeNamed(batch),
+                            tick())
                     : new Call("POST", path, PositionBatchCodec.MEDIA_TYPE, PositionBatchCodec.encode(batch), tick());
         }
     }
@@ -66,6 +98,11 @@ sealed interface Cargo {
         @Override
         public int size() {
             return fixes.size();
+        }
+
+        @Override
+        public int weight() {
+            return size() + fixes.stream().mapToInt(fix -> weightOf(fix.name())).sum();
         }
 
         @Override

@@ -58,8 +58,8 @@ final class Delivery {
         return new Receipt(batch.tick(), codes);
     }
 
-    static int weight(int positions, int unsettled) {
-        return BATCH_WEIGHT + positions / SETTLED_PER_OPEN + unsettled;
+    static int weight(int positions, int unsettledWeight) {
+        return BATCH_WEIGHT + positions / SETTLED_PER_OPEN + unsettledWeight;
     }
 
     /** Starts its time. To cancel the future ends the delivery. */
@@ -156,7 +156,7 @@ final class Delivery {
             open = new Open(
                     sent.positions.select(kept),
                     Arrays.stream(kept).map(place -> sent.indexes[place]).toArray());
-            room.release(places.length - left);
+            room.release(sent.positions.weight() - open.positions.weight());
         }
     }
 
@@ -184,7 +184,7 @@ final class Delivery {
             if (isUnderWay) {
                 doubt(open);
             }
-            room.release(weight(codes.length, unsettled()));
+            room.release(weight(codes.length, open.positions.weight()));
             open = null;
             if (expiry != null) {
                 expiry.cancel(false);

@@ -88,7 +88,7 @@ final class Outbox {
 
     /** Nobody may change the batch afterwards. To cancel the future ends the repeats. */
     CompletableFuture<Receipt> send(Cargo batch, Consumer<Receipt> soFar) {
-        if (takeRoom(ERRAND_WEIGHT + Delivery.weight(batch.size(), batch.size()), batch.tick())) {
+        if (takeRoom(ERRAND_WEIGHT + Delivery.weight(batch.size(), batch.weight()), batch.tick())) {
             Delivery delivery = new Delivery(batch, soFar, room, router.newBackoff(), forget);
             try {
                 CompletableFuture<Receipt> receipt = delivery.begin();

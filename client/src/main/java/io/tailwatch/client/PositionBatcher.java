@@ -1,11 +1,13 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers positions that arrive one at a time into batches. Thread-safe. */
 public final class PositionBatcher implements AutoCloseable {
@@ -22,10 +24,20 @@ public final class PositionBatcher implements AutoCloseable {
     }
 
     /** Sends the position within 20 ms. */
-    public synchronized CompletableFuture<Outcome> add(long tick, long vehicle, int edge, int offsetDm) {
+    public CompletableFuture<Outcome> add(long tick, long vehicle, int edge, int offsetDm) {
+        return add(tick, vehicle, null, edge, offsetDm);
+    }
+
+    /** The same for a vehicle's id as text: a {@link Names name} or a plain number. */
+    public CompletableFuture<Outcome> add(long tick, String vehicle, int edge, int offsetDm) {
+        return add(tick, Names.number(vehicle), Names.nameOf(vehicle), edge, offsetDm);
+    }
+
+    private synchronized CompletableFuture<Outcome> add(
+            long tick, long vehicle, @Nullable String name, int edge, int offsetDm) {
         Pending pending = byTick.computeIfAbsent(tick, this::begin);
         int index = pending.positions().size();
-        pending.positions().add(vehicle, edge, offsetDm);
+        pending.positions().add(vehicle, name, edge, offsetDm);
         if (index + 1 == BATCH_SIZE) {
             send(tick, pending);
         }

@@ -1,9 +1,11 @@
 package io.tailwatch.client;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.tailwatch.model.PositionBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON body of {@code POST /v1/positions}. */
 final class PositionsJson {
@@ -16,6 +18,7 @@ final class PositionsJson {
         json.append("{\"tick\":").append(batch.tick()).append(",\"positions\":[");
         for (int i = 0; i < batch.size(); i++) {
             json.append(i == 0 ? "{\"vehicle\":" : ",{\"vehicle\":").append(batch.vehicles()[i]);
+            appendName(json, batch.name(i));
             appendEdge(json, batch.edgeIds()[i], batch.offsetsDm()[i]);
             json.append('}');
         }
@@ -28,6 +31,7 @@ final class PositionsJson {
         String opening = "{\"vehicle\":";
         for (CoordinateBatch.Fix fix : fixes) {
             json.append(opening).append(fix.vehicle());
+            appendName(json, fix.name());
             appendIfFinite(json, ",\"lat\":", fix.lat());
             appendIfFinite(json, ",\"lon\":", fix.lon());
             appendIfFinite(json, ",\"bearing\":", fix.bearing());
@@ -39,6 +43,14 @@ final class PositionsJson {
             opening = ",{\"vehicle\":";
         }
         return json.append("]}").toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Beside the number, which the server checks as it does in the binary form. */
+    private static void appendName(StringBuilder json, @Nullable String name) {
+        if (name != null) {
+            JsonStringEncoder.getInstance().quoteAsString(name, json.append(",\"vehicle_name\":\""));
+            json.append('"');
+        }
     }
 
     private static void appendEdge(StringBuilder json, int edge, int offsetDm) {

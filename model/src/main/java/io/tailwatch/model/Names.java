@@ -75,7 +75,8 @@ public final class Names {
         return new Hash(FIRST_NUMBER | (digest.getLong() & (FIRST_NUMBER - 1)), digest.getLong());
     }
 
-    private static void check(String name) {
+    /** Throws a {@link BadInputException} if the text cannot be a name. It costs far less than a hash. */
+    public static void check(String name) {
         if (name.isEmpty()) {
             throw new BadInputException("an id cannot be empty");
         }

@@ -1,14 +1,19 @@
 package io.tailwatch.model.wire;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch of {@code positions.bin}, little-endian: {@code int64 tick, uint32 count}, then for each position {@code
@@ -16,6 +21,9 @@ import java.util.Optional;
  */
 public final class PositionBatchCodec {
     public static final String MEDIA_TYPE = "application/octet-stream";
+
+    /** One batch, then for each of its positions a {@code uint16} length and that much UTF-8. A length of 0 is no name. */
+    public static final String NAMED_MEDIA_TYPE = "application/vnd.tailwatch.named-positions";
 
     /** In the reply to a batch of any form: the milliseconds from its arrival until its tick's close. */
     public static final String CLOSES_IN_HEADER = "Tailwatch-Closes-In";
@@ -44,11 +52,49 @@ public final class PositionBatchCodec {
         return bytes;
     }
 
+    /** The {@link #NAMED_MEDIA_TYPE named form}. Each name must have passed {@link Names#check}. */
+    public static byte[] encodeNamed(PositionBatch batch) {
+        var out = new ByteArrayOutputStream(HEADER_BYTES + 4 * RECORD_BYTES * batch.size());
+        out.writeBytes(encode(batch));
+        for (int i = 0; i < batch.size(); i++) {
+            byte[] name = Objects.requireNonNullElse(batch.name(i), "").getBytes(StandardCharsets.UTF_8);
+            out.write(name.length);
+            out.write(name.length >>> Byte.SIZE);
+            out.writeBytes(name);
+        }
+        return out.toByteArray();
+    }
+
     /** Reads bytes that must hold exactly one batch. */
     public static PositionBatch decode(byte[] bytes) {
         ByteBuffer in = header(bytes);
         long tick = in.getLong();
         return records(tick, Integer.toUnsignedLong(in.getInt()), in);
+    }
+
+    /** Reads bytes that must hold exactly one batch of the named form. It does not check that a number is its name's. */
+    public static PositionBatch decodeNamed(byte[] bytes) {
+        ByteBuffer in = header(bytes);
+        long tick = in.getLong();
+        long count = Integer.toUnsignedLong(in.getInt());
+        int recordBytes = (int) Math.min(count * RECORD_BYTES, in.remaining());
+        PositionBatch numbers = records(tick, count, in.slice().limit(recordBytes));
+        in.position(HEADER_BYTES + recordBytes);
+        @Nullable String[] names = new String[numbers.size()];
+        for (int i = 0; i < names.length; i++) {
+            int length = in.remaining() < Short.BYTES ? Integer.MAX_VALUE : Short.toUnsignedInt(in.getShort());
+            if (length > in.remaining()) {
+                throw new BadInputException(
+                        "the batch for tick %d is cut off in its name at index %d".formatted(tick, i));
+            }
+            names[i] = length == 0 ? null : new String(bytes, in.position(), length, StandardCharsets.UTF_8);
+            in.position(in.position() + length);
+        }
+        if (in.hasRemaining()) {
+            throw new BadInputException(
+                    "the batch for tick %d is too long: %d bytes follow its names".formatted(tick, in.remaining()));
+        }
+        return new PositionBatch(tick, numbers.vehicles(), numbers.edgeIds(), numbers.offsetsDm(), names);
     }
 
     /** Reads a stream's next batch, of any size. Empty at the stream's end. */
