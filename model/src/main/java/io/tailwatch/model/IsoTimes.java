@@ -50,4 +50,15 @@ public final class IsoTimes {
             return Optional.empty();
         }
     }
+
+    /** The same for a field's value, which needs no zone if the field's name says UTC. */
+    public static Optional<Instant> parseField(String name, String text) {
+        return parse(text)
+                .or(() -> name.toLowerCase(Locale.ROOT).contains("utc") ? parseAsUtc(text) : Optional.empty());
+    }
+
+    /** Empty unless the text is a time without a zone. */
+    public static Optional<Instant> parseAsUtc(String text) {
+        return parse(text.strip() + "Z");
+    }
 }
