@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.io.NumberInput;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.Metres;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.WholeNumbers;
 import io.tailwatch.model.wire.LargeIds;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
@@ -24,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PositionFields {
     public enum Field {
-        VEHICLE("a whole number from 0 to 2^63-1"),
+        VEHICLE("a name, or a whole number from 0 to 2^63-1"),
         VEHICLE_TEXT("a whole number from 0 to 2^63-1"),
+        VEHICLE_NAME("a name"),
         EDGE("a whole number from 0 to 2^31-1"),
         OFFSET_M("a number of metres"),
         LAT("a number from -90 to 90"),
@@ -71,6 +73,9 @@ public final class PositionFields {
     /** As far as coordinates may be from the road that they are snapped to. */
     private static final double SAME_PLACE_METRES = 50;
 
+    /** Such as "west" or "N/A". Anything else that is no number, such as a decimal in base64, hides a bearing. */
+    private static final Pattern WORDS = Pattern.compile("[\\p{L} /?-]+");
+
     private final RoadGraph graph;
 
     private final Set<Field> given = EnumSet.noneOf(Field.class);
@@ -83,6 +88,11 @@ public final class PositionFields {
     private double speed = Double.NaN;
     private String vehicleAsGiven = "";
     private long vehicleOfText;
+    private @Nullable String name;
+
+    /** The text of {@code vehicle_name}, until it has been compared with the other forms. */
+    private @Nullable String nameBeside;
+
     private final DoubleArrayList bearings = new DoubleArrayList();
 
     public PositionFields(RoadGraph graph) {
@@ -94,12 +104,33 @@ public final class PositionFields {
         given.clear();
         bearings.clear();
         vehicleAsGiven = "";
+        name = null;
+        nameBeside = null;
         speed = Double.NaN;
+    }
+
+    /** The vehicle as a {@link Names name} or a plain number, where {@link #set} takes any form of a number. */
+    public void setVehicle(String id) {
+        if (id.isBlank()) {
+            return;
+        }
+        given.add(Field.VEHICLE);
+        try {
+            vehicle = Names.number(id);
+            name = Names.nameOf(id);
+        } catch (BadInputException noName) {
+            vehicleAsGiven = id;
+            faults.put(Field.VEHICLE, "vehicle: " + noName.getMessage());
+        }
     }
 
     /** An empty text is a field that is absent. */
     public void set(Field field, String text) {
-        if (text.isEmpty()) {
+        if (text.isBlank()) {
+            return;
+        }
+        if (field == Field.VEHICLE_NAME) {
+            nameBeside = text;
             return;
         }
         given.add(field);
@@ -115,12 +146,7 @@ public final class PositionFields {
     }
 
     private static String hint(Field field, String text) {
-        if (field == Field.LAT && Math.abs(Decimals.parse(text)) <= 180) {
-            return "; lat and lon may be swapped";
-        }
-        return field == Field.VEHICLE && Double.isNaN(Decimals.parse(text))
-                ? "; docs/files.md says how to number text ids"
-                : "";
+        return field == Field.LAT && Math.abs(Decimals.parse(text)) <= 180 ? "; lat and lon may be swapped" : "";
     }
 
     /** The same as by its text, for a whole number that has been parsed already. */
@@ -175,9 +201,16 @@ public final class PositionFields {
             case VEHICLE -> vehicle >= 0;
             case VEHICLE_TEXT -> vehicleOfText >= 0;
             case EDGE -> edgeId >= 0;
-            case OFFSET_M -> true;
-            case LAT, LON, BEARING, SPEED -> takes(field, Decimals.parse(text));
+            case VEHICLE_NAME, OFFSET_M -> true;
+            case LAT, LON, SPEED -> takes(field, Decimals.parse(text));
+            case BEARING -> readBearing(text);
         };
+    }
+
+    private boolean readBearing(String text) {
+        double degrees = Decimals.parse(text);
+        addBearing(degrees);
+        return !Double.isNaN(degrees) || WORDS.matcher(text).matches();
     }
 
     /** For a bearing that they do not know, some devices give -1. */
@@ -202,17 +235,58 @@ public final class PositionFields {
         }
         String first = fault(byEdge ? Field.EDGE : Field.LAT);
         first = first != null ? first : fault(byEdge ? Field.OFFSET_M : Field.LON);
-        return first != null ? first : byEdge ? placesApart() : bearingsApart();
+        return first != null ? first : byEdge ? placesApart() : bearingFault();
     }
 
     private @Nullable String vehicleFault() {
+        if (nameBeside != null) {
+            takeNameBeside(nameBeside);
+            nameBeside = null;
+        }
+        if (faults.containsKey(Field.VEHICLE_NAME)) {
+            return faults.get(Field.VEHICLE_NAME);
+        }
         if (!isRead(Field.VEHICLE_TEXT)) {
             return fault(Field.VEHICLE);
         }
-        String number = vehicleAsGiven.isEmpty() ? Long.toString(vehicle) : vehicleAsGiven;
-        return !has(Field.VEHICLE) || LargeIds.standsFor(number, vehicleOfText)
+        return vehicleAgreesWith(vehicleOfText)
                 ? null
-                : "vehicle is %s, but vehicle_text is %d".formatted(BadInputException.quote(number), vehicleOfText);
+                : "vehicle is %s, but vehicle_text is %d"
+                        .formatted(BadInputException.quote(shownVehicle()), vehicleOfText);
+    }
+
+    /** Beside a number that no name can have it is the sender's own label, which is ignored like any unknown field. */
+    private void takeNameBeside(String text) {
+        boolean hasNumber = isRead(Field.VEHICLE) || isRead(Field.VEHICLE_TEXT);
+        if (text.equals(name) || (hasNumber && !Names.mayHaveName(vehicle()))) {
+            return;
+        }
+        try {
+            long number = Names.number(text);
+            if (name == null && vehicleAgreesWith(number) && (!isRead(Field.VEHICLE_TEXT) || vehicleOfText == number)) {
+                vehicle = number;
+                name = Names.nameOf(text);
+                given.add(Field.VEHICLE);
+                faults.remove(Field.VEHICLE);
+                vehicleAsGiven = "";
+            } else {
+                faults.put(
+                        Field.VEHICLE_NAME,
+                        "vehicle_name " + BadInputException.quote(text)
+                                + " is another id than its vehicle; give only one of them");
+            }
+        } catch (BadInputException noName) {
+            faults.put(Field.VEHICLE_NAME, "vehicle_name: " + noName.getMessage());
+        }
+    }
+
+    /** A number may have been rounded on its way. */
+    private boolean vehicleAgreesWith(long exact) {
+        return !has(Field.VEHICLE) || (name == null ? LargeIds.standsFor(shownVehicle(), exact) : vehicle == exact);
+    }
+
+    private String shownVehicle() {
+        return vehicleAsGiven.isEmpty() ? Names.shown(vehicle, name) : vehicleAsGiven;
     }
 
     /** Coordinates of 0 and 0 are what a sender without any writes. An edge that is unknown is refused later. */
@@ -242,7 +316,10 @@ public final class PositionFields {
     }
 
     /** At rest a compass and a course have nothing to do with each other. */
-    private @Nullable String bearingsApart() {
+    private @Nullable String bearingFault() {
+        if (bearings.isEmpty()) {
+            return faults.get(Field.BEARING);
+        }
         return isAtRest() || bearingsAgree()
                 ? null
                 : "its bearing, heading or course disagree: " + bearings + "; give only the direction of travel";
@@ -283,6 +360,11 @@ public final class PositionFields {
 
     public long vehicle() {
         return isRead(Field.VEHICLE_TEXT) ? vehicleOfText : vehicle;
+    }
+
+    /** The vehicle's, if it has one. Like {@link #vehicle}, it holds once {@link #hasVehicle} has said so. */
+    public @Nullable String name() {
+        return name;
     }
 
     public long edgeId() {

@@ -12,6 +12,7 @@ import io.tailwatch.gateway.http.export.LogRoutes;
 import io.tailwatch.gateway.http.operator.LoadBoard;
 import io.tailwatch.gateway.http.operator.OperatorRoutes;
 import io.tailwatch.gateway.http.operator.SwitchRoutes;
+import io.tailwatch.gateway.http.positions.PathRoute;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
 import io.tailwatch.gateway.http.queries.ChangeOrder;
 import io.tailwatch.gateway.http.queries.QueryFileRoute;
@@ -147,8 +148,8 @@ final class Routes {
         api.delete("/v1/feeds/:feed/queries", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
         api.get("/v1/vehicles/:id/path", "coordinates")
-                .handler(
-                        access.withQueryTokenOr(Right.VEHICLES, json(audit.ofRead(granted.ifListed(positions::path)))));
+                .handler(access.withQueryTokenOr(
+                        Right.VEHICLES, json(audit.ofRead(granted.ifListed(new PathRoute(parts)::get)))));
         api.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
         api.post("/v1/founding").handler(access.with(Right.ADMIN, json(audit.of(operator::agreeToFound))));
         api.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));

@@ -119,6 +119,16 @@ public final class PositionBatchCodec {
         return littleEndian(bytes);
     }
 
+    /** In the header with which the bytes begin. */
+    public static long tickOf(byte[] bytes) {
+        return header(bytes).getLong();
+    }
+
+    /** In the header with which the bytes begin. */
+    public static long countOf(byte[] bytes) {
+        return Integer.toUnsignedLong(header(bytes).getInt(Long.BYTES));
+    }
+
     /** The tick in a header, which must be that of the bytes that follow it. */
     public static long checkHeader(byte[] bytes, int following) {
         ByteBuffer header = header(bytes);

@@ -8,8 +8,35 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 /** How long after the end of their tick positions arrive. Micrometer's histograms cannot count a whole batch at once. */
 final class ArrivalDelays implements Collector {
     private static final String NAME = "tailwatch_position_delay_seconds";
+
+    /** A quantile never exceeds the last finite bound, and phones upload their fixes minutes later. */
     private static final double[] BOUNDS = {
-        0, 0.1, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, Double.POSITIVE_INFINITY
+        0,
+        0.1,
+        0.2,
+        0.3,
+        0.4,
+        0.5,
+        0.75,
+        1,
+        1.5,
+        2,
+        3,
+        4,
+        5,
+        7.5,
+        10,
+        15,
+        20,
+        30,
+        45,
+        60,
+        90,
+        120,
+        300,
+        900,
+        3600,
+        Double.POSITIVE_INFINITY
     };
 
     private final long[] counts = new long[BOUNDS.length];

@@ -2,22 +2,34 @@ package io.tailwatch.gateway.http.positions;
 
 import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.Numbers;
+import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Metres;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request's positions placed on the graph.
  *
  * @param details why each position that has no point is invalid, by its index
+ * @param newest the points that are not in the order sent
  */
 @SuppressWarnings("ArrayRecordComponent")
-record CheckedPositions(long tick, long[] vehicles, long[] points, Map<Integer, String> details) {
+record CheckedPositions(
+        long tick,
+        long[] vehicles,
+        long[] points,
+        VehicleNames names,
+        Map<Integer, String> details,
+        NewestFixes newest) {
     /** A body is read in parts of so many positions, which stay in the cache. */
     private static final int PART = 512;
 
@@ -32,7 +44,8 @@ record CheckedPositions(long tick, long[] vehicles, long[] points, Map<Integer, 
                 PositionBatchCodec.checkHeader(body.readNBytes(PositionBatchCodec.HEADER_BYTES), body.available()));
         onTick.accept(tick);
         int size = body.available() / PositionBatchCodec.RECORD_BYTES;
-        var all = new CheckedPositions(tick, new long[size], new long[size], new HashMap<>());
+        var all = new CheckedPositions(
+                tick, new long[size], new long[size], VehicleNames.NONE, new HashMap<>(), NewestFixes.NONE);
         byte[] bytes = PART_BYTES.get();
         PositionBatch part = PARTS.get();
         for (int at = 0; at < size; at += PART) {
@@ -45,12 +58,62 @@ record CheckedPositions(long tick, long[] vehicles, long[] points, Map<Integer, 
         return all;
     }
 
-    /** Takes over the batch's array of vehicles and the points, and adds to the faults that have been found already. */
+    /** Reads one batch of the named binary form. It tells the tick first. */
+    static CheckedPositions ofNamedBinary(Body body, RoadGraph graph, LongConsumer onTick) {
+        byte[] bytes = body.readAllBytes();
+        onTick.accept(checked(PositionBatchCodec.tickOf(bytes)));
+        if (PositionBatchCodec.countOf(bytes) > PositionBatch.MAX_SIZE) {
+            throw tooMany();
+        }
+        PositionBatch batch = PositionBatchCodec.decodeNamed(bytes);
+        Map<Integer, String> details = new HashMap<>();
+        for (int i = 0; i < batch.size(); i++) {
+            String name = batch.name(i);
+            String fault = name == null ? null : whyNotNamed(batch.vehicles()[i], name);
+            if (fault != null) {
+                details.put(i, fault);
+            }
+            batch.names()[i] = name == null || fault != null ? null : Names.nameOf(name);
+        }
+        return of(batch, graph.points(batch.edgeIds(), batch.offsetsDm()), details, graph);
+    }
+
+    /** Bytes that are no UTF-8 have been read as another name, and so have another number too. */
+    private static @Nullable String whyNotNamed(long vehicle, String name) {
+        try {
+            long number = Names.number(name);
+            return number == vehicle
+                    ? null
+                    : "vehicle is %s, but the number of %s is %d"
+                            .formatted(Long.toUnsignedString(vehicle), BadInputException.quote(name), number);
+        } catch (BadInputException noName) {
+            return "vehicle: " + noName.getMessage();
+        }
+    }
+
+    static Refusal tooMany() {
+        return new Refusal(413, "a request takes at most " + PositionBatch.MAX_SIZE + " positions");
+    }
+
+    /**
+     * Takes over the batch's array of vehicles and the points, and adds to the faults that have been found already. Each
+     * name must have its vehicle's number.
+     */
     static CheckedPositions of(PositionBatch batch, long[] points, Map<Integer, String> details, RoadGraph graph) {
-        var all = new CheckedPositions(checked(batch.tick()), batch.vehicles(), points, details);
+        var all = new CheckedPositions(
+                checked(batch.tick()),
+                batch.vehicles(),
+                points,
+                VehicleNames.of(batch.names()),
+                details,
+                NewestFixes.NONE);
         details.keySet().forEach(index -> points[index] = Point.NONE);
         all.noteFaults(batch, batch.size(), 0, graph);
         return all;
+    }
+
+    CheckedPositions withNewestFirst(PositionBatch batch, double[] times) {
+        return new CheckedPositions(tick, vehicles, points, names, details, NewestFixes.putFirst(batch, points, times));
     }
 
     private static long checked(long tick) {

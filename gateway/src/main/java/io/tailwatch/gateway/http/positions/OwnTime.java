@@ -12,8 +12,6 @@ import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,7 @@ record OwnTime(Form form, double value) {
     enum Form {
         NUMBER,
         DATE,
-        /** Read as if it were in UTC. */
+        /** An old fix in one zone is a current one in another, so it fits no tick. */
         DATE_WITHOUT_ZONE,
         UNREADABLE
     }
@@ -61,18 +59,14 @@ record OwnTime(Form form, double value) {
     private static final double FIRST_DATE_SECONDS = 1e9;
     private static final double LAST_DATE_SECONDS = 4e9;
 
-    private static final double FURTHEST_ZONE_SECONDS = 14 * 3600;
-
-    /** The offsets that some place has had since 2001. */
-    private static final double[] ZONE_HOURS = DoubleStream.concat(
-                    IntStream.rangeClosed(-12, 14).asDoubleStream(),
-                    DoubleStream.of(
-                            -9.5, -4.5, -3.5, -2.5, 3.5, 4.5, 5.5, 5.75, 6.5, 8.5, 8.75, 9.5, 9.75, 10.5, 11.5, 12.75,
-                            13.75))
-            .toArray();
-
     /** A fix is made a moment before it is put into a batch, and by another clock. */
     private static final double SLACK_SECONDS = 1;
+
+    /** A number that is a GPS time within this of the tick is not taken for a Unix time of ten years before. */
+    private static final double LATEST_SENDING_SECONDS = 14 * 3600;
+
+    private static final String NO_ZONE =
+            "has no zone; add Z or an offset, or put utc in the field's name if it is in UTC";
 
     static Naming naming(String name) {
         String words = name.length() > LONGEST_TEXT
@@ -91,13 +85,8 @@ record OwnTime(Form form, double value) {
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new OwnTime(Form.NUMBER, in.getDoubleValue());
             case START_OBJECT -> in.nextToken() == JsonToken.END_OBJECT ? null : ofProtobuf(in);
             case START_ARRAY -> in.nextToken() == JsonToken.END_ARRAY ? null : ofList(in);
-            default -> in.getText().isBlank() ? null : ofText(in.getText().strip());
+            default -> in.getText().isBlank() ? null : ofText(name, in.getText().strip());
         };
-        if (time != null
-                && time.form == Form.DATE_WITHOUT_ZONE
-                && name.toLowerCase(Locale.ROOT).contains("utc")) {
-            time = new OwnTime(Form.DATE, time.value);
-        }
         return time != null && (time.value > 0 || time.form == Form.UNREADABLE) ? time : null;
     }
 
@@ -120,14 +109,14 @@ record OwnTime(Form form, double value) {
         return new OwnTime(Double.isNaN(seconds) ? Form.UNREADABLE : Form.DATE, seconds + nanos / 1e9);
     }
 
-    private static OwnTime ofText(String text) {
+    private static OwnTime ofText(String name, String text) {
         double number = text.indexOf(':') < 0 ? Decimals.parse(text) : Double.NaN;
         if (!Double.isNaN(number)) {
             return new OwnTime(Form.NUMBER, number);
         }
-        return IsoTimes.parse(text)
+        return IsoTimes.parseField(name, text)
                 .map(time -> of(Form.DATE, time))
-                .or(() -> IsoTimes.parse(text + "Z").map(time -> of(Form.DATE_WITHOUT_ZONE, time)))
+                .or(() -> IsoTimes.parseAsUtc(text).map(time -> of(Form.DATE_WITHOUT_ZONE, time)))
                 .or(() -> httpDate(text).map(time -> of(Form.DATE, time)))
                 .orElse(new OwnTime(Form.UNREADABLE, Double.NaN));
     }
@@ -147,12 +136,13 @@ record OwnTime(Form form, double value) {
     /** What is wrong with it, to follow the field's name. */
     @Nullable
     String fault(Naming naming, long tick, Schedule schedule) {
-        double length = (double) schedule.tickMillis() / 1000;
-        double start = (double) tick * length;
-        if (liesIn(start - SLACK_SECONDS, start + length + SLACK_SECONDS)
-                || (form == Form.NUMBER && Math.abs(Math.floor(value) - (double) tick) <= 1)) {
+        if (form == Form.DATE_WITHOUT_ZONE) {
+            return NO_ZONE;
+        }
+        if (!Double.isNaN(shareOfTick(tick, schedule))) {
             return null;
         }
+        double start = (double) tick * (double) schedule.tickMillis() / 1000;
         boolean isDate = form == Form.NUMBER ? isUnixDate() : form != Form.UNREADABLE;
         boolean ticksAreDates = isDate(start);
         // A manual clock's ticks may count from anywhere, and no date can be compared with those.
@@ -164,47 +154,59 @@ record OwnTime(Form form, double value) {
                 : null;
     }
 
-    /** Whether the two lie too far apart to be in one tick, if one clock gave both. */
-    boolean isOverATickFrom(OwnTime other, Schedule schedule) {
-        return Math.abs(other.value - value) >= (double) schedule.tickMillis() / 1000 + 2 * SLACK_SECONDS;
+    /** How far into the tick it is: from 0 to under 1, or beyond by the slack. NaN if no reading of it fits the tick. */
+    double shareOfTick(long tick, Schedule schedule) {
+        double length = (double) schedule.tickMillis() / 1000;
+        double start = (double) tick * length;
+        double seconds = secondsIn(start - SLACK_SECONDS, start + length + SLACK_SECONDS);
+        boolean countsTicks =
+                Double.isNaN(seconds) && form == Form.NUMBER && Math.abs(Math.floor(value) - (double) tick) <= 1;
+        return countsTicks ? value - (double) tick : (seconds - start) / length;
     }
 
-    /** For a whole batch's time, which may be when it was sent: it is wrong only if no batch of the tick is sent so early. */
-    boolean isTooEarlyFor(long tick, Schedule schedule) {
+    /** The same for a whole batch's time, which may be when it was sent: it must only not be too early for that. */
+    @Nullable
+    String faultOnBatch(long tick, Schedule schedule) {
         double earliest =
                 (double) (tick - Schedule.MAX_TICKS_AHEAD) * (double) schedule.tickMillis() / 1000 - SLACK_SECONDS;
-        boolean isEarlier = form == Form.NUMBER ? isInSomeUnit(FIRST_DATE_SECONDS, earliest) : value < earliest;
-        return isDate(earliest) && isEarlier && !liesIn(earliest, earliest + FURTHEST_ZONE_SECONDS);
+        if (!isDate(earliest)) {
+            return null;
+        }
+        if (form == Form.DATE_WITHOUT_ZONE) {
+            return NO_ZONE;
+        }
+        boolean isEarlier =
+                !Double.isNaN(form == Form.NUMBER ? inSomeUnit(FIRST_DATE_SECONDS, earliest) : secondsIn(0, earliest));
+        return isEarlier && Double.isNaN(secondsIn(earliest, earliest + LATEST_SENDING_SECONDS))
+                ? "is before its tick, " + tick + "; send it with its own tick"
+                : null;
     }
 
-    private boolean liesIn(double from, double until) {
+    /** The reading of it that lies between these, or NaN. */
+    private double secondsIn(double from, double until) {
         return switch (form) {
-            case UNREADABLE -> false;
-            case DATE -> value >= from && value < until;
-            case DATE_WITHOUT_ZONE ->
-                DoubleStream.of(ZONE_HOURS)
-                        .map(hours -> value - hours * 3600)
-                        .anyMatch(utc -> utc >= from && utc < until);
-            case NUMBER ->
-                isInSomeUnit(from, until) || isInSomeUnit(from - GPS_EPOCH_SECONDS, until - GPS_EPOCH_SECONDS);
+            case UNREADABLE, DATE_WITHOUT_ZONE -> Double.NaN;
+            case DATE -> value >= from && value < until ? value : Double.NaN;
+            case NUMBER -> {
+                double unix = inSomeUnit(from, until);
+                yield Double.isNaN(unix)
+                        ? inSomeUnit(from - GPS_EPOCH_SECONDS, until - GPS_EPOCH_SECONDS) + GPS_EPOCH_SECONDS
+                        : unix;
+            }
         };
     }
 
     private boolean isUnixDate() {
-        return isInSomeUnit(FIRST_DATE_SECONDS, LAST_DATE_SECONDS);
+        return !Double.isNaN(inSomeUnit(FIRST_DATE_SECONDS, LAST_DATE_SECONDS));
     }
 
-    private boolean isInSomeUnit(double fromSeconds, double untilSeconds) {
+    private double inSomeUnit(double fromSeconds, double untilSeconds) {
         for (double unit : UNITS_A_SECOND) {
             if (value / unit >= fromSeconds && value / unit < untilSeconds) {
-                return true;
+                return value / unit;
             }
         }
-        return false;
-    }
-
-    static boolean isDate(long tick, Schedule schedule) {
-        return isDate((double) tick * (double) schedule.tickMillis() / 1000);
+        return Double.NaN;
     }
 
     private static boolean isDate(double seconds) {

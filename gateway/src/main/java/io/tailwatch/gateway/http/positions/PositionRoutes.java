@@ -2,8 +2,6 @@ package io.tailwatch.gateway.http.positions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.tailwatch.control.QueryBook;
@@ -21,23 +19,18 @@ import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Outcome;
-import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
-import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
 import io.tailwatch.runtime.Priority;
 import io.tailwatch.transport.Failures;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,30 +38,14 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Saves positions and shows a vehicle's saved path. */
+/** Saves positions. */
 public final class PositionRoutes {
-    private static final int MAX_JSON_BYTES = 32 << 20;
-    private static final int MAX_BINARY_BYTES =
-            PositionBatchCodec.HEADER_BYTES + PositionBatch.MAX_SIZE * PositionBatchCodec.RECORD_BYTES;
-
-    // Below these sizes a body takes well under a millisecond, and is handled on its event loop.
-    private static final int SMALL_JSON_BYTES = 4 << 10;
-    private static final int SMALL_BINARY_BYTES = 320 << 10;
     private static final int SMALL_REPLY_POSITIONS = 4096;
 
     /** An invalid position's detail, and its place in the reply. It may have been two bytes of the body. */
     private static final int INVALID_BYTES = 300;
 
-    private static final int REJECTION_CHARS = 40;
     private static final Set<Tokens.Right> READ_PLACES = Set.of(Tokens.Right.VEHICLES, Tokens.Right.EXPORT);
-
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    record SavedPosition(
-            long tick,
-            int edge,
-            double offsetM,
-            @Nullable Double lat,
-            @Nullable Double lon) {}
 
     private final GatewayParts parts;
     private final Bodies bodies;
@@ -116,64 +93,52 @@ public final class PositionRoutes {
 
     public CompletableFuture<byte[]> post(RoutingContext request) {
         long startNanos = System.nanoTime();
-        String type = Objects.requireNonNullElse(request.request().getHeader("Content-Type"), "");
-        boolean binary = type.toLowerCase(Locale.ROOT).startsWith(PositionBatchCodec.MEDIA_TYPE);
+        BatchFormat format = BatchFormat.of(request.request().getHeader("Content-Type"));
         // A refusal takes 1 byte and not 35, which helps an overloaded server. Off, as it changes the reply's form;
         // any sender of large batches should ask for it. See journal/the-cost-of-a-position.md.
         boolean brief = Numbers.flag("brief", request.request().getParam("brief"));
         return floods.admit(request)
                 .thenCompose(pass -> pass == null
                         ? bodies.refuseUnread(request, Floods.refusal())
-                        : post(request, pass, binary, brief, startNanos));
+                        : post(request, pass, format, brief, startNanos));
     }
 
     private CompletableFuture<byte[]> post(
-            RoutingContext request, Floods.Pass pass, boolean binary, boolean brief, long startNanos) {
-        CompletableFuture<byte[]> reply =
-                bodies.readInPieces(request, binary ? MAX_BINARY_BYTES : MAX_JSON_BYTES, (bytes, share) -> {
-                    Refusal.requireMajority(parts.liveness());
-                    // After a power cut senders repeat all that they hold, and reading it would take the cores from the
-                    // replay.
-                    if (parts.log().isStarting() && !parts.ready().getAsBoolean()) {
-                        throw new PositionLog.OverloadedException(
-                                "the servers are still starting, and no shard has a leader yet");
-                    }
-                    pass.unpackedTo(bytes.available());
-                    boolean big = bytes.available() > (binary ? SMALL_BINARY_BYTES : SMALL_JSON_BYTES);
-                    return CompletableFuture.completedFuture(bytes)
-                            .thenComposeAsync(
-                                    body -> read(body, binary, pass)
-                                            .thenCompose(positions ->
-                                                    answer(request, positions, brief, share, startNanos, pass)),
-                                    bodies.executor(big, Priority.SAVING));
-                });
+            RoutingContext request, Floods.Pass pass, BatchFormat format, boolean brief, long startNanos) {
+        CompletableFuture<byte[]> reply = bodies.readInPieces(request, format.maxBytes, (bytes, share) -> {
+            Refusal.requireMajority(parts.liveness());
+            // After a power cut senders repeat all that they hold, and reading it would take the cores from the
+            // replay.
+            if (parts.log().isStarting() && !parts.ready().getAsBoolean()) {
+                throw new PositionLog.OverloadedException(
+                        "the servers are still starting, and no shard has a leader yet");
+            }
+            pass.unpackedTo(bytes.available());
+            boolean big = bytes.available() > format.smallBytes;
+            return CompletableFuture.completedFuture(bytes)
+                    .thenComposeAsync(
+                            body -> read(body, format, pass)
+                                    .thenCompose(
+                                            positions -> answer(request, positions, brief, share, startNanos, pass)),
+                            bodies.executor(big, Priority.SAVING));
+        });
         return reply.whenComplete((_, _) -> pass.end()).exceptionally(failure -> {
-            throw namingType(failure, binary);
+            throw format.explain(Refusal.of(failure));
         });
     }
 
-    public CompletableFuture<?> path(RoutingContext request) {
-        long vehicle = Numbers.id("the vehicle id", request.pathParam("id"));
-        boolean coordinates = Numbers.flag("coordinates", request.request().getParam("coordinates"));
-        Refusal.requireMajority(parts.liveness());
-        ownership.require();
-        return Refusal.unavailableIfFails(parts.log().recent(vehicle), "read the vehicle's path")
-                .whenComplete((_, _) -> ownership.require())
-                .thenApply(saved -> Map.of(
-                        "positions",
-                        saved.stream().map(one -> describe(one, coordinates)).toList()));
-    }
-
-    private CompletableFuture<CheckedPositions> read(Body body, boolean binary, Floods.Pass pass) {
+    private CompletableFuture<CheckedPositions> read(Body body, BatchFormat format, Floods.Pass pass) {
         RoadGraph graph = parts.roads().graph();
         LongConsumer onTick = tick -> {
             if (!mayBeOpen(tick)) {
                 pass.joinBacklog();
             }
         };
-        return binary
-                ? CompletableFuture.completedFuture(CheckedPositions.ofBinary(body, graph, onTick))
-                : PositionsJson.read(body, graph, parts.config().schedule(), snapper, onTick);
+        return switch (format) {
+            case BINARY -> CompletableFuture.completedFuture(CheckedPositions.ofBinary(body, graph, onTick));
+            case NAMED -> CompletableFuture.completedFuture(CheckedPositions.ofNamedBinary(body, graph, onTick));
+            case JSON -> PositionsJson.read(body, graph, parts.config().schedule(), snapper, onTick);
+        };
     }
 
     private boolean mayBeOpen(long tick) {
@@ -181,20 +146,6 @@ public final class PositionRoutes {
         long now = parts.liveness().nowMillis();
         return schedule.manual()
                 || (tick >= schedule.lastClosedAt(now) && tick <= schedule.tickAt(now) + Schedule.MAX_TICKS_AHEAD);
-    }
-
-    /** The type decides how a body is read, so it is the likely cause if that fails. */
-    private static Refusal namingType(Throwable failure, boolean binary) {
-        Refusal refusal = Refusal.of(failure);
-        if (refusal.status() != 400 && refusal.status() != 413) {
-            return refusal;
-        }
-        return new Refusal(
-                refusal.status(),
-                refusal.getMessage()
-                        + (binary
-                                ? " (read as positions.bin, by its Content-Type; JSON needs application/json)"
-                                : " (read as JSON, by its Content-Type; positions.bin needs application/octet-stream)"));
     }
 
     private CompletableFuture<byte[]> answer(
@@ -273,10 +224,15 @@ public final class PositionRoutes {
             // A recording cannot be from the future, so such a tick weighs less.
             int votes =
                     positions.size() * (tick > schedule.tickAt(parts.liveness().nowMillis()) ? 1 : 2);
-            return readManualClock(parts.book(), tick, votes)
-                    .thenCompose(_ -> parts.log().save(sender, tick, positions.vehicles(), positions.points()));
+            return readManualClock(parts.book(), tick, votes).thenCompose(_ -> append(sender, positions));
         }
-        return parts.log().save(sender, tick, positions.vehicles(), positions.points());
+        return append(sender, positions);
+    }
+
+    private CompletableFuture<byte[]> append(long sender, CheckedPositions positions) {
+        return parts.log()
+                .save(sender, positions.tick(), positions.vehicles(), positions.points(), positions.names())
+                .thenApply(positions.newest()::inOrderSent);
     }
 
     /** Through the control log, since a restart or a cut may have hidden a close from this server and from the shard. */
@@ -293,7 +249,7 @@ public final class PositionRoutes {
                 : schedule.tickAt(parts.liveness().nowMillis());
     }
 
-    /** Written by hand: under overload most positions are listed, and Jackson's reflection took more than saving them. */
+    /** Counts the outcomes for the metrics, the sender's ration and the audit log, and writes the reply. */
     private byte[] receipt(
             RoutingContext request, CheckedPositions positions, byte[] outcomes, boolean brief, Floods.Pass pass) {
         int[] counts = new int[byOutcome.length];
@@ -313,29 +269,7 @@ public final class PositionRoutes {
         if (counts[Outcome.CONFLICT.code()] + counts[Outcome.UNAVAILABLE.code()] > 0) {
             note(request, Conflicts.of(positions.vehicles(), outcomes));
         }
-        int accepted = counts[Outcome.ACCEPTED.code()];
-        var json = new StringBuilder(64 + (brief ? 1 : REJECTION_CHARS) * (outcomes.length - accepted));
-        json.append("{\"tick\":")
-                .append(positions.tick())
-                .append(",\"accepted\":")
-                .append(accepted);
-        if (accepted == outcomes.length) {
-            json.append(",\"rejected\":[]}");
-        } else if (brief) {
-            json.append(",\"outcomes\":\"");
-            Overload overload = null;
-            for (byte code : outcomes) {
-                json.append((char) ('0' + Overload.outcomeOf(code).code()));
-                overload = overload == null ? Overload.ofCode(code) : overload;
-            }
-            if (overload != null) {
-                json.append("\",\"detail\":\"").append(overload.cause());
-            }
-            json.append("\"}");
-        } else {
-            listRejected(positions, outcomes, json.append(",\"rejected\":"));
-        }
-        return json.toString().getBytes(StandardCharsets.UTF_8);
+        return ReceiptJson.write(positions, outcomes, counts[Outcome.ACCEPTED.code()], brief, this::currentTick);
     }
 
     /** Not what a fault does to any sender, such as a backlog of repeats for closed ticks. */
@@ -351,50 +285,5 @@ public final class PositionRoutes {
             withheld.increment((double) conflicts.withheld());
             audit.note(request, conflicts);
         }
-    }
-
-    private void listRejected(CheckedPositions positions, byte[] outcomes, StringBuilder json) {
-        String now = "the current tick is " + currentTick();
-        char separator = '[';
-        String why = "";
-        for (int i = 0; i < outcomes.length; i++) {
-            if (outcomes[i] != Outcome.ACCEPTED.code()) {
-                if (i == 0 || outcomes[i] != outcomes[i - 1] || outcomes[i] == Outcome.INVALID.code()) {
-                    why = reasonAndDetail(outcomes[i], positions.details().get(i), now);
-                }
-                json.append(separator).append("{\"index\":").append(i).append(why);
-                separator = ',';
-            }
-        }
-        json.append("]}");
-    }
-
-    /** The rest of a rejection's object, after its index. */
-    private static String reasonAndDetail(byte code, @Nullable String fault, String now) {
-        Outcome outcome = Overload.outcomeOf(code);
-        Overload overload = Overload.ofCode(code);
-        String detail = switch (outcome) {
-            case EARLY, EXPIRED -> now;
-            case UNAVAILABLE -> overload == null ? null : overload.cause();
-            default -> fault;
-        };
-        var json = new StringBuilder(",\"reason\":\"").append(outcome.reason());
-        if (detail != null) {
-            JsonStringEncoder.getInstance().quoteAsString(detail, json.append("\",\"detail\":\""));
-        }
-        return json.append("\"}").toString();
-    }
-
-    private SavedPosition describe(PositionLog.Saved saved, boolean coordinates) {
-        RoadGraph graph = parts.roads().graph();
-        int edge = Point.edge(saved.point());
-        int offsetDm = Point.offset(saved.point());
-        // Ten digits at most, so the double prints as the exact decimal.
-        return new SavedPosition(
-                saved.tick(),
-                graph.edgeId(edge),
-                offsetDm / 10.0,
-                coordinates ? graph.pointLat(saved.point()) : null,
-                coordinates ? graph.pointLon(saved.point()) : null);
     }
 }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.tailwatch.gateway.http.request.Body;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.FixQuality;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Ticks;
@@ -19,13 +20,10 @@ import io.tailwatch.roads.PositionFields.Field;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.Snapper;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -40,11 +38,16 @@ import org.jspecify.annotations.Nullable;
  * inside a position makes that one invalid.
  */
 final class PositionsJson {
-    /** What a name in a position stands for. Neither, if it is ignored. */
+    /** What a name in a position stands for. Nothing, if it is ignored. */
     private record Meaning(
-            String name, SerializedString quoted, @Nullable Field field, OwnTime.Naming asTime) {
+            String name,
+            SerializedString quoted,
+            @Nullable Field field,
+            OwnTime.Naming asTime,
+            @Nullable FixQuality quality) {
         static Meaning of(String name) {
-            return new Meaning(name, new SerializedString(name), Field.named(name), OwnTime.naming(name));
+            return new Meaning(
+                    name, new SerializedString(name), Field.named(name), OwnTime.naming(name), FixQuality.named(name));
         }
     }
 
@@ -103,9 +106,8 @@ final class PositionsJson {
             PositionBatch batch = body.envelope(onTick);
             long[] points = graph.points(batch.edgeIds(), batch.offsetsDm());
             return body.fixes.isEmpty()
-                    ? CompletableFuture.completedFuture(CheckedPositions.of(batch, points, body.faults, graph))
-                    : snapper.thenApply(
-                            ready -> CheckedPositions.of(batch, body.snap(ready, points), body.faults, graph));
+                    ? CompletableFuture.completedFuture(body.checked(batch, points))
+                    : snapper.thenApply(ready -> body.checked(batch, body.snap(ready, points)));
         } catch (IOException e) {
             throw Refusal.badJson(e);
         }
@@ -146,9 +148,9 @@ final class PositionsJson {
 
     private PositionBatch bodyAt(long tick) {
         batchTimes.forEach((name, time) -> {
-            if (time.isTooEarlyFor(tick, schedule)) {
-                throw new Refusal(
-                        400, "the batch's " + name + " is before its tick, " + tick + "; send it with its own tick");
+            String fault = time.faultOnBatch(tick, schedule);
+            if (fault != null) {
+                throw new Refusal(400, "the batch's " + name + " " + fault);
             }
         });
         for (int i = 0; i < ownTicks.size(); i += 2) {
@@ -166,39 +168,24 @@ final class PositionsJson {
             }
         }
         PositionBatch read = positions.build();
-        if (OwnTime.isDate(tick, schedule)) {
-            refuseRivalLocalTimes(read.vehicles());
-        }
-        return new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm());
+        return new PositionBatch(tick, read.vehicles(), read.edgeIds(), read.offsetsDm(), read.names());
     }
 
-    /** Of a tracker's buffered fixes, an old one may fit the tick in another zone. After clocks go back, that one seems the later. */
-    private void refuseRivalLocalTimes(long[] vehicles) {
-        List<StatedTime> fitting = ownTimes.stream()
-                .filter(own -> own.time().form() == OwnTime.Form.DATE_WITHOUT_ZONE && !faults.containsKey(own.index()))
-                .toList();
-        Long2ObjectMap<StatedTime> firstByVehicle = new Long2ObjectOpenHashMap<>(fitting.size());
-        LongSet inDoubt = new LongOpenHashSet();
-        for (StatedTime own : fitting) {
-            StatedTime first = firstByVehicle.putIfAbsent(vehicles[own.index()], own);
-            if (first != null && areRivals(first, own)) {
-                inDoubt.add(vehicles[own.index()]);
+    private CheckedPositions checked(PositionBatch batch, long[] points) {
+        CheckedPositions all = CheckedPositions.of(batch, points, faults, graph);
+        if (ownTimes.size() < 2) {
+            return all;
+        }
+        double[] times = new double[batch.size()];
+        Arrays.fill(times, Double.NaN);
+        for (StatedTime own : ownTimes) {
+            // Of a position's times the earliest is the fix's, and a later one is when the device sent it.
+            double time = own.time().shareOfTick(batch.tick(), schedule);
+            if (Double.isNaN(times[own.index()]) || time < times[own.index()]) {
+                times[own.index()] = time;
             }
         }
-        for (StatedTime own : fitting) {
-            if (inDoubt.contains(vehicles[own.index()])) {
-                faults.put(
-                        own.index(),
-                        "its own " + own.meaning().name()
-                                + " and another of its vehicle fit the tick in different zones; give the zone");
-            }
-        }
-    }
-
-    /** Fields of different names may be in different zones. */
-    private boolean areRivals(StatedTime one, StatedTime other) {
-        return one.meaning().name().equals(other.meaning().name())
-                && one.time().isOverATickFrom(other.time(), schedule);
+        return all.withNewestFirst(batch, times);
     }
 
     private void list() throws IOException {
@@ -207,7 +194,7 @@ final class PositionsJson {
         }
         while (in.nextToken() != JsonToken.END_ARRAY) {
             if (positions.size() == PositionBatch.MAX_SIZE) {
-                throw new Refusal(413, "a request takes at most " + PositionBatch.MAX_SIZE + " positions");
+                throw CheckedPositions.tooMany();
             }
             if (in.hasToken(JsonToken.START_OBJECT)) {
                 position();
@@ -232,6 +219,10 @@ final class PositionsJson {
                 problem = set(meaning.field(), name);
             } else if (name.equals("tick")) {
                 problem = ownTick();
+            } else if (meaning.quality() != null) {
+                problem = in.hasToken(JsonToken.VALUE_NULL)
+                        ? null
+                        : meaning.quality().fault(name, in.getText());
             } else if (meaning.asTime() != OwnTime.Naming.NO) {
                 OwnTime time = OwnTime.read(name, in);
                 if (++times > MOST_TIMES_A_POSITION) {
@@ -249,11 +240,11 @@ final class PositionsJson {
         } else if (!fields.isOnEdge()) {
             fixes.add(fields.fix());
             indexOfFix.add(positions.size());
-            positions.add(fields.vehicle(), 0, 0);
+            positions.add(fields.vehicle(), fields.name(), 0, 0);
         } else if (((fields.edgeId() | fields.offsetDm()) & ~(long) Integer.MAX_VALUE) != 0) {
             addInvalid(CheckedPositions.whyOff(graph, fields.edgeId(), fields.offsetDm()));
         } else {
-            positions.add(fields.vehicle(), (int) fields.edgeId(), (int) fields.offsetDm());
+            positions.add(fields.vehicle(), fields.name(), (int) fields.edgeId(), (int) fields.offsetDm());
         }
     }
 
@@ -300,15 +291,35 @@ final class PositionsJson {
 
     /** Returns a fault that {@link PositionFields} cannot see, if there is one. */
     private @Nullable String set(Field field, String name) throws IOException {
+        if (field == Field.VEHICLE_NAME && !in.hasToken(JsonToken.VALUE_STRING)) {
+            return null;
+        }
         if (in.hasToken(JsonToken.VALUE_NUMBER_INT) && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
             fields.set(field, in.getLongValue());
         } else if (in.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !in.isNaN()) {
             fields.set(field, in.getTextCharacters(), in.getTextOffset(), in.getTextLength());
+        } else if (in.hasToken(JsonToken.VALUE_STRING) && field == Field.VEHICLE) {
+            fields.setVehicle(in.getText());
+        } else if (in.currentToken().isStructStart()) {
+            fields.set(field, skipStructure());
         } else if (!in.hasToken(JsonToken.VALUE_NULL)) {
-            fields.set(field, in.getText().strip());
+            fields.set(
+                    field,
+                    field == Field.VEHICLE_NAME ? in.getText() : in.getText().strip());
         }
         // These two have several names.
         return named.add(field) || field == Field.BEARING || field == Field.SPEED ? null : name + " is given twice";
+    }
+
+    /** Returns a text that stands for the object or array, and is empty if that is. */
+    private String skipStructure() throws IOException {
+        String opening = in.getText();
+        boolean isEmpty = true;
+        while (!in.nextToken().isStructEnd()) {
+            isEmpty = false;
+            in.skipChildren();
+        }
+        return isEmpty ? "" : opening + "..." + in.getText();
     }
 
     private @Nullable String ownTick() throws IOException {

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PositionsApiTest {
     private static final String GOOD = "{'vehicle':5,'edge':17,'offset_m':12.3}";
@@ -295,6 +294,16 @@ class PositionsApiTest {
     }
 
     @Test
+    void aDelayOfMinutesHasABucketOfItsOwn() {
+        api.cluster.now = 2000 + 100_000;
+        post(batchOf(3)).join();
+        assertThat(api.get("/metrics").body())
+                .contains(
+                        "tailwatch_position_delay_seconds_bucket{le=\"90.0\"} 0",
+                        "tailwatch_position_delay_seconds_bucket{le=\"120.0\"} 3");
+    }
+
+    @Test
     void takesBinaryBatchesUpToTheLimit() {
         post(batchOf(65_536)).join().assertJson("{'tick':1,'accepted':65536,'rejected':[]}");
         post(batchOf(65_537)).join().assertRefused(413, "65536 positions");
@@ -457,9 +466,6 @@ class PositionsApiTest {
             1800000000 | 'timeFixMs':1799999970000             | true
             1800000000 | 'time_to_fix':1799999970              | false
             1800000000 | 'time':{},'ts':[]                     | false
-            1800000000 | 'time':'2027-01-15T07:45:00'          | true
-            1800000000 | 'time':'2027-01-15T07:30:00'          | true
-            1800000000 | 'time':'2027-01-15T13:45:00'          | false
             1800000000 | 'time_utc':'2027-01-15T07:00:00'      | true
             1800000000 | 'time_utc':'2027-01-15T08:00:00'      | false
             1800000000 | 'time':0,'ts':'','t':{'a':1}          | false
@@ -477,8 +483,8 @@ class PositionsApiTest {
     /** Tick 1800000000 of 1000 ms begins at 2027-01-15T08:00:00Z. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            1000 | 1800000000 | timestamp         | '2027-01-15 08:00:00.000'       | '2027-01-12 08:00:00.000'
-            1000 | 1800000000 | time              | '2027-01-15T13:30:00'           | '2027-01-15T07:59:30'
+            1000 | 1800000000 | timestamp_utc     | '2027-01-15 08:00:00.000'       | '2027-01-12 08:00:00.000'
+            1000 | 1800000000 | time              | '2027-01-15T13:30:00+05:30'     | '2027-01-15T07:59:30Z'
             1000 | 1800000000 | timestamp         | 'Fri, 15 Jan 2027 08:00:00 GMT' | 'Tue, 12 Jan 2027 08:00:00 GMT'
             1000 | 1800000000 | timestamp         | '2027-01-15 08:00:00 +0000 UTC' | '2027-01-15 07:00:00 +0000 UTC'
             1000 | 1800000000 | timestamp         | {'seconds':'1800000000'}        | {'seconds':1799999970,'nanos':5}
@@ -519,28 +525,26 @@ class PositionsApiTest {
         }
     }
 
+    /** At 08:00 UTC, 07:00 is both an hour ago in London and now in the Azores. */
     @ParameterizedTest
-    @CsvSource({"07:00:00, 08:00:00, 1", "03:00:00, 03:30:00, 1", "13:30:00, 13:00:01, 1", "09:00:00, 08:59:59, 3"})
-    void noneOfAVehiclesFixesIsCurrentIfTheyFitTheTickInDifferentZones(String first, String second, int accepted) {
+    @ValueSource(strings = {"07:00:00", "08:00:00", "13:45:00", "07:45:00", "07:30:00", "03:30:00", "08:59:59"})
+    void aTimeWithoutAZoneIsRefusedWhateverZoneItWouldFit(String time) {
         try (TestGateway manual = new TestGateway(Schedule.MANUAL)) {
-            String fix = "{'vehicle':%d,'edge':17,'offset_m':0,'time':'2027-01-15T%s'}";
-            String fixes = String.join(
-                    ",",
-                    fix.formatted(5, first),
-                    fix.formatted(5, second),
-                    fix.formatted(6, "03:00:00"),
-                    fix.formatted(6, "20:11:00"));
-            String reply = manual.send("POST", "/v1/positions", "{'tick':1800000000,'positions':[" + fixes + "]}")
-                    .body();
+            String fix = "{'vehicle':5,'edge':17,'offset_m':0,'%s':'2027-01-15T" + time + "'}";
+            String fixes = fix.formatted("time") + "," + fix.formatted("gps_time") + "," + fix.formatted("t");
 
-            assertThat(reply).contains("\"accepted\":" + accepted).doesNotContain("conflict");
+            assertThat(manual.send("POST", "/v1/positions", "{'tick':1800000000,'positions':[" + fixes + "]}")
+                            .json()
+                            .findValuesAsText("detail"))
+                    .hasSize(3)
+                    .allMatch(detail -> detail.contains("has no zone"));
+            manual.send(
+                            "POST",
+                            "/v1/positions",
+                            "{'tick':1800000000,'time':'2027-01-15T" + time + "','positions':[" + GOOD + "]}")
+                    .assertRefused(400, "the batch's time has no zone");
+            assertThat(manual.cluster.saved).isEmpty();
         }
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bug-old-fix-saved-as-current.md", withExceptions = AssertionError.class)
-    void aFixWithoutAZoneThatIsJustAnHourOldIsRefused() {
-        aPositionsOwnTimeMustBeInItsTickUnderAnyName(1_800_000_000, "'time':'2027-01-15T07:00:00'", true);
     }
 
     @ParameterizedTest
