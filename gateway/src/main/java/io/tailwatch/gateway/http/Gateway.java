@@ -51,6 +51,12 @@ public final class Gateway implements AutoCloseable {
     private static final int IDLE_SECONDS = 600;
     private static final int CHUNK_BYTES = 64 << 10;
 
+    /** As much as the common load balancers pass on. */
+    private static final int HEADER_BYTES = 64 << 10;
+
+    /** A name takes up to 3 kB when it is percent-encoded. */
+    private static final int REQUEST_LINE_BYTES = 16 << 10;
+
     private static final Duration LAST_REPLIES = Duration.ofSeconds(2);
 
     private final GatewayParts parts;
@@ -137,6 +143,8 @@ public final class Gateway implements AutoCloseable {
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false)
                 .setHandle100ContinueAutomatically(true)
+                .setMaxHeaderSize(HEADER_BYTES)
+                .setMaxInitialLineLength(REQUEST_LINE_BYTES)
                 .setMaxChunkSize(CHUNK_BYTES)
                 .setAcceptBacklog(ACCEPT_BACKLOG)
                 .setTcpKeepAlive(true)

@@ -7,6 +7,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.tailwatch.gateway.http.request.RequestMemory;
 import io.tailwatch.gateway.streams.Sink;
 import io.vertx.core.http.HttpConnection;
@@ -53,7 +54,13 @@ public final class Connections {
     public static void prepare(HttpConnection connection, RequestMemory memory, IdleConnections idle) {
         connection.exceptionHandler(failure -> LOG.debug("A client's connection broke", failure));
         ChannelHandlerContext vertx = ((ConnectionBase) connection).channelHandlerContext();
-        vertx.pipeline().addBefore(vertx.name(), null, new OneAtATime(memory, idle));
+        LargeHeads heads = new LargeHeads(memory);
+        String decoder = vertx.pipeline().context(HttpRequestDecoder.class).name();
+        vertx.pipeline()
+                .addBefore(decoder, null, heads.beforeDecoder())
+                .addAfter(decoder, null, heads.afterDecoder())
+                .addBefore(vertx.name(), null, new HalfClosure())
+                .addBefore(vertx.name(), null, new OneAtATime(memory, idle));
     }
 
     public static Channel channelOf(HttpConnection connection) {

@@ -55,7 +55,7 @@ final class OneAtATime extends ChannelDuplexHandler {
             connection.channel().config().setAutoRead(false);
         }
         pipelined.add(message);
-        pipelinedShare.add(MESSAGE_BYTES + contentBytes(message));
+        pipelinedShare.add(MESSAGE_BYTES + headBytes(message) + contentBytes(message));
     }
 
     @Override
@@ -139,6 +139,16 @@ final class OneAtATime extends ChannelDuplexHandler {
 
     private RequestMemory.Share openShare(ChannelHandlerContext connection) {
         return memory.open(() -> Connections.breakOff(connection.channel()));
+    }
+
+    private static int headBytes(Object message) {
+        return message instanceof HttpRequest head
+                ? head.uri().length()
+                        + head.headers().entries().stream()
+                                .mapToInt(header -> header.getKey().length()
+                                        + header.getValue().length())
+                                .sum()
+                : 0;
     }
 
     private static int contentBytes(Object message) {
