@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BadInputTest {
     @TempDir
@@ -29,12 +31,17 @@ class BadInputTest {
         Files.createFile(Files.createDirectory(folder.resolve("half")).resolve("ca.pem"));
         byte[] whole = Files.readAllBytes(folder.resolve("positions.bin"));
         Files.write(folder.resolve("cut.bin"), Arrays.copyOf(whole, whole.length - 5));
-        Files.writeString(folder.resolve("bad.csv"), "tick,vehicle,edge,offset_m\n0,one,1,0\n0,two,1,0\n");
+        Files.writeString(folder.resolve("bad.csv"), "tick,vehicle,edge,offset_m\n0,1.5,1,0\n0,-2,1,0\n");
         Files.writeString(folder.resolve("astray.csv"), "tick,vehicle,edge,offset_m\n0,1,1,0\n0,2,1,99999\nx,3,1,0\n");
         Files.writeString(folder.resolve("swapped.csv"), "tick,vehicle,lat,lon\n0,1,139.7,35.7\n");
         Files.writeString(
                 folder.resolve("millis.csv"),
                 "tick,vehicle,edge,offset_m\n250,1,1,0\n1250,1,1,5\n2250,1,1,10\n3250,1,1,15\n");
+        Files.createDirectory(folder.resolve("piped"));
+        Files.copy(folder.resolve("g/nodes.csv"), folder.resolve("piped/nodes.csv"));
+        var pipes = new ProcessBuilder("mkfifo", "pipe", "pipe.csv", "pipe.csv.gz", "pipe.osm.pbf", "piped/edges.csv");
+        assertThat(pipes.directory(folder.toFile()).start().onExit().join().exitValue())
+                .isZero();
         Files.writeString(folder.resolve("stranger.csv"), "query,rider,k,from_tick,until_tick\n1,999999,3,0,1\n");
     }
 
@@ -45,6 +52,33 @@ class BadInputTest {
                 .asString()
                 .startsWith("tailwatch: ")
                 .contains(cause);
+        assertThat(run.exitCode()).isEqualTo(Main.BAD_INPUT);
+    }
+
+    @ParameterizedTest
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    @ValueSource(
+            strings = {
+                "replay --graph @/g --positions @/pipe.csv --queries @/queries.csv --out @/r",
+                "replay --graph @/g --positions @/pipe.csv.gz --queries @/queries.csv --out @/r",
+                "replay --graph @/g --positions @/pipe --queries @/queries.csv --out @/r",
+                "replay --graph @/g --positions @/positions.bin --queries @/pipe --out @/r",
+                "check --graph @/g --positions @/pipe.csv --queries @/queries.csv --results @/r",
+                "graph import @/pipe.osm.pbf --out @/imported",
+                "graph index @/piped",
+                "graph largest-part @/piped --out @/largest",
+                "cluster --graph @/piped --data @/unused",
+                "init --hosts a,b,c --restore @/pipe --out @/restored",
+                "status --url https://127.0.0.1:1 --ca @/pipe"
+            })
+    void aPipeIsRefusedBeforeItIsOpened(String command) {
+        Run run = Run.of(folder, command);
+
+        assertThat(run.err().lines())
+                .last()
+                .asString()
+                .startsWith("tailwatch: ")
+                .contains(" pipe ");
         assertThat(run.exitCode()).isEqualTo(Main.BAD_INPUT);
     }
 

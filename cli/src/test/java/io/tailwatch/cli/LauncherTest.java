@@ -24,30 +24,41 @@ class LauncherTest {
                 Files.writeString(file, text), PosixFilePermissions.fromString("rwx------"));
     }
 
-    @Test
-    void passesOnEveryLineOfItsFlags() throws IOException {
+    /** What the launcher and this script in Java's place print. */
+    private String launch(String script, String command, Map<String, String> variables) throws IOException {
         write("lib/tailwatch-cli.jar", "");
-        write("conf/server-jvm.options", "-Xss1m\n");
         write("jdk/release", "JAVA_VERSION=\"25\"\n");
-        write("jdk/bin/java", "#!/bin/sh\necho \"$@\"\n");
+        write("jdk/bin/java", "#!/bin/sh\n" + script + "\n");
         var launcher = new ProcessBuilder(
                 "bash",
                 write("bin/tailwatch", Files.readString(Path.of("../tailwatch")))
                         .toString(),
-                "server");
-        launcher.environment()
-                .putAll(Map.of(
-                        "TAILWATCH_JAVA_HOME",
-                        release + "/jdk\n",
-                        "TAILWATCH_CACHE",
-                        "off\n",
-                        "TAILWATCH_JAVA_OPTS",
-                        "-Da=*\r\n  -Xmx600m\n"));
+                command);
+        launcher.environment().putAll(Map.of("TAILWATCH_JAVA_HOME", release + "/jdk\n", "TAILWATCH_CACHE", "off\n"));
+        launcher.environment().putAll(variables);
+        return new String(
+                launcher.redirectErrorStream(true).start().getInputStream().readAllBytes(), UTF_8);
+    }
 
-        assertThat(launcher.redirectErrorStream(true).start().getInputStream())
-                .asString(UTF_8)
+    private static String javaWith(String flag) {
+        return "exec '" + System.getProperty("java.home") + "/bin/java' " + flag + " \"$@\"";
+    }
+
+    @Test
+    void passesOnEveryLineOfItsFlags() throws IOException {
+        write("conf/server-jvm.options", "-Xss1m\n");
+
+        assertThat(launch("echo \"$@\"", "server", Map.of("TAILWATCH_JAVA_OPTS", "-Da=*\r\n  -Xmx600m\n")))
                 .startsWith("-Xss1m")
                 .contains(" -Da=* -Xmx600m -cp ");
+    }
+
+    @Test
+    void argumentsAreUtf8WhereNoLocaleIsSet() throws IOException {
+        write("conf/server-jvm.options", "");
+
+        assertThat(launch(javaWith("-XshowSettings:properties"), "status", Map.of("LC_ALL", "C")))
+                .contains("sun.jnu.encoding = UTF-8");
     }
 
     @ParameterizedTest
@@ -62,23 +73,9 @@ class LauncherTest {
     })
     void theUsersCollectorReplacesItsOwn(String command, String variable, String flag, String collector)
             throws IOException {
-        write("lib/tailwatch-cli.jar", "");
         write("conf/server-jvm.options", Files.readString(Path.of("../server/src/main/resources/server-jvm.options")));
-        write("jdk/release", "JAVA_VERSION=\"25\"\n");
-        write(
-                "jdk/bin/java",
-                "#!/bin/sh\nexec '" + System.getProperty("java.home")
-                        + "/bin/java' -XX:+PrintCommandLineFlags \"$@\"\n");
-        var launcher = new ProcessBuilder(
-                "bash",
-                write("bin/tailwatch", Files.readString(Path.of("../tailwatch")))
-                        .toString(),
-                command);
-        launcher.environment()
-                .putAll(Map.of("TAILWATCH_JAVA_HOME", release + "/jdk", "TAILWATCH_CACHE", "off", variable, flag));
 
-        assertThat(launcher.redirectErrorStream(true).start().getInputStream())
-                .asString(UTF_8)
+        assertThat(launch(javaWith("-XX:+PrintCommandLineFlags"), command, Map.of(variable, flag)))
                 .contains("-XX:+Use" + collector + "GC", "Could not find or load main class");
     }
 }

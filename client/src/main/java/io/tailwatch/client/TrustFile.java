@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.InputFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +26,7 @@ final class TrustFile implements X509TrustManager {
 
     private TrustFile(Path file) throws IOException, GeneralSecurityException {
         this.file = file;
-        pem = Files.readAllBytes(file);
+        pem = Files.readAllBytes(InputFiles.requireRegular(file));
         trust = parse(pem);
     }
 

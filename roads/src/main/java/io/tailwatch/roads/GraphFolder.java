@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.EarlierRoads;
+import io.tailwatch.model.InputFiles;
 import io.tailwatch.model.Metres;
 import io.tailwatch.roads.csv.CsvTable;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -96,8 +97,9 @@ public final class GraphFolder {
     /** The file of this name, or else its gzipped form. */
     static Path file(Path folder, String name) {
         return Stream.of(folder.resolve(name), folder.resolve(name + ".gz"))
-                .filter(Files::isRegularFile)
+                .filter(Files::exists)
                 .findFirst()
+                .map(InputFiles::requireRegular)
                 .orElseThrow(() -> new BadInputException(folder + " is not a graph folder: "
                         + (Files.isDirectory(folder) ? "it has no " + name : "there is no such folder")));
     }
@@ -109,6 +111,7 @@ public final class GraphFolder {
             int id = table.column(columns.get(0));
             int lat = table.column(columns.get(1));
             int lon = table.column(columns.get(2));
+            table.expectNumbersIn(id, lat, lon);
             while (table.next()) {
                 long nodeId = table.integer(id, 0, Long.MAX_VALUE);
                 int node = builder.addNode(nodeId, table.latitude(lat), table.decimal(lon, -180, 180));
@@ -127,6 +130,7 @@ public final class GraphFolder {
             int from = table.column("from");
             int to = table.column("to");
             int length = table.column("length_m");
+            table.expectNumbersIn(id, from, to, length);
             while (table.next()) {
                 int edgeId = (int) table.integer(id, 0, Integer.MAX_VALUE);
                 if (!seen.add(edgeId)) {

@@ -37,6 +37,7 @@ final class OsmnxTables {
             int from = table.column("u");
             int to = table.column("v");
             int length = table.column("length");
+            table.expectNumbersIn(from, to, length);
             boolean turns = turnsLines(file);
             while (table.next()) {
                 int[] nodes = nodesAlong(

@@ -11,19 +11,17 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.EarlierRoads;
 import io.tailwatch.model.Metres;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Ticks;
 import io.tailwatch.model.WholeNumbers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,15 +33,9 @@ public final class CsvTable implements AutoCloseable {
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
     private static final Pattern ROW_START = Pattern.compile("\n\\d[-+\\d:.TZ]*,");
 
-    /** What no editor shows, a byte-order mark that was saved again as Latin-1, and quotes that those kept from being read. */
-    private static final Pattern AROUND_A_NAME =
-            Pattern.compile("^[\\p{Z}\\p{C}\"#]*+(ï»¿[\"#]*+)?|(?<![\\p{Z}\\p{C}\"])[\\p{Z}\\p{C}\"]++$");
-
-    /** What R, and encodings other than Latin-1, make of a byte-order mark. */
-    private static final Pattern MANGLED_MARK = Pattern.compile("^([ï\uFFFD]\\.\\.|x\\.u\\.feff\\.|ôªø)\"*");
-
-    /** ASCII, or R in the C locale, makes this of foreign letters too, so it counts only in the first column with a name. */
-    private static final Pattern LOST_MARK = Pattern.compile("^(\\?+|x\\.\\.\\.)\"*");
+    private static final String ROW_NAMES =
+            "every row from here has one field more than the header. If the first is a row name, as R writes,"
+                    + " add a separator before the header; if the rows end with a separator, add one after it";
 
     private final Path file;
     private final char separator;
@@ -60,6 +52,7 @@ public final class CsvTable implements AutoCloseable {
 
     private boolean lastMayBeBlank;
 
+    private RowNames rowNames = new RowNames(0, new int[0]);
     private boolean doubtsRows = true;
     private String wayOut = "";
 
@@ -75,8 +68,6 @@ public final class CsvTable implements AutoCloseable {
                     .allowUnclosedQuote(false)
                     .ofCsvRecord(PackedFiles.open(file))
                     .iterator();
-        } catch (NoSuchFileException e) {
-            throw new BadInputException(file + ": no such file", e);
         } catch (IOException e) {
             throw new BadInputException(file + ": cannot be read: " + PackedFiles.cause(e), e);
         }
@@ -88,23 +79,9 @@ public final class CsvTable implements AutoCloseable {
             close();
             throw e;
         }
-        List<String> written = Objects.requireNonNull(row).getFields().stream()
-                .map(name -> AROUND_A_NAME.matcher(name).replaceAll("").toLowerCase(Locale.ROOT))
-                .toList();
-        names = IntStream.range(0, written.size())
-                .mapToObj(column -> withoutMangledMark(written, column))
-                .toList();
+        names = Header.namesIn(Objects.requireNonNull(row).getFields());
         headerLine = line;
         marks = Stream.generate(Marks::new).limit(names.size()).toList();
-    }
-
-    /** A script may have copied such a column to its right name, and then that one counts. */
-    private static String withoutMangledMark(List<String> written, int column) {
-        String plain = MANGLED_MARK.matcher(written.get(column)).replaceFirst("");
-        if (column == (written.getFirst().isEmpty() ? 1 : 0)) {
-            plain = LOST_MARK.matcher(plain).replaceFirst("");
-        }
-        return written.contains(plain) ? written.get(column) : plain;
     }
 
     /** A line for Excel, such as {@code sep=;}. The header shows the separator too. */
@@ -130,7 +107,7 @@ public final class CsvTable implements AutoCloseable {
     public static CsvTable openOfGraph(Path file) {
         CsvTable table = open(file);
         table.doubtsRows = !Files.exists(file.resolveSibling(EarlierRoads.MARKER));
-        table.wayOut = ". If a release before 0.4.0 has saved data on this graph, leave it as it is, and put an empty"
+        table.wayOut = ". If an earlier release has saved data on this graph, leave it as it is, and put an empty"
                 + " file named " + EarlierRoads.MARKER + " beside it";
         return table;
     }
@@ -151,7 +128,7 @@ public final class CsvTable implements AutoCloseable {
 
     /** In lower case, by column. */
     public List<String> names() {
-        return List.copyOf(names);
+        return names;
     }
 
     public boolean hasNameWith(String part) {
@@ -168,6 +145,11 @@ public final class CsvTable implements AutoCloseable {
             throw errorAt(headerLine, "two columns are named " + name);
         }
         return column;
+    }
+
+    /** Names the columns that have a number in every row, by which a table of {@link RowNames} is known. */
+    public void expectNumbersIn(int... columns) {
+        rowNames = new RowNames(names.size(), columns);
     }
 
     /** Moves to the next row, which must be whole, or returns false at the end. */
@@ -188,13 +170,21 @@ public final class CsvTable implements AutoCloseable {
 
     /** Moves to the next row that holds anything, or returns false at the end. */
     public boolean advance() {
-        if (nextRecord()) {
+        while (nextRecord()) {
+            List<String> fields = Objects.requireNonNull(row).getFields();
+            if (Header.isAnother(fields, names)) {
+                requireSameHeader(fields);
+                requireNoRowNames();
+                continue;
+            }
             if (doubtsRows) {
                 requireNoSwallowedRows();
                 requireNoShift();
+                rowNames.note(fields, line);
             }
             return true;
         }
+        requireNoRowNames();
         for (int column = 0; column < names.size(); column++) {
             if (marks.get(column).holdsTicks) {
                 thousandsDoubt(column).ifPresent(cause -> {
@@ -203,6 +193,21 @@ public final class CsvTable implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    private void requireSameHeader(List<String> fields) {
+        if (!Header.namesIn(fields).equals(names)) {
+            throw errorAt(
+                    line,
+                    "a second header, which differs from that of line " + headerLine
+                            + "; give joined files the same columns in the same order, and end each with a line end");
+        }
+    }
+
+    private void requireNoRowNames() {
+        rowNames.endOfTable().ifPresent(first -> {
+            throw errorAt(first, ROW_NAMES + wayOut);
+        });
     }
 
     /** Programs that never quote write a lone quote as it is, and two of those enclose all the rows between. */
@@ -269,6 +274,11 @@ public final class CsvTable implements AutoCloseable {
         }
     }
 
+    static boolean startsAsNumber(String field) {
+        String text = field.stripLeading();
+        return !text.isEmpty() && "0123456789-+.".indexOf(text.charAt(0)) >= 0;
+    }
+
     private static boolean isBlankFrom(CsvRecord fields, int first) {
         for (int i = first; i < fields.getFieldCount(); i++) {
             if (!fields.getField(i).isBlank()) {
@@ -300,6 +310,29 @@ public final class CsvTable implements AutoCloseable {
             // Reported below, like a value out of range.
         }
         throw badField(column, "a whole number from " + min + " to " + max);
+    }
+
+    /** Whether the field is an id that is a {@link CsvIds#isName name}. */
+    public boolean holdsName(int column) {
+        return CsvIds.isName(text(column));
+    }
+
+    /** An id, as a name or a plain number. */
+    public String id(int column) {
+        return holdsName(column) ? name(text(column)) : Long.toString(integer(column, 0, Long.MAX_VALUE));
+    }
+
+    /** Checks a name in this row. Different bytes that are no UTF-8 are read alike, which would merge their names. */
+    public String name(String text) {
+        if (text.indexOf('\uFFFD') >= 0) {
+            throw errorAt(line, "the name " + quote(text) + " is not in UTF-8; save the file in that encoding");
+        }
+        try {
+            Names.check(text);
+            return text;
+        } catch (BadInputException noName) {
+            throw error(String.valueOf(noName.getMessage()));
+        }
     }
 
     /** The tick that holds a time, as {@link Ticks} reads it. */
@@ -378,7 +411,8 @@ public final class CsvTable implements AutoCloseable {
 
     /** A complaint about the current row, for the caller to throw. */
     public BadRowException error(String cause) {
-        return new BadRowException(file + ", line " + line + ": " + cause);
+        return new BadRowException(file + ", line " + line + ": " + cause
+                + (rowNames.areLikely() ? "; the rows have one field more than the header, perhaps a row name" : ""));
     }
 
     private BadInputException errorAt(long lineNumber, String cause) {

@@ -1,6 +1,7 @@
 package io.tailwatch.roads.csv;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.InputFiles;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -26,7 +27,7 @@ public final class PackedFiles {
     /** Unpacks the file if its name ends in {@code .gz} or {@code .bz2}. */
     public static InputStream open(Path file) throws IOException {
         String name = file.toString().toLowerCase(Locale.ROOT);
-        InputStream bytes = new BufferedInputStream(Files.newInputStream(file), 1 << 16);
+        InputStream bytes = new BufferedInputStream(Files.newInputStream(InputFiles.requireRegular(file)), 1 << 16);
         try {
             if (name.endsWith(".gz")) {
                 return gunzip(bytes);

@@ -1,6 +1,7 @@
 package io.tailwatch.roads.osm;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.InputFiles;
 import io.tailwatch.roads.Components;
 import io.tailwatch.roads.Earth;
 import io.tailwatch.roads.Fix;
@@ -10,7 +11,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,9 +87,8 @@ public record OsmImport(
 
     private static void pass(Path file, OsmVisitor visitor) {
         String name = file.toString().toLowerCase(Locale.ROOT);
-        if (!Files.isRegularFile(file)) {
-            throw new BadInputException(file + ": no such file");
-        } else if (name.matches(".*\\.(osm|xml)(\\.gz|\\.bz2)?")) {
+        InputFiles.requireRegular(file);
+        if (name.matches(".*\\.(osm|xml)(\\.gz|\\.bz2)?")) {
             XmlFile.read(file, visitor);
         } else if (name.matches(".*\\.(o5m|opl|osc|osh|gz|bz2|zip|shp|gpkg|graphml|json|geojson)")) {
             throw new BadInputException("%s: %s files are not read as maps; give NAME.osm.pbf or NAME.osm"

@@ -53,6 +53,9 @@ class CsvTableTest {
                 "?\"id\",lat,length_m\n1,48.5,12.3\n2,-3,7",
                 "Ôªøid,lat,length_m\n1,48.5,12.3\n2,-3,7",
                 "ï..id,lat,length_m,id\n8,48.5,12.3,1\n9,-3,7,2",
+                "id,lat,length_m\n1,48.5,12.3\n\uFEFF\"ID\",lat,length_m\n2,-3,7\nid,lat,length_m",
+                "id,lat,length_m\n1,48.5,12.3,\n2,-3,7,",
+                "id,lat,length_m,note\n1,48.5,12.3,lat,\n2,-3,7,id,",
                 "sep=|\nid|lat|length_m\n1|48.5|12.3\n2|-3|7",
                 "sep=\t\t\t\nid\tlat\tlength_m\n1\t48.5\t12.3\n2\t-3\t7",
                 "id\tlat\tlength_m\r1\t48.5\t12.3\r2\t-3\t7\r"
@@ -97,6 +100,14 @@ class CsvTableTest {
                 "id,lat,length_m/1,48,\"1,234\" | line 2: length_m is \"1,234\"",
                 "id;lat;length_m/1;48;12,5/2;48;1.234 | line 3: length_m is \"1.234\"",
                 "id,lat,length_m,note/1,48,1,x/2,48,1,\"open/3,48,1,x | line 3: cannot be read as CSV",
+                "id,lat,length_m/1,48,1/lat,id,length_m/2,48,1 | line 3: a second header",
+                "id,lat,length_m/1,48,1/key,lat,metres/2,48,1 | line 3: a second header",
+                "id,lat,length_m/1,48,1/id;lat;length_m/2;48;1 | line 3: a second header",
+                "id,lat,length_m/1,48,1lat,id,length_m/2,48,1 | line 2: a second header",
+                "id,lat,length_m,note/1,7,48,1,/2,8,48,1, | line 2: every row from here has one field more",
+                "id;lat;length_m;note/0;7;48;1; | line 2: every row from here has one field more",
+                "id,lat,length_m,note/1,48,1,x/id,lat,length_m,note/2,8,48,1, | line 4: every row from here",
+                "id,lat,length_m,note/1,700,48,1, | perhaps a row name",
                 "/ | the file is empty"
             })
     void namesTheFileLineAndCause(String lines, String message) throws IOException {
@@ -119,6 +130,7 @@ class CsvTableTest {
             int id = table.column("id");
             int lat = table.column("lat");
             int length = table.column("length_m");
+            table.expectNumbersIn(id, lat, length);
             List<String> rows = new ArrayList<>();
             while (table.next()) {
                 rows.add(table.integer(id, 0, Long.MAX_VALUE) + " " + table.decimal(lat, -90, 90) + " "

@@ -27,7 +27,9 @@ public final class Restore implements Predecessor {
         this.file = file;
         this.notes = notes;
         if (Files.exists(file) && !Files.isRegularFile(file)) {
-            throw new BadInputException(file + " is not a file: name one that tailwatch backup wrote");
+            throw new BadInputException(
+                    file
+                            + " is not a file: name one that tailwatch backup wrote. A pipe will not do, since it is read twice");
         }
         try (QueryFileReader reader = QueryFileReader.of(file)) {
             header = reader.header();

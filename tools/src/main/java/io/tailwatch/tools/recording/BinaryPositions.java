@@ -1,6 +1,7 @@
 package io.tailwatch.tools.recording;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.InputFiles;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.BufferedInputStream;
@@ -23,10 +24,7 @@ final class BinaryPositions implements Positions {
     private long count;
 
     BinaryPositions(Path file) throws IOException {
-        if (!Files.isRegularFile(file)) {
-            throw new BadInputException(file + ": no such file");
-        }
-        try (FileChannel channel = FileChannel.open(file)) {
+        try (FileChannel channel = FileChannel.open(InputFiles.requireRegular(file))) {
             survey(file, channel);
         }
         this.file = file;

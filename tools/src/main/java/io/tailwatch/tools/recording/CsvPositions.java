@@ -2,35 +2,36 @@ package io.tailwatch.tools.recording;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
+import io.tailwatch.model.FixQuality;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.roads.PositionFields;
 import io.tailwatch.roads.PositionFields.Field;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.csv.BadRowException;
+import io.tailwatch.roads.csv.CsvIds;
 import io.tailwatch.roads.csv.CsvTable;
 import io.tailwatch.tools.recording.RecordingCheck.Doubt;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads {@code positions.csv}. Its rows may come in any order, so all are held in memory. */
 final class CsvPositions implements Positions {
     /** Stands for a place that is on no road. A server refuses it as invalid. */
     private static final int NOWHERE = -1;
 
-    /** What R, pandas, databases and spreadsheets write for an empty field. */
-    private static final Set<String> ABSENT =
-            Set.of("NA", "N/A", "n/a", "#N/A", "<NA>", "NaN", "nan", "NULL", "null", "None", "\\N");
-
     private final Map<Doubt, String> signs = new EnumMap<>(Doubt.class);
     private final Long2ObjectMap<PositionBatch> byTick = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<String> nameByVehicle = new Long2ObjectOpenHashMap<>();
     private final long[] ticks;
     private final String whyOffRoad;
     private String firstFault = "";
@@ -43,6 +44,7 @@ final class CsvPositions implements Positions {
     private static final class Rows {
         final Long2ObjectMap<PositionBatch.Builder> byTick = new Long2ObjectOpenHashMap<>();
         final Fixes fixes = new Fixes();
+        final Map<Integer, FixQuality> qualities = new TreeMap<>();
         final PositionFields fields;
 
         /** Whether an offset with decimals would be off its edge if its mark parted thousands. */
@@ -58,6 +60,13 @@ final class CsvPositions implements Positions {
         try (CsvTable table = CsvTable.open(file)) {
             int tick = table.column("tick");
             Map<Integer, Field> columns = columns(table);
+            for (int column = 0; column < table.names().size(); column++) {
+                FixQuality quality = FixQuality.named(table.names().get(column));
+                if (quality != null) {
+                    rows.qualities.put(column, quality);
+                }
+            }
+            table.expectNumbersIn(neverEmpty(table));
             while (table.advance()) {
                 count++;
                 try {
@@ -89,9 +98,10 @@ final class CsvPositions implements Positions {
         boolean edges = table.has("edge") && table.has("offset_m");
         // Complains of the form that the file comes nearer to.
         boolean needsCoordinates = coordinates || (!edges && (table.has("lat") || table.has("lon")));
+        Field vehicle = table.has("vehicle_name") && !table.has("vehicle") ? Field.VEHICLE_NAME : Field.VEHICLE;
         List<Field> needed = needsCoordinates
-                ? List.of(Field.VEHICLE, Field.LAT, Field.LON)
-                : List.of(Field.VEHICLE, Field.EDGE, Field.OFFSET_M);
+                ? List.of(vehicle, Field.LAT, Field.LON)
+                : List.of(vehicle, Field.EDGE, Field.OFFSET_M);
         Map<Integer, Field> columns = new TreeMap<>();
         needed.forEach(field -> columns.put(table.column(field.word()), field));
         for (String name : table.names()) {
@@ -103,17 +113,42 @@ final class CsvPositions implements Positions {
         return columns;
     }
 
+    /** Either form of the place may be empty in a file that has both. */
+    private static int[] neverEmpty(CsvTable table) {
+        boolean coordinates = table.has("lat") && table.has("lon");
+        boolean edges = table.has("edge") && table.has("offset_m");
+        Stream<String> place =
+                coordinates == edges ? Stream.of() : edges ? Stream.of("edge", "offset_m") : Stream.of("lat", "lon");
+        return Stream.concat(Stream.of("tick"), place).mapToInt(table::column).toArray();
+    }
+
     /** As over HTTP, a fault makes only its own position invalid. */
     private void add(CsvTable table, long tick, Map<Integer, Field> columns, Rows rows, RoadGraph graph) {
         PositionFields fields = rows.fields;
         fields.clear();
         columns.forEach((column, field) -> {
-            String text = table.number(column);
-            fields.set(field, ABSENT.contains(text) ? "" : text);
+            if (field == Field.VEHICLE && table.holdsName(column)) {
+                fields.setVehicle(table.text(column));
+            } else if (!CsvIds.isAbsent(table.text(column))) {
+                fields.set(field, field == Field.VEHICLE_NAME ? table.text(column) : table.number(column));
+            }
         });
         String fault = fields.fault();
         if (fault != null && !fields.hasVehicle()) {
             throw table.error(fault);
+        }
+        for (Map.Entry<Integer, FixQuality> quality : rows.qualities.entrySet()) {
+            int column = quality.getKey();
+            fault = fault != null
+                    ? fault
+                    : quality.getValue().fault(table.names().get(column), table.number(column));
+        }
+        String name = fields.name();
+        if (fault == null
+                && name != null
+                && !name.equals(nameByVehicle.computeIfAbsent(fields.vehicle(), _ -> table.name(name)))) {
+            throw table.error("the name " + BadInputException.quote(name)
+                    + " has the same number as an earlier row's; give this vehicle another name");
         }
         PositionBatch.Builder batch = rows.byTick.computeIfAbsent(tick, PositionBatch.Builder::new);
         if (fault == null && fields.isOnEdge()) {
@@ -172,7 +207,22 @@ final class CsvPositions implements Positions {
     @Override
     public PositionBatch read(long tick) {
         PositionBatch batch = byTick.get(tick);
-        return batch == null ? new PositionBatch.Builder(tick).build() : batch;
+        return batch == null ? new PositionBatch.Builder(tick).build() : named(batch);
+    }
+
+    /** Only now, so that each name is held once however many rows have it. */
+    private PositionBatch named(PositionBatch batch) {
+        if (nameByVehicle.isEmpty()) {
+            return batch;
+        }
+        @Nullable String[] names = new String[batch.size()];
+        Arrays.setAll(names, i -> nameOf(batch.vehicles()[i]));
+        return new PositionBatch(batch.tick(), batch.vehicles(), batch.edgeIds(), batch.offsetsDm(), names);
+    }
+
+    @Override
+    public @Nullable String nameOf(long vehicle) {
+        return nameByVehicle.get(vehicle);
     }
 
     @Override
@@ -185,7 +235,7 @@ final class CsvPositions implements Positions {
         }
         return String.format(
                         Locale.ROOT,
-                        "%,d of %,d rows cannot be read; the first is %s. %s",
+                        "%,d of %,d rows cannot be used; the first is %s. %s",
                         unreadable,
                         count,
                         firstFault,

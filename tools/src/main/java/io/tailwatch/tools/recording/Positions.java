@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A recording's positions, one whole tick at a time, in rising order of tick and otherwise in the file's order. */
 public interface Positions extends AutoCloseable {
@@ -39,6 +40,11 @@ public interface Positions extends AutoCloseable {
     /** How many of those lack a readable tick or vehicle, and so are invalid without being sent. */
     default long inNoTick() {
         return 0;
+    }
+
+    /** The name that holds this number anywhere in the file. */
+    default @Nullable String nameOf(long vehicle) {
+        return null;
     }
 
     /** How many offsets are above 0 but too small to make a decimetre. */

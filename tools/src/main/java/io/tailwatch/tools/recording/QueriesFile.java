@@ -1,8 +1,12 @@
 package io.tailwatch.tools.recording;
 
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.WholeNumbers;
+import io.tailwatch.roads.csv.CsvIds;
 import io.tailwatch.roads.csv.CsvTable;
 import java.io.IOException;
 import java.io.Writer;
@@ -12,8 +16,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** {@code queries.csv}: {@code query,rider,k,from_tick,until_tick}, and optionally {@code exclude} and {@code measure}. */
 public final class QueriesFile {
@@ -31,23 +37,38 @@ public final class QueriesFile {
             // A column that is nearly so named must not be passed over: the rider's own taxi would lead the list.
             int exclude = table.hasNameWith("exclu") ? table.column("exclude") : -1;
             int measure = table.hasNameWith("measur") ? table.column("measure") : -1;
+            table.expectNumbersIn(k, from, until);
             while (table.next()) {
+                String queryId = table.id(id);
+                String riderId = table.id(rider);
+                List<String> excluded = exclude < 0 ? List.of() : excluded(table, exclude);
                 long fromTick = table.tick(from, 0, Positions.MAX_TICK);
                 Query query = new Query(
-                        table.integer(id, 0, Long.MAX_VALUE),
-                        table.integer(rider, 0, Long.MAX_VALUE),
+                        Names.number(queryId),
+                        Names.number(riderId),
                         (int) table.integer(k, 1, Query.MAX_K),
                         Query.DEFAULT_FEED,
-                        exclude < 0 ? List.of() : excluded(table, exclude),
+                        excluded.stream().map(Names::number).toList(),
                         fromTick,
                         table.tick(until, fromTick, Positions.MAX_TICK),
                         measure < 0
                                 ? Measure.SAME_TICK
                                 : Measure.named(table.text(measure))
-                                        .orElseThrow(() -> table.badField(measure, Measure.CHOICES)));
+                                        .orElseThrow(() -> table.badField(measure, Measure.CHOICES)),
+                        new QueryNames(
+                                Names.nameOf(queryId),
+                                Names.nameOf(riderId),
+                                excluded.stream()
+                                        .filter(one -> Names.nameOf(one) != null)
+                                        .toList()));
                 Query earlier = byId.putIfAbsent(query.id(), query);
                 if (earlier != null && !earlier.equals(query)) {
-                    throw table.error("query " + query.id() + " is on an earlier line too, with other values");
+                    throw table.error("query " + shown(query)
+                            + (Objects.equals(
+                                            earlier.names().query(),
+                                            query.names().query())
+                                    ? " is on an earlier line too, with other values"
+                                    : " has the same number as one on an earlier line; give it another name"));
                 }
             }
         }
@@ -56,14 +77,15 @@ public final class QueriesFile {
                 .toList();
     }
 
-    private static List<Long> excluded(CsvTable table, int column) {
+    /** Each as a name or a plain number. */
+    private static List<String> excluded(CsvTable table, int column) {
         try {
-            List<Long> ids = Pattern.compile("\\s+")
+            List<String> ids = Pattern.compile("\\s+")
                     .splitAsStream(table.text(column))
-                    .filter(id -> !id.isEmpty())
-                    .map(WholeNumbers::parse)
+                    .filter(id -> !CsvIds.isAbsent(id))
+                    .map(id -> CsvIds.isName(id) ? table.name(id) : Long.toString(requireId(WholeNumbers.parse(id))))
                     .toList();
-            if (ids.size() <= Query.MAX_EXCLUDED && ids.stream().allMatch(id -> id >= 0)) {
+            if (ids.size() <= Query.MAX_EXCLUDED) {
                 return ids;
             }
         } catch (NumberFormatException _) {
@@ -72,6 +94,23 @@ public final class QueriesFile {
         throw table.badField(column, "at most " + Query.MAX_EXCLUDED + " vehicle ids with spaces between them");
     }
 
+    private static long requireId(long number) {
+        if (number < 0) {
+            throw new NumberFormatException(number + " is negative");
+        }
+        return number;
+    }
+
+    /** A query as messages name it. */
+    static String shown(Query query) {
+        return shown(query.id(), query.names().query());
+    }
+
+    static String shown(long number, @Nullable String name) {
+        return name == null ? Long.toString(number) : BadInputException.quote(name);
+    }
+
+    /** Writes every id as its number. */
     public static void write(List<Query> queries, Path file) throws IOException {
         try (Writer out = Files.newBufferedWriter(file)) {
             boolean excludes =

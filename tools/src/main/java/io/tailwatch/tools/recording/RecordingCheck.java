@@ -58,6 +58,7 @@ public final class RecordingCheck {
         this.queries = queries;
         this.graph = graph;
         this.window = window;
+        NamesCheck.require(queries, positions);
         ticks = positions.ticks();
         pace = new Pace(graph);
         queries.forEach(query ->
@@ -176,10 +177,10 @@ public final class RecordingCheck {
         return queries.stream()
                 .flatMap(query -> positions.gapIn(oldestNeededBy(query), query.untilTick()).stream()
                         .map(gap ->
-                                "%s, and query %d needs them. The file is an export, which ends every tick with an empty batch: export from=%d&until=%d"
+                                "%s, and query %s needs them. The file is an export, which ends every tick with an empty batch: export from=%d&until=%d"
                                         .formatted(
                                                 gap,
-                                                query.id(),
+                                                QueriesFile.shown(query),
                                                 Math.max(0, oldestNeededBy(query)),
                                                 query.untilTick())))
                 .findFirst();
@@ -223,8 +224,8 @@ public final class RecordingCheck {
                         && query.untilTick() >= Math.max(FIRST_MILLIS, 100 * ticks[ticks.length - 1])
                         && query.untilTick() <= 10_000 * (double) ticks[ticks.length - 1])
                 .findFirst()
-                .map(query -> "query %d's ticks, %d to %d, look like milliseconds: %s"
-                        .formatted(query.id(), query.fromTick(), query.untilTick(), span()));
+                .map(query -> "query %s's ticks, %d to %d, look like milliseconds: %s"
+                        .formatted(QueriesFile.shown(query), query.fromTick(), query.untilTick(), span()));
     }
 
     /** A warning if some positions lie over a year from every query, as those of a receiver with a wrong date do. */
@@ -250,15 +251,16 @@ public final class RecordingCheck {
         if (ticks.length == 0) {
             return "there are no positions";
         }
+        Query first = queries.getFirst();
         if (!riderSeen) {
-            return "no rider, such as " + queries.getFirst().rider() + ", is a vehicle in the positions";
+            return "no rider, such as "
+                    + QueriesFile.shown(first.rider(), first.names().rider()) + ", is a vehicle in the positions";
         }
         if (!riderOnRoad) {
             return "none of the riders' positions is on a road. " + positions.whyInvalid();
         }
-        Query first = queries.getFirst();
-        return "the riders have no positions in or just before their queries' ticks. Query %d asks for ticks %d to %d, and %s"
-                .formatted(first.id(), first.fromTick(), first.untilTick(), span());
+        return "the riders have no positions in or just before their queries' ticks. Query %s asks for ticks %d to %d, and %s"
+                .formatted(QueriesFile.shown(first), first.fromTick(), first.untilTick(), span());
     }
 
     private String span() {

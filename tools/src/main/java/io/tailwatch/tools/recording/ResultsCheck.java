@@ -5,6 +5,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.ResultNames;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.ResultJson;
 import io.tailwatch.roads.RoadGraph;
@@ -23,6 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares every line of a {@code results.jsonl} with the oracle's answer over the same recording. */
 public final class ResultsCheck {
@@ -38,6 +42,7 @@ public final class ResultsCheck {
     public static long run(
             RoadGraph graph, int window, Positions positions, List<Query> queries, Path results, Faults faults)
             throws IOException {
+        NamesCheck.require(queries, positions);
         ResultsCheck check = new ResultsCheck(faults);
         check.load(results);
         check.compare(new Oracle(graph, window), window, positions, queries);
@@ -83,16 +88,16 @@ public final class ResultsCheck {
             for (long tick = timeline.first(); tick != Timeline.END; tick = timeline.after(tick)) {
                 oracle.add(positions.read(tick));
                 oracle.forgetBefore(longest.oldestNeededBy(tick, window));
-                compareTick(oracle, tick, queries);
+                compareTick(oracle, tick, queries, positions);
                 progress.at(++done);
             }
         }
     }
 
-    private void compareTick(Oracle oracle, long tick, List<Query> queries) {
+    private void compareTick(Oracle oracle, long tick, List<Query> queries, Positions positions) {
         List<Result> answers = queries.parallelStream()
                 .filter(query -> query.fromTick() <= tick && tick <= query.untilTick())
-                .map(query -> oracle.answer(query, tick))
+                .map(query -> named(oracle.answer(query, tick), query, positions))
                 .toList();
         Map<Long, Result> lines = byTick.computeIfAbsent(tick, _ -> new HashMap<>());
         for (Result expected : answers) {
@@ -103,8 +108,30 @@ public final class ResultsCheck {
             } else if (actual.status() != expected.status()
                     || !withSilences(actual, expected).sameAnswer(expected)) {
                 fault("got " + actual + ", but the oracle has " + expected);
+            } else if (!namesIn(actual).equals(namesIn(expected))) {
+                fault("got the names " + namesIn(actual) + " in " + actual + ", but the recording has "
+                        + namesIn(expected));
             }
         }
+    }
+
+    private static Result named(Result answer, Query query, Positions positions) {
+        @Nullable String[] vehicles = new String[answer.vehicles().length];
+        Arrays.setAll(vehicles, match -> positions.nameOf(answer.vehicles()[match]));
+        return answer.named(new ResultNames(query.names().query(), query.names().rider(), vehicles));
+    }
+
+    /** The query's, the rider's and then each match's, with a dash for none. */
+    private static List<String> namesIn(Result result) {
+        ResultNames names = result.names();
+        return Stream.concat(
+                        Stream.of(quoted(names.query()), quoted(names.rider())),
+                        IntStream.range(0, result.vehicles().length).mapToObj(match -> quoted(names.vehicle(match))))
+                .toList();
+    }
+
+    private static String quoted(@Nullable String name) {
+        return name == null ? "-" : new String(Json.write(name), StandardCharsets.UTF_8);
     }
 
     private void fault(String description) {

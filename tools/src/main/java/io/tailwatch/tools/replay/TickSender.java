@@ -70,7 +70,7 @@ final class TickSender {
         for (int i = 0; i < batch.size(); i++) {
             Place first = saved.get(batch.vehicles()[i]);
             if (first == null) {
-                left.add(batch.vehicles()[i], batch.edgeIds()[i], batch.offsetsDm()[i]);
+                left.add(batch.vehicles()[i], batch.name(i), batch.edgeIds()[i], batch.offsetsDm()[i]);
             } else {
                 outcomes.add(first.equals(Place.of(batch, i)) ? Outcome.ACCEPTED : Outcome.CONFLICT, 1);
             }

@@ -42,7 +42,12 @@ final class Waves {
             sizes[pileOf(vehicle, count)]++;
         }
         PositionBatch[] piles = Arrays.stream(sizes)
-                .mapToObj(size -> new PositionBatch(tick.tick(), new long[size], new int[size], new int[size]))
+                .mapToObj(size -> new PositionBatch(
+                        tick.tick(),
+                        new long[size],
+                        new int[size],
+                        new int[size],
+                        new String[tick.hasNames() ? size : 0]))
                 .toArray(PositionBatch[]::new);
         int[] dealt = new int[count];
         for (int i = 0; i < vehicles.length; i++) {
@@ -51,6 +56,9 @@ final class Waves {
             piles[pile].vehicles()[at] = vehicles[i];
             piles[pile].edgeIds()[at] = tick.edgeIds()[i];
             piles[pile].offsetsDm()[at] = tick.offsetsDm()[i];
+            if (tick.hasNames()) {
+                piles[pile].names()[at] = tick.name(i);
+            }
         }
         return List.of(piles);
     }

@@ -134,6 +134,7 @@ class MisreadRecordingTest {
                 "tick;vehicle;edge;offset_m/1,250;1;0;50/0,250;2;0;50 | 500",
                 "tick;vehicle;edge;offset_m/1;1;0;50,000 | 500",
                 "tick,vehicle,edge,offset_m,lat,lon/1,1,NA,NA,0,0.00045 | 500",
+                "tick,vehicle,edge,offset_m,speed/1,1,0,50,9,/1,2,0,50,9, | 500",
                 "tick,vehicle,edge,offset_m/1,1,0,50,/1,2,0,50 | 500"
             })
     void areReadRightly(String lines, int offsetDm) throws IOException {
@@ -148,6 +149,9 @@ class MisreadRecordingTest {
             delimiter = '|',
             value = {
                 "tick;vehicle;edge;offset_m/999;1;0;50/1.250;1;0;50 | thousands separator",
+                "tick,vehicle,edge,offset_m,note/1,1,1,0,50,x/2,1,2,0,50,/3,2,1,0,50, | a row name",
+                "tick,vehicle,edge,offset_m,lat,lon/1,1,1,0,50,,/2,1,2,0,50,, | a row name",
+                "tick,vehicle,edge,offset_m/1,1,0,50/vehicle,tick,edge,offset_m/2,1,0,50 | line 3: a second header",
                 "tick,vehicle,edge,offset_m,note/1,1,0,1,200,/1,2,0,50, | line 2: more fields",
                 "tick\tvehicle\tedge\toffset_m\tnote/1\t1\t0\t5\t\"/2\t1\t0\t5\t/3\t1\t0\t5\t\" | line 2: a quote",
                 "tick,vehicle,edge,offset_m/2027-02-31T00:00:59Z,1,0,50 | 2027-02-31"

@@ -151,7 +151,7 @@ class RecordingTest {
         assertThat(QueriesFile.read(folder.resolve("again.csv"))).isEqualTo(queries);
         assertThatThrownBy(() -> QueriesFile.read(text("q.csv", header.replace("exclude", "excluded_ids"))))
                 .hasMessageContaining("no column is named exclude");
-        for (String bad : List.of("taxi", "-4", "5 ".repeat(17))) {
+        for (String bad : List.of("1.2E+15", "-4", "5 ".repeat(17))) {
             assertThatThrownBy(() -> QueriesFile.read(text("q.csv", header + "1,1,1,4,5," + bad)))
                     .hasMessageContaining("line 2: exclude");
         }
@@ -178,7 +178,7 @@ class RecordingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"8;3;9;n.a.", ";3;9;1", "8;;;", "8;3", "soon;3;9;1", "8;taxi;9;1"})
+    @ValueSource(strings = {"8;3;9;n.a.", ";3;9;1", "8;;;", "8;3", "soon;3;9;1", "8;-1;9;1"})
     void oneBadRowIsCountedAndTheOthersAreRead(String row) throws IOException {
         Path file = text("p.csv", "tick;vehicle;edge;offset_m\n" + row + "\n8;1;9;1,5\n8;2;9;2,5\n");
         try (Positions positions = Positions.open(file, ROAD)) {

@@ -50,6 +50,17 @@ class WavesTest {
     }
 
     @Test
+    void namesStayWithTheirVehicles() {
+        PositionBatch.Builder tick = new PositionBatch.Builder(7);
+        IntStream.range(0, 70_000).forEach(i -> tick.add("cab-" + i, i, 0));
+
+        assertThat(Waves.of(tick.build()).getFirst())
+                .hasSize(2)
+                .allMatch(batch -> IntStream.range(0, batch.size())
+                        .allMatch(i -> ("cab-" + batch.edgeIds()[i]).equals(batch.name(i))));
+    }
+
+    @Test
     void aFleetThatReportsOnceGoesInOneWaveOfNearlyFullBatches() {
         long[] vehicles = IntStream.range(0, 1_024_000).asLongStream().toArray();
 
