@@ -76,6 +76,20 @@ final class NameCache {
         this.mostBytes = mostBytes;
     }
 
+    /** Each GB has room for 300,000 UUIDs. */
+    static long boundIn(long heapBytes) {
+        return Math.min(heapBytes / 32, 512L << 20);
+    }
+
+    /** What its places take, from its first name on. */
+    static long emptyBytes(long mostBytes) {
+        return (long) PLACE_BYTES * placesWithin(mostBytes);
+    }
+
+    private static int placesWithin(long mostBytes) {
+        return Math.max(WAYS, Integer.highestOneBit((int) (2 * mostBytes / USUAL_BYTES)));
+    }
+
     long bytes() {
         return bytes;
     }
@@ -114,7 +128,7 @@ final class NameCache {
     synchronized void put(byte[][] entries) {
         Table known = table;
         if (known == null) {
-            int places = Math.max(WAYS, Integer.highestOneBit((int) (2 * mostBytes / USUAL_BYTES)));
+            int places = placesWithin(mostBytes);
             known = new Table(new long[places / WAYS], new AtomicReferenceArray<>(places));
             table = known;
         }

@@ -49,7 +49,7 @@ final class NameLookups {
         this.parts = parts;
         this.log = log;
         this.shards = shards;
-        cache = new NameCache(Streams.mostNameBytes(parts.platform().heapBytes()));
+        cache = new NameCache(NameCache.boundIn(parts.platform().heapBytes()));
     }
 
     NameCache cache() {

@@ -8,6 +8,7 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Admits new streams only while all of the cluster's would fit after the loss of a server, or of its largest zone. One that
+ * Admits new streams only while all of the cluster's would fit after the worst loss that it survives. One that
  * resumes may take the rest. The servers tell each other what they hold with their heartbeats. Any thread may ask.
  */
 public final class StreamRoom {
@@ -67,10 +68,15 @@ public final class StreamRoom {
         this.places = places;
     }
 
-    /** Call it once, with the most streams that this server can hold. */
-    public void begin(int self, int most) {
-        parts.loop().execute(() -> review(self, most));
-        parts.loop().every(REVIEW, () -> review(self, most));
+    /**
+     * Call it once.
+     *
+     * @param most streams that this server can hold
+     * @param survived how many servers a shard may lose
+     */
+    public void begin(int self, int most, int survived) {
+        parts.loop().execute(() -> review(self, most, survived));
+        parts.loop().every(REVIEW, () -> review(self, most, survived));
     }
 
     /** For how many new streams the cluster has room. The others may have opened as many as this server since they told. */
@@ -84,7 +90,7 @@ public final class StreamRoom {
         resumes.incrementAndGet();
     }
 
-    private void review(int self, int most) {
+    private void review(int self, int most, int survived) {
         Liveness liveness = parts.liveness();
         Told own = new Told(most, places.get(), resumes.get());
         liveness.mention(SUBJECT, own.encode());
@@ -105,7 +111,7 @@ public final class StreamRoom {
         recentPlaces.add((int) own.places);
         int before = recentPlaces.size() > REVIEWS_OF_LAG ? recentPlaces.remove() : recentPlaces.element();
         long elsewhere = up.values().stream().mapToLong(Told::places).sum() - own.places;
-        long limit = limits.isEmpty() ? most : afterALoss(limits, Zones.of(members));
+        long limit = limits.isEmpty() ? most : afterALoss(limits, Zones.of(members), survived);
         allowance = new Allowance(limit - elsewhere - displaced, before, up.size() - 1);
     }
 
@@ -131,11 +137,15 @@ public final class StreamRoom {
     }
 
     /** A loss that leaves no majority ends every stream, so it needs no room. */
-    private static long afterALoss(Map<Integer, Long> limits, Zones given) {
-        Zones zones = given.leaveAMajority(limits.keySet()) ? given : Zones.NONE;
+    private static long afterALoss(Map<Integer, Long> limits, Zones zones, int survived) {
+        long lost = limits.values().stream()
+                .sorted(Comparator.reverseOrder())
+                .limit(Math.min(survived, (limits.size() - 1) / 2))
+                .mapToLong(Long::longValue)
+                .sum();
         Map<String, Long> byZone = new HashMap<>();
         limits.forEach((server, most) -> byZone.merge(zones.nameOf(server), most, Long::sum));
         var sums = byZone.values().stream().mapToLong(Long::longValue).summaryStatistics();
-        return sums.getSum() - (zones.leaveAMajority(limits.keySet()) ? sums.getMax() : 0);
+        return sums.getSum() - Math.max(lost, zones.leaveAMajority(limits.keySet()) ? sums.getMax() : 0);
     }
 }

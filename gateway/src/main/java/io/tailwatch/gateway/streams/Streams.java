@@ -89,9 +89,10 @@ public final class Streams {
                 .register(registry);
     }
 
-    /** What a server with that heap keeps of vehicles' names at most. A GB has room for 300,000 UUIDs. */
-    public static long mostNameBytes(long heapBytes) {
-        return Math.min(heapBytes / 32, 512L << 20);
+    /** What a server with that heap may keep of vehicles' names, if all of them take so many bytes in the cluster's log. */
+    public static long mostNameBytes(long heapBytes, long loggedBytes) {
+        long most = NameCache.boundIn(heapBytes);
+        return loggedBytes == 0 ? 0 : Math.min(most, NameCache.emptyBytes(most) + loggedBytes);
     }
 
     public long nameBytes() {

@@ -35,7 +35,7 @@ class StreamRoomTest {
     private final List<Server> servers = new ArrayList<>();
 
     /** A letter for each server's zone, or a dash. */
-    private void start(String zones) {
+    private void start(String zones, int survived) {
         Member[] members = IntStream.range(0, zones.length())
                 .mapToObj(id -> new Member(id, "a", 1, 2)
                         .inZone(zones.substring(id, id + 1).replace("-", "")))
@@ -64,7 +64,7 @@ class StreamRoomTest {
             };
             var places = new AtomicInteger();
             var room = new StreamRoom(new Streams.Parts(time, loop, Schedule.WALL, liveness, null, null, null), places);
-            room.begin(self.id(), MOST);
+            room.begin(self.id(), MOST, survived);
             servers.add(new Server(self.id(), room, places));
         }
         time.advance(Duration.ofSeconds(2));
@@ -98,9 +98,9 @@ class StreamRoomTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-, 0, 1", "--, 0, 2", "---, 1, 2", "-----, 1, 4", "aabbcc, 2, 4", "aaab, 1, 3"})
-    void theSubscribersOfALostServerOrZoneAllFindRoomAheadOfACrowd(String zones, int lost, int serversWorth) {
-        start(zones);
+    @CsvSource({"-, 1, 0, 1", "--, 1, 0, 2", "---, 1, 1, 2", "-----, 1, 1, 4", "aabbcc, 1, 2, 4", "aaab, 1, 1, 3", "-----, 2, 2, 3", "---, 2, 1, 2"})
+    void theSubscribersOfALostServerOrZoneAllFindRoomAheadOfACrowd(String zones, int survived, int lost, int serversWorth) {
+        start(zones, survived);
         IntStream.range(0, 20).forEach(_ -> crowd(0));
         int admitted = open();
         assertThat(admitted).isBetween(serversWorth * MOST * 99 / 100, serversWorth * MOST + zones.length());
@@ -116,7 +116,7 @@ class StreamRoomTest {
 
     @Test
     void newStreamsGetTheRoomOfThoseThatHaveResumedOrNeverDo() {
-        start("---");
+        start("---", 1);
         servers.forEach(server -> server.places.set(3000));
         time.advance(Duration.ofSeconds(2));
         StreamRoom room = servers.get(1).room;

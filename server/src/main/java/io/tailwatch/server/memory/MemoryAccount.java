@@ -4,6 +4,7 @@ import io.tailwatch.control.QueryLimit;
 import io.tailwatch.control.QueryLoad;
 import io.tailwatch.engine.search.PredictingEngine;
 import io.tailwatch.engine.trail.Trails;
+import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.log.VehicleRoom;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.ByteReader;
@@ -144,7 +145,8 @@ public final class MemoryAccount {
             }
         }
         Footprint footprint = Footprint.of(counted.isEmpty() ? config.members().subList(0, 1) : counted, config, edges);
-        double pool = pool(heap, footprint);
+        long allNameBytes = roomOfNames * config.shards() * footprint.bytesPerVehicle() * footprint.servers().size();
+        double pool = Math.max(0, pool(heap, footprint) - (double) Streams.mostNameBytes(heap, allNameBytes));
         long vehicles = fullestShard * config.shards();
         long withNames = vehicles + roomOfNames * config.shards();
         // No region holds a vehicle that is no longer live. Any may return, so this counts only so many that they would
@@ -167,6 +169,7 @@ public final class MemoryAccount {
         long vehicleLimit = (long) (withReserve / (1 + VehicleRoom.RESERVE)) / config.shards() * config.shards();
         long regionPaths = (long) (Math.max(0, withReserve - (double) departed) * footprint.regionShare());
         double leftHere = pool(heapBytes, footprint)
+                - (double) Streams.mostNameBytes(heapBytes, allNameBytes)
                 - (double) queryLimit.bytesOf(queries)
                 - (double) (vehicles * footprint.logBytesPerVehicle())
                 - (double) ((withNames - vehicles) * footprint.bytesPerVehicle());

@@ -78,6 +78,18 @@ class MemoryAccountTest {
         }
     }
 
+    @Test
+    void theCacheOfNamesTakesRoomOnlyAsFarAsThereAreNames() {
+        MemoryAccount account = account(0, SMALL_MACHINE, 1_000_000, CITY_QUERIES);
+        long numeric = account.shardVehicles();
+
+        account.update(1_000_000 / SHARDS, 1_000_000 / SHARDS, 1, CITY_QUERIES, Set.of());
+        assertThat(account.shardVehicles()).isBetween(numeric * 98 / 100, numeric - 1);
+
+        account.update(1_000_000 / SHARDS, 1_000_000 / SHARDS, 180_000 / SHARDS, CITY_QUERIES, Set.of());
+        assertThat(account.shardVehicles()).isBetween(numeric * 90 / 100, numeric * 96 / 100);
+    }
+
     /** Five machines of 16 GiB, of which the kernel keeps a little. */
     private MemoryAccount country(long inTheLog, long live, long queries) {
         var config = new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, 5, 60, Schedule.WALL, "cost");
