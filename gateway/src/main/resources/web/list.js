@@ -8,6 +8,9 @@ import { ALARMING_SILENCE_TICKS, duration, lagText } from './verdict.js';
 /** A fault or a reconnect hides a few ticks, in which a sum over the whole window hardly moves. */
 const BRIDGED_TICKS = 10;
 
+/** A longer id is set small and cut short, so that it pushes no other vehicle out of sight. */
+const LONGEST_NUMBER = 19;
+
 /** Remembers when each vehicle entered the list, and keeps its colour while it stays. */
 export class Stays {
   #byVehicle = new Map();
@@ -65,7 +68,8 @@ export class MatchTable {
   #newRow(match) {
     const { vehicle } = match;
     const text = shown(vehicle, match.vehicle_name);
-    const link = Object.assign(element('a', '', text), { href: `?${new URLSearchParams({ rider: idOf(match) })}`, title: 'Watch this vehicle' });
+    const link = element('a', text.length > LONGEST_NUMBER ? 'long' : '', text);
+    Object.assign(link, { href: `?${new URLSearchParams({ rider: idOf(match) })}`, title: `Watch ${text}` });
     link.draggable = false;
     link.onclick = (event) => {
       if (event.ctrlKey || event.metaKey || event.shiftKey) return;
