@@ -7,6 +7,7 @@ import io.tailwatch.model.Names;
 import io.tailwatch.model.wire.ApiNames;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Objects;
@@ -42,6 +43,11 @@ public final class UrlPaths {
         } else {
             request.next();
         }
+    }
+
+    /** As it goes in a path or a header. */
+    public static String encoded(String name) {
+        return URLEncoder.encode(name, UTF_8).replace("+", "%20");
     }
 
     static String id(RoutingContext request) {
