@@ -43,6 +43,9 @@ paths:
               description: >
                 Little-endian int64 tick and uint32 count, then for each position uint64 vehicle, uint32 edge and
                 uint32 offset in decimetres.
+          application/vnd.tailwatch.named-positions:
+            schema:
+              description: The same, then for each position a uint16 length, 0 for no name, and that much UTF-8. Each vehicle must be its name's number.
       responses:
         '200':
           description: Every position that is not listed is saved.
@@ -720,17 +723,21 @@ components:
             description: >
               Needs vehicle, and edge and offset_m or lat and lon. Two forms of one value must agree, and so must a time
               of its own and the batch's tick. A position that breaks a rule is listed as invalid, and the rest are saved.
+              Of one vehicle's positions, the one with the newest time in the tick counts, or else the first.
             type: object
             additionalProperties: true
             properties:
-              vehicle: {$ref: '#/components/schemas/Id'}
-              vehicle_text: {type: string, description: 'The same id as vehicle, or in its place.'}
+              vehicle: {$ref: '#/components/schemas/NumberOrName'}
+              vehicle_text: {type: string, description: 'The same number as vehicle, or in its place.'}
+              vehicle_name: {type: string, description: 'The same id as vehicle, or in its place. Beside a number under 2^62 it is ignored.'}
               edge: {$ref: '#/components/schemas/Id'}
               offset_m: {type: number, description: From the edge's from end. Rounded half up to 0.1.}
               lat: {type: number, description: With lon. Snapped to the nearest road within 50 m.}
               lon: {type: number}
               bearing: {type: number, description: "Degrees clockwise from north. Roads that run that way are preferred. Also named heading, course or cog."}
               speed: {type: number, description: "In any unit. Under 1, a bearing of 0 means none."}
+              accuracy: {type: number, description: 'In metres. If it is negative or over 500, the position is invalid.'}
+              valid: {type: boolean, description: 'If it is false, the position is invalid.'}
     Receipt:
       type: object
       required: [tick, accepted]

@@ -15,7 +15,7 @@ public final class CsvIds {
      * exponent, so 007, a telephone number and 3E1234 are names, like the 20 digits of a SIM card.
      */
     private static final Pattern NUMBER = Pattern.compile(
-            "-\\d+|-?(0|[1-9]\\d*)([.,]\\d+([eE][-+]?\\d+)?|[eE][-+]\\d+)|[1-9]\\d{0,2}([.,]\\d{3}){2,6}");
+            "-\\d+|-?(0|[1-9]\\d*)([.,]\\d+([eE][-+]?\\d+)?|[eE][-+]\\d+)|[1-9]\\d{0,2}([.,'\\u2019\\u00A0\\u202F]\\d{3}){1,6}");
 
     private CsvIds() {}
 

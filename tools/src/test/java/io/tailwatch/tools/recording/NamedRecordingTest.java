@@ -66,7 +66,8 @@ class NamedRecordingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"1.23457E+18", "1,23457E+18", "1.234", "1.234.567", "-1", "5.5", "NULL"})
+    @ValueSource(
+            strings = {"1.23457E+18", "1,23457E+18", "1.234", "1.234.567", "1\u00A0234", "12'345", "-1", "5.5", "NULL"})
     void aNumberThatIsNoIdNeverBecomesAName(String cell) throws IOException {
         try (Positions positions = positionsOf(cell, "cab")) {
             assertThat(positions.inNoTick()).isEqualTo(1);

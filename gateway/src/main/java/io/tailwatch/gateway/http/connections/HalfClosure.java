@@ -5,7 +5,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -14,13 +13,12 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Answers a client that closes its sending half after its request, as {@code nc -N} does. One that has gone looks the same.
- * So this waits only a few seconds, and not at all with a stream, a cut request or a change that its client may have given up.
+ * So this waits only a few seconds, and not at all with a stream or a cut request.
  */
 final class HalfClosure extends ChannelDuplexHandler {
-    static final int GRACE_SECONDS = 5;
+    private static final int GRACE_SECONDS = 5;
 
     private int unanswered;
-    private boolean anyIsAChange;
     private boolean isInRequest;
     private boolean isInReply;
     private boolean inputHasEnded;
@@ -32,19 +30,9 @@ final class HalfClosure extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext connection, Object message) {
-        if (message instanceof HttpRequest request) {
-            anyIsAChange = (anyIsAChange && unanswered > 0) || !isAlwaysSafe(request);
-            unanswered++;
-        }
+        unanswered += message instanceof HttpRequest ? 1 : 0;
         isInRequest = !(message instanceof LastHttpContent);
         connection.fireChannelRead(message);
-    }
-
-    private static boolean isAlwaysSafe(HttpRequest request) {
-        return request.method().equals(HttpMethod.GET)
-                || request.method().equals(HttpMethod.HEAD)
-                || request.method().equals(HttpMethod.OPTIONS)
-                || request.uri().startsWith("/v1/positions");
     }
 
     @Override
@@ -69,7 +57,7 @@ final class HalfClosure extends ChannelDuplexHandler {
     public void userEventTriggered(ChannelHandlerContext connection, Object event) {
         if (!(event instanceof ChannelInputShutdownEvent)) {
             connection.fireUserEventTriggered(event);
-        } else if (unanswered == 0 || anyIsAChange || isInRequest || isInReply) {
+        } else if (unanswered == 0 || isInRequest || isInReply) {
             Connections.breakOff(connection.channel());
         } else {
             inputHasEnded = true;
