@@ -12,4 +12,16 @@ Fleets name their vehicles with plates, UUIDs and serial numbers. The question i
 
 The binary form has the numbers and then the names, so the first part is read as before. The gateway hashes each name once and compares. Bytes that are no UTF-8 decode to another name, and so fail that same comparison.
 
+These are nanoseconds to read and check one position of 4,000, with UUIDs for names. Each is the range of three runs that took turns with release 0.6.0, on shared cores.
+
+| Body | 0.6.0 | Now |
+| --- | ---: | ---: |
+| Binary, numbers | 10.3 to 10.9 | 10.5 to 11.5 |
+| JSON, numbers | 201 to 233 | 216 to 220 |
+| JSON, numbers, with a time and an accuracy | 320 to 369 | 417 to 472 |
+| JSON, names | | 527 to 569 |
+| Binary, names, with a string for each | | 276 to 290 |
+
+Those strings were a named city's largest cost, so names in ASCII are now hashed straight from the body. That took 181 to 235 ns, in later runs in which the machine was busier and binary numbers took 12 to 15.
+
 A recording keeps one string for each name, and attaches them as each tick is read. `check` compares the names of every result too.

@@ -2,6 +2,7 @@ package io.tailwatch.model;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,37 @@ public final class Names {
      */
     public record Hash(long number, long fingerprint) {}
 
+    /** Gives many names their numbers without making a string of each. Not thread-safe. */
+    public static final class Hasher {
+        private final MessageDigest sha256 = newDigest();
+        private final ByteBuffer digest = ByteBuffer.allocate(sha256.getDigestLength());
+
+        /** The number of a name in ASCII that is not all digits. For any other bytes it is -1, and {@link #number} decides. */
+        public long numberOfAscii(byte[] bytes, int from, int length) {
+            int all = 0;
+            boolean onlyDigits = true;
+            for (int i = from; i < from + length; i++) {
+                all |= bytes[i];
+                onlyDigits &= bytes[i] >= '0' && bytes[i] <= '9';
+            }
+            if (all < 0 || onlyDigits || length > MAX_CHARS) {
+                return -1;
+            }
+            try {
+                sha256.update(bytes, from, length);
+                sha256.digest(digest.array(), digest.arrayOffset(), digest.capacity());
+            } catch (DigestException e) {
+                throw new IllegalStateException("the buffer has the digest's length", e);
+            }
+            return numberOf(digest.getLong(0));
+        }
+    }
+
     private Names() {}
+
+    private static long numberOf(long startOfDigest) {
+        return FIRST_NUMBER | (startOfDigest & (FIRST_NUMBER - 1));
+    }
 
     /** The number of an id, which is a plain number or a name. */
     public static long number(String id) {
@@ -72,7 +103,7 @@ public final class Names {
     public static Hash hash(String name) {
         check(name);
         ByteBuffer digest = ByteBuffer.wrap(newDigest().digest(name.getBytes(StandardCharsets.UTF_8)));
-        return new Hash(FIRST_NUMBER | (digest.getLong() & (FIRST_NUMBER - 1)), digest.getLong());
+        return new Hash(numberOf(digest.getLong()), digest.getLong());
     }
 
     /** Throws a {@link BadInputException} if the text cannot be a name. It costs far less than a hash. */

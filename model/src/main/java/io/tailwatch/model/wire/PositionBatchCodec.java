@@ -3,6 +3,7 @@ package io.tailwatch.model.wire;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
+import io.tailwatch.model.VehicleNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +12,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -74,27 +76,40 @@ public final class PositionBatchCodec {
 
     /** Reads bytes that must hold exactly one batch of the named form. It does not check that a number is its name's. */
     public static PositionBatch decodeNamed(byte[] bytes) {
-        ByteBuffer in = header(bytes);
-        long tick = in.getLong();
-        long count = Integer.toUnsignedLong(in.getInt());
-        int recordBytes = (int) Math.min(count * RECORD_BYTES, in.remaining());
-        PositionBatch numbers = records(tick, count, in.slice().limit(recordBytes));
-        in.position(HEADER_BYTES + recordBytes);
+        PositionBatch numbers = numbersOfNamed(bytes);
+        VehicleNames utf8 = namesOfNamed(bytes);
         @Nullable String[] names = new String[numbers.size()];
-        for (int i = 0; i < names.length; i++) {
+        Arrays.setAll(names, utf8::name);
+        return new PositionBatch(numbers.tick(), numbers.vehicles(), numbers.edgeIds(), numbers.offsetsDm(), names);
+    }
+
+    /** The first part of the named form. */
+    public static PositionBatch numbersOfNamed(byte[] bytes) {
+        long count = countOf(bytes);
+        int end = (int) Math.min(HEADER_BYTES + count * RECORD_BYTES, bytes.length);
+        return records(
+                tickOf(bytes), count, littleEndian(bytes).position(HEADER_BYTES).limit(end));
+    }
+
+    /** The second part, once the first has been read. The names are as they came, so perhaps no UTF-8. */
+    public static VehicleNames namesOfNamed(byte[] bytes) {
+        int count = (int) countOf(bytes);
+        ByteBuffer in = littleEndian(bytes).position(HEADER_BYTES + count * RECORD_BYTES);
+        var names = new VehicleNames.Builder(count + 1, in.remaining());
+        for (int i = 0; i < count; i++) {
             int length = in.remaining() < Short.BYTES ? Integer.MAX_VALUE : Short.toUnsignedInt(in.getShort());
             if (length > in.remaining()) {
                 throw new BadInputException(
-                        "the batch for tick %d is cut off in its name at index %d".formatted(tick, i));
+                        "the batch for tick %d is cut off in its name at index %d".formatted(tickOf(bytes), i));
             }
-            names[i] = length == 0 ? null : new String(bytes, in.position(), length, StandardCharsets.UTF_8);
+            names.set(i, bytes, in.position(), length);
             in.position(in.position() + length);
         }
         if (in.hasRemaining()) {
-            throw new BadInputException(
-                    "the batch for tick %d is too long: %d bytes follow its names".formatted(tick, in.remaining()));
+            throw new BadInputException("the batch for tick %d is too long: %d bytes follow its names"
+                    .formatted(tickOf(bytes), in.remaining()));
         }
-        return new PositionBatch(tick, numbers.vehicles(), numbers.edgeIds(), numbers.offsetsDm(), names);
+        return names.build();
     }
 
     /** Reads a stream's next batch, of any size. Empty at the stream's end. */

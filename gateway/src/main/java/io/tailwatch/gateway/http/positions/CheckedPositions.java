@@ -65,17 +65,30 @@ record CheckedPositions(
         if (PositionBatchCodec.countOf(bytes) > PositionBatch.MAX_SIZE) {
             throw tooMany();
         }
-        PositionBatch batch = PositionBatchCodec.decodeNamed(bytes);
+        PositionBatch batch = PositionBatchCodec.numbersOfNamed(bytes);
         Map<Integer, String> details = new HashMap<>();
-        for (int i = 0; i < batch.size(); i++) {
-            String name = batch.name(i);
-            String fault = name == null ? null : whyNotNamed(batch.vehicles()[i], name);
-            if (fault != null) {
-                details.put(i, fault);
+        VehicleNames names = checkedNames(batch.vehicles(), PositionBatchCodec.namesOfNamed(bytes), details);
+        return of(batch, names, graph.points(batch.edgeIds(), batch.offsetsDm()), details, graph);
+    }
+
+    /** Leaves out those that are not their vehicle's, whose faults it notes, and those that are plain numbers. */
+    private static VehicleNames checkedNames(long[] vehicles, VehicleNames sent, Map<Integer, String> details) {
+        var hasher = new Names.Hasher();
+        var kept = new VehicleNames.Builder(vehicles.length + 1, sent.bytes());
+        for (int i = 0; i < vehicles.length; i++) {
+            long number = hasher.numberOfAscii(sent.array(), sent.start(i), sent.length(i));
+            if (number >= 0 && number == vehicles[i]) {
+                kept.set(i, sent, i);
+            } else if (sent.name(i) instanceof String name) {
+                String fault = whyNotNamed(vehicles[i], name);
+                if (fault == null) {
+                    kept.set(i, Names.nameOf(name));
+                } else {
+                    details.put(i, fault);
+                }
             }
-            batch.names()[i] = name == null || fault != null ? null : Names.nameOf(name);
         }
-        return of(batch, graph.points(batch.edgeIds(), batch.offsetsDm()), details, graph);
+        return kept.build();
     }
 
     /** Bytes that are no UTF-8 have been read as another name, and so have another number too. */
@@ -99,14 +112,10 @@ record CheckedPositions(
      * Takes over the batch's array of vehicles and the points, and adds to the faults that have been found already. Each
      * name must have its vehicle's number.
      */
-    static CheckedPositions of(PositionBatch batch, long[] points, Map<Integer, String> details, RoadGraph graph) {
-        var all = new CheckedPositions(
-                checked(batch.tick()),
-                batch.vehicles(),
-                points,
-                VehicleNames.of(batch.names()),
-                details,
-                NewestFixes.NONE);
+    static CheckedPositions of(
+            PositionBatch batch, VehicleNames names, long[] points, Map<Integer, String> details, RoadGraph graph) {
+        var all =
+                new CheckedPositions(checked(batch.tick()), batch.vehicles(), points, names, details, NewestFixes.NONE);
         details.keySet().forEach(index -> points[index] = Point.NONE);
         all.noteFaults(batch, batch.size(), 0, graph);
         return all;

@@ -13,6 +13,7 @@ import io.tailwatch.model.FixQuality;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Ticks;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.roads.Fix;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.PositionFields;
@@ -172,7 +173,7 @@ final class PositionsJson {
     }
 
     private CheckedPositions checked(PositionBatch batch, long[] points) {
-        CheckedPositions all = CheckedPositions.of(batch, points, faults, graph);
+        CheckedPositions all = CheckedPositions.of(batch, VehicleNames.of(batch.names()), points, faults, graph);
         if (ownTimes.size() < 2) {
             return all;
         }

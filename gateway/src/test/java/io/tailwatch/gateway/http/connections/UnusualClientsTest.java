@@ -5,11 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.gateway.http.TestGateway;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.CertificateAuthority;
+import io.tailwatch.transport.tls.Keys;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +57,29 @@ class UnusualClientsTest {
             try (Socket socket = send(line + "\r\nHost: localhost\r\n\r\n")) {
                 socket.shutdownOutput();
                 assertThat(restOf(socket)).contains(" 200 OK");
+            }
+        }
+    }
+
+    @Test
+    void overTlsTooIfItEndsOnlyTheTcpStream(@TempDir Path folder) throws Exception {
+        Keys keys = CertificateAuthority.create(folder, "test")
+                .issue(new Member(0, "127.0.0.1", 0, 0), folder.resolve("0.pem"), folder.resolve("0.key"));
+        SSLContext trusting = SSLContext.getInstance("TLS");
+        var authority = new PemTrustOptions().addCertValue(Buffer.buffer(Files.readAllBytes(keys.caCert())));
+        Vertx vertx = Vertx.vertx();
+        trusting.init(null, authority.getTrustManagerFactory(vertx).getTrustManagers(), null);
+        vertx.close().await();
+        try (var secure = new TestGateway(Schedule.WALL, TestGateway.TWO_ROADS, keys, null, HttpClient.newBuilder())) {
+            for (int i = 0; i < 20; i++) {
+                try (Socket tcp = new Socket("127.0.0.1", secure.uri("").getPort());
+                        Socket socket =
+                                trusting.getSocketFactory().createSocket(tcp, "127.0.0.1", tcp.getPort(), false)) {
+                    InputStream reply = socket.getInputStream();
+                    socket.getOutputStream().write(POST.getBytes(UTF_8));
+                    tcp.shutdownOutput();
+                    assertThat(new String(reply.readAllBytes(), UTF_8)).contains(" 200 OK");
+                }
             }
         }
     }

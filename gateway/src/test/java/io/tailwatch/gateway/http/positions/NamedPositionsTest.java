@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.TestGateway;
 import io.tailwatch.gateway.http.TestGateway.Reply;
+import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.PositionBatch;
@@ -13,6 +14,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.testkit.Clashes;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +132,24 @@ class NamedPositionsTest {
         assertThat(postNamed(body).json().findValuesAsText("index")).containsExactly("1", "2", "4");
         assertThat(api.cluster.vehicleNames.values()).containsExactlyInAnyOrder("cab", "bus");
         assertThat(api.cluster.saved).hasSize(2);
+    }
+
+    @Test
+    void inBinaryNoNumberMakesANameOfWhatIsNone() {
+        String tooLong = "x".repeat(257);
+        PositionBatch.Builder batch = new PositionBatch.Builder(1);
+        batch.add(5, "5", 17, 10);
+        batch.add(-1, "B\u00e4r", 17, 10);
+        for (String text : List.of("6", tooLong)) {
+            long start = ByteBuffer.wrap(Tokens.sha256(text.getBytes(UTF_8))).getLong();
+            batch.add((1L << 62) | (start & ((1L << 62) - 1)), text, 17, 10);
+        }
+
+        assertThat(postNamed(PositionBatchCodec.encodeNamed(batch.build()))
+                        .json()
+                        .findValuesAsText("index"))
+                .containsExactly("1", "2", "3");
+        assertThat(api.cluster.vehicleNames).isEmpty();
     }
 
     @Test
