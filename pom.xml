@@ -335,6 +335,35 @@
         </plugins>
       </build>
     </profile>
+    <!-- ./run-tests starts JUnit itself, on the class path that this leaves in each module's target. -->
+    <profile>
+      <id>lanes</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.junit.platform</groupId>
+          <artifactId>junit-platform-console</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.8.1</version>
+            <executions>
+              <execution>
+                <id>test-class-path</id>
+                <phase>package</phase>
+                <goals><goal>build-classpath</goal></goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-class-path</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- mvn -Ppublish -pl client -am deploy -Drepository=URL publishes the client library, its model and this file. -->
     <profile>
       <id>publish</id>
