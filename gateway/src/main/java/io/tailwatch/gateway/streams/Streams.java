@@ -1,8 +1,10 @@
 package io.tailwatch.gateway.streams;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.gateway.streams.StreamMeters.Ending;
+import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
@@ -52,9 +54,11 @@ public final class Streams {
     private final Parts parts;
     private final Outbox outbox;
     private final EventRoom room;
+    private final NameLookups names;
     private final Dispatcher dispatcher;
     private final List<Subscriber> all = new ArrayList<>();
     private final AtomicInteger places = new AtomicInteger();
+    private final StreamRoom streamRoom;
     private Loop.@Nullable Timer sweeps;
     private long sweptNanos;
     private volatile long lastToBeHad = Long.MAX_VALUE;
@@ -67,12 +71,35 @@ public final class Streams {
             Liveness liveness,
             QueryBook book,
             ResultSource source,
+            PositionLog log,
+            int shards,
             MeterRegistry registry) {
         StreamMeters meters = new StreamMeters(registry, schedule, platform.trace(), this::unsentBytes);
         parts = new Parts(platform, loop, schedule, liveness, book, source, meters);
         outbox = new Outbox(parts, this);
         room = new EventRoom(parts, outbox);
-        dispatcher = new Dispatcher(parts, outbox, room, stream -> end(stream, Ending.TOO_LARGE));
+        names = new NameLookups(parts, log, shards);
+        Gauge.builder("tailwatch.name.cache.bytes", this::nameBytes)
+                .description("Memory held by the names of vehicles that results have listed")
+                .register(registry);
+        dispatcher = new Dispatcher(parts, outbox, room, names);
+        streamRoom = new StreamRoom(parts, places);
+        Gauge.builder("tailwatch.streams.room", streamRoom::left)
+                .description("New streams that the cluster can take, and still hold all after a loss")
+                .register(registry);
+    }
+
+    /** What a server with that heap keeps of vehicles' names at most. A GB has room for 300,000 UUIDs. */
+    public static long mostNameBytes(long heapBytes) {
+        return Math.min(heapBytes / 32, 512L << 20);
+    }
+
+    public long nameBytes() {
+        return names.cache().bytes();
+    }
+
+    public StreamRoom room() {
+        return streamRoom;
     }
 
     /** Whether such a stream has just been ended, because one of its events would not fit this server's heap. */
@@ -167,6 +194,11 @@ public final class Streams {
     /** How many results with this status have been written since the start. */
     public long delivered(Status status) {
         return parts.meters().total(status);
+    }
+
+    /** The same for those that were late before their stream was opened, as after a failover. */
+    public long deliveredOverdue() {
+        return parts.meters().totalOverdue();
     }
 
     private void add(Subscriber stream) {

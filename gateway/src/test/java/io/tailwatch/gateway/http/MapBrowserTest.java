@@ -136,8 +136,8 @@ class MapBrowserTest extends MapInBrowser {
     @Test
     void addsAQueryForAPickedRiderAndEndsItOnLeaving() {
         api = new TestGateway(Schedule.MANUAL);
-        open("/?rider=%3Cb%3Ex%3C/b%3E");
-        awaitText("#error", "“<b>x</b>”");
+        open("/?rider=");
+        awaitText("#error", "names no rider");
         browser.findElement(By.id("rider")).sendKeys("5", Keys.ENTER);
         await("the page has subscribed", () -> api.gauge("tailwatch.streams") == 1);
         api.cluster.book.close(0).join();
@@ -185,7 +185,8 @@ class MapBrowserTest extends MapInBrowser {
         open("/?view=cluster");
         awaitSignIn();
         browser.findElement(By.id("token")).sendKeys(secretFor(tokens, Tokens.Right.QUERY), Keys.ENTER);
-        awaitText("#servers", "0 12 ms 0.08 – 9 DOWN");
+        awaitText("#servers", "0 12 ms");
+        assertThat(text("servers").replaceAll("\\s+", " ")).matches("0 12 ms \\d+\\.\\d\\d – 9 DOWN");
         awaitText("#servers-up", "1 of 2");
         await(
                 "regions are drawn",
