@@ -1,6 +1,6 @@
 # The archive dropped a standby whose given address another cluster had taken
 
-Status: fixed in part. Found by reading the code.
+Status: ended by [deleting force](no-force.md). Found by reading the code.
 
 **How it showed.** Only with mock clusters. A standby had moved off the address that the archive was given, and a second standby took that address. The archive forgot the first one's servers, and so would have missed a force.
 
@@ -13,3 +13,5 @@ Status: fixed in part. Found by reading the code.
 **Cost.** A few more addresses to ask. The file's format is the same.
 
 **Test.** `FindingClustersTest.findsAForcedStandbyWhoseGivenAddressAnotherStandbyHasTaken`. `keepsAStandbyThatIsSilentWhileAnotherTakesItsGivenAddress` is expected to fail.
+
+**How it ended.** A handover names every successor, so the archive keeps no standby's addresses. `Whereabouts` is deleted, and `addresses.json` is no longer read. The test is now `theHandoverNamesAStandbyWhoseGivenAddressAnotherHasTaken`.

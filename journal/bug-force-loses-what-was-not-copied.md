@@ -1,6 +1,6 @@
 # Force loses what was not copied
 
-**Status:** fixed for changes of queries, and open for positions.
+**Status:** ended by [deleting force](no-force.md).
 
 **Found by.** An independent check by a model that wrote none of the product.
 
@@ -33,3 +33,5 @@ Not built: sending each batch to the standby before its seal. The standby would 
 
 **A bug that the fix caused.** While the standby was paused, every change held a request for 2.5 s. Those took all of a Java client's connections, and its positions came late.
 Once a server has waited in vain, it now answers at once until the standby has caught up. Changes and positions still share connections during the first 2.5 s.
+
+**How it ended.** `--force` is refused, and no tick passes to a standby that lacks its positions.

@@ -1,6 +1,6 @@
 # Force undoes a change that was shown, or keeps part of a batch
 
-**Status:** the first is open. The second is fixed, but for a copy that stops after exactly one query of a batch. **Found by** an independent check by a model that wrote none of the product.
+**Status:** ended by [deleting force](no-force.md). **Found by** an independent check by a model that wrote none of the product.
 
 **How it shows.** In a cut between the sites a change of a query gets 504, but the owner serves it for the rest of its lease. After `switch --force` an ended query stands again, and a feed gives a replaced query's results under the id with no `started`.
 Of a batch of 8,000 that was being copied when the owner died, 4,000 stood. No acknowledged change is affected.
@@ -36,3 +36,5 @@ Dating a change later needs more than the two ticks by which the control log's f
 Meanwhile, after a force, read each query whose change got no answer, and make the change again.
 
 **Test.** `EnlistedStandbyTest.forceUndoesNoChangeThatTheOwnerHasShown`, expected to fail.
+
+**How it ended.** `--force` is refused. `backup --data` of a standby takes the last whole copy, so it has no part of a batch (`StoppedControlTest.aStandbyThatStoppedInTheMiddleOfACopyGivesNoPartOfABatch`).

@@ -1,6 +1,6 @@
 # Rotating `all` shut the archive out until the servers had the file
 
-**Status:** fixed for `archive`. Open for the commands that run once.
+**Status:** fixed.
 
 **Found by.** An independent check by a model that wrote none of the product.
 
@@ -15,3 +15,5 @@
 **Cost.** A running archive keeps to the old secret until that is removed, so the audit log names that token meanwhile.
 
 **Tests.** `ArchiveCommandTest.anArchiveKeepsToTheOldSecretUntilTheServersHaveARotatedOne`, and `aBackupWorksBeforeTheServersHaveARotatedSecret`, expected to fail.
+
+**How it ended.** While the folder lists an old secret, a command asks every server for its status with the new one, and takes the old one if any answers 401. All servers have the old secret until all have the new, so one of the two works everywhere. A retry after each 401 would have needed two tokens in every client. The test is now `commandsWorkBeforeTheServersHaveARotatedSecret`.

@@ -45,14 +45,14 @@ final class IncidentCommand implements Callable<Integer> {
             description = "The graph that the cluster had. Across a switch to another, give both.")
     private List<Path> graphs;
 
-    @Option(names = "--query", paramLabel = "ID", description = "The id of the query that the ride had.")
-    private @Nullable Long query;
+    @Option(names = "--query", paramLabel = "ID", description = "The number or name of the query that the ride had.")
+    private @Nullable String query;
 
     @Option(
             names = "--rider",
             paramLabel = "ID",
-            description = "In place of --query: any vehicle, with or without one.")
-    private @Nullable Long rider;
+            description = "In place of --query: the number or name of any vehicle, with or without one.")
+    private @Nullable String rider;
 
     @Option(
             names = "--k",
@@ -97,6 +97,7 @@ final class IncidentCommand implements Callable<Integer> {
                     "--from and --until must be ticks, with --from first, not %d and %d".formatted(from, until));
         }
         Incident incident = find();
+        Query asked = incident.query();
         DurableFiles.createFolder(out);
         List<Result> results = incident.results();
         Incident.Findings findings = incident.findings(results);
@@ -110,10 +111,13 @@ final class IncidentCommand implements Callable<Integer> {
         DurableFiles.replace(out.resolve("results.jsonl"), lines.toByteArray());
         DurableFiles.replace(out.resolve("paths.geojson"), findings.geoJson());
         System.out.printf(
-                "Wrote results.jsonl and paths.geojson in %s: %srider %d, ticks %d to %d%s.%n",
+                "Wrote results.jsonl and paths.geojson in %s: %srider %s, ticks %d to %d%s.%n",
                 out,
-                query == null ? "" : "query " + query + ", ",
-                incident.rider(),
+                query == null
+                        ? ""
+                        : "query "
+                                + EvidenceTable.shown(asked.id(), asked.names().query()) + ", ",
+                EvidenceTable.shown(asked.rider(), asked.names().rider()),
                 incident.fromTick(),
                 incident.untilTick(),
                 results.size() == until - from + 1 ? "" : ", which are all that it had of those asked for");
@@ -128,6 +132,11 @@ final class IncidentCommand implements Callable<Integer> {
     }
 
     private Incident find() throws IOException {
+        // Java puts this in place of an argument's bytes that the locale cannot read.
+        if ((query + " " + rider).contains("\uFFFD")) {
+            throw new BadInputException(
+                    "the name is not text in this locale: set LC_ALL=C.UTF-8, or give the name's number");
+        }
         OptionalInt number = history == null ? OptionalInt.empty() : OptionalInt.of(history);
         if (query != null && rider == null) {
             if (k != null || measure != null) {
@@ -139,9 +148,8 @@ final class IncidentCommand implements Callable<Integer> {
         if (query != null || rider == null) {
             throw new BadInputException("give either --query or --rider");
         }
-        ClusterSettings.requireRange("--rider", rider, 0, Long.MAX_VALUE);
         ClusterSettings.requireRange("--k", k, 1, Query.MAX_K);
-        Query supposed = Query.of(0, rider, k == null ? Query.DEFAULT_K : k).by(Names.measure(measure));
+        Query supposed = Query.of("0", rider, k == null ? Query.DEFAULT_K : k).by(Names.measure(measure));
         return new Incident(new Archive(archive), number, graphs, supposed, from, until, partial);
     }
 

@@ -41,7 +41,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** With servers in this JVM. */
@@ -109,7 +108,8 @@ class ArchiveCommandTest {
             Files.copy(folder.resolve("a").resolve(name), copy.resolve(name));
         }
         var _ = Run.of(folder, "token rotate --cluster @/operator --name all");
-        assertThat(Credentials.secretWith(new ClusterFolder(copy))).isNotEqualTo(optionsOf("a").token());
+        assertThat(Credentials.secretWith(new ClusterFolder(copy)))
+                .isNotEqualTo(optionsOf("a").token());
     }
 
     @Test

@@ -647,8 +647,7 @@ final class PipelineTest {
         kafka.broker.start();
         awaitPresent("long", 3);
 
-        new Switching(standby.folder().config().clusterId(), standby.clientOptions(), note -> {})
-                .takeOver(false);
+        new Switching(standby.folder().config().clusterId(), standby.clientOptions(), note -> {}).takeOver(false);
         awaitPresent("long", 3);
 
         awaitCommit("rides", endRide("long", ""));

@@ -53,7 +53,7 @@ record ArchiveFolder(Path path) {
         if (!exists()) {
             throw new BadInputException(path + " holds no archive: it has no archive.json");
         }
-        return CheckedJson.read(originFile(), Origin.FORMAT, Origin.class)
+        return CheckedJson.read(originFile(), Origin.FIRST_WITH_A_CHECKSUM, Origin.FORMAT, Origin.class)
                 .orElseThrow(() -> new BadInputException(originFile() + " is damaged"));
     }
 

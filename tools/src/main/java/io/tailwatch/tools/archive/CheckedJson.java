@@ -26,13 +26,19 @@ final class CheckedJson {
 
     /** Empty if it is damaged. Formats before the newest have no checksum. */
     static <T> Optional<T> read(Path file, int newest, Class<T> type) throws IOException {
+        return read(file, newest, newest, type);
+    }
+
+    static <T> Optional<T> read(Path file, int firstWithAChecksum, int newest, Class<T> type) throws IOException {
         try {
             if (!(Json.MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode fields)) {
                 return Optional.empty();
             }
             JsonNode stated = fields.remove(CHECKSUM);
             int format = fields.path("format").asInt();
-            if (stated == null ? format == newest : !stated.asText().equals(checksumOf(fields))) {
+            if (stated == null
+                    ? format >= firstWithAChecksum && format <= newest
+                    : !stated.asText().equals(checksumOf(fields))) {
                 return Optional.empty();
             }
             ArchiveFolder.requireFormat(file, format, newest);

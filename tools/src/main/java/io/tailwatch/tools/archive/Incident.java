@@ -7,7 +7,6 @@ import io.tailwatch.model.Measure;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
-import io.tailwatch.model.Status;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndexes;
@@ -50,19 +49,14 @@ public final class Incident {
      * Keeps to the ticks that the query had, and refuses if the archive lacks any that those need.
      *
      * @param history the only one to read, whoever served the ticks
+     * @param id a number or a name
+     * @param allowsGaps whether results that need a tick which is not whole are given, as incomplete
      */
-    public Incident(
-            Archive archive, OptionalInt history, List<Path> graphFolders, long id, long fromTick, long untilTick)
-            throws IOException {
-        this(archive, history, graphFolders, id, fromTick, untilTick, false);
-    }
-
-    /** @param allowsGaps whether results that need a tick which is not whole are given, as incomplete */
     public Incident(
             Archive archive,
             OptionalInt history,
             List<Path> graphFolders,
-            long id,
+            String id,
             long fromTick,
             long untilTick,
             boolean allowsGaps)
@@ -118,8 +112,8 @@ public final class Incident {
         return parts.getLast().ticks().last();
     }
 
-    public long rider() {
-        return query.rider();
+    public Query query() {
+        return query;
     }
 
     public List<Result> results() throws IOException {
@@ -158,9 +152,12 @@ public final class Incident {
 
     private List<Result> results(Part part, Run stretch, Runnable afterEach) throws IOException {
         int window = part.origin().window();
-        Scorer scores = query.measure() == Measure.TRAIL
-                ? new TrailScorer(part.graph(), window, query)
-                : new RunningScores(part.graph(), window, query);
+        Scorer scores = new NamingScorer(
+                query.measure() == Measure.TRAIL
+                        ? new TrailScorer(part.graph(), window, query)
+                        : new RunningScores(part.graph(), window, query),
+                window,
+                query);
         List<Result> results = new ArrayList<>();
         part.evidence().read(part.origin().oldestNeededBy(stretch.first(), query.measure()), stretch.last(), tick -> {
             scores.add(tick);
@@ -176,15 +173,7 @@ public final class Incident {
         long oldest = part.origin().oldestNeededBy(result.tick(), query.measure());
         return part.evidence().gaps().within(oldest, result.tick()).isEmpty()
                 ? result
-                : new Result(
-                        result.query(),
-                        result.tick(),
-                        Status.INCOMPLETE,
-                        result.riderSilentTicks(),
-                        result.vehicles(),
-                        result.scoresDm(),
-                        result.silentTicks(),
-                        result.lagTicks());
+                : NamingScorer.asIncomplete(result);
     }
 
     /** The ticks that the results need and the archive does not have whole, in words. */

@@ -1,5 +1,7 @@
 package io.tailwatch.tools.archive;
 
+import static io.tailwatch.tools.archive.NamingScorer.differ;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailwatch.client.RideEvidence;
@@ -15,9 +17,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The positions of a rider and its matches, as one GeoJSON feature each: the rider, and then the longest listed. */
 final class IncidentPaths {
@@ -25,6 +30,10 @@ final class IncidentPaths {
 
     private static final class Track {
         final long vehicle;
+
+        @Nullable
+        String name;
+
         final LongArrayList ticks = new LongArrayList();
         final List<double[]> places = new ArrayList<>();
         final long firstListed;
@@ -46,7 +55,12 @@ final class IncidentPaths {
     private final Query query;
     private final List<Result> results;
     private final Track rider;
-    private final Long2ObjectMap<Track> tracks = new Long2ObjectOpenHashMap<>();
+
+    /** A number can pass to another name, which is another vehicle. */
+    private final Long2ObjectMap<List<Track>> tracks = new Long2ObjectOpenHashMap<>();
+
+    /** In its positions. A query may have only its number. */
+    private final Set<String> ridersNames = new HashSet<>();
 
     IncidentPaths(int window, Query query, List<Result> results) {
         this.window = window;
@@ -54,12 +68,23 @@ final class IncidentPaths {
         this.results = results;
         rider = new Track(query.rider(), results.getFirst().tick(), 0);
         rider.lastListed = results.getLast().tick();
-        tracks.put(rider.vehicle, rider);
+        rider.name = query.names().rider();
+        tracks.put(rider.vehicle, List.of(rider));
         for (int i = 0; i < results.size(); i++) {
             Result result = results.get(i);
             for (int rank = 1; rank <= result.vehicles().length; rank++) {
                 long vehicle = result.vehicles()[rank - 1];
-                Track track = tracks.computeIfAbsent(vehicle, _ -> new Track(vehicle, result.tick(), results.size()));
+                String name = result.names().vehicle(rank - 1);
+                List<Track> ofNumber = tracks.computeIfAbsent(vehicle, _ -> new ArrayList<>());
+                Track track = ofNumber.reversed().stream()
+                        .filter(known -> !differ(known.name, name))
+                        .findFirst()
+                        .orElse(null);
+                if (track == null) {
+                    track = new Track(vehicle, result.tick(), results.size());
+                    ofNumber.add(track);
+                }
+                track.name = name == null ? track.name : name;
                 track.ranks[i] = rank;
                 track.lastListed = result.tick();
                 track.timesListed++;
@@ -71,16 +96,27 @@ final class IncidentPaths {
     /** A vehicle's positions from the window in which it was first listed until it was last. On any thread. */
     PositionBatch wantedOf(PositionBatch tick) {
         return tick.select(IntStream.range(0, tick.size())
-                .filter(i -> {
-                    Track track = tracks.get(tick.vehicles()[i]);
-                    return track != null && tick.tick() > track.firstListed - window && tick.tick() <= track.lastListed;
-                })
+                .filter(i -> trackOf(tick, i) != null)
                 .toArray());
+    }
+
+    private @Nullable Track trackOf(PositionBatch tick, int index) {
+        for (Track track : tracks.getOrDefault(tick.vehicles()[index], List.of())) {
+            if (tick.tick() > track.firstListed - window
+                    && tick.tick() <= track.lastListed
+                    && !differ(track.name, tick.name(index))) {
+                return track;
+            }
+        }
+        return null;
     }
 
     void add(RoadGraph graph, PositionBatch wanted) {
         for (int i = 0; i < wanted.size(); i++) {
-            Track track = Objects.requireNonNull(tracks.get(wanted.vehicles()[i]));
+            Track track = Objects.requireNonNull(trackOf(wanted, i));
+            if (track.equals(rider) && wanted.name(i) != null) {
+                ridersNames.add(wanted.name(i));
+            }
             track.ticks.add(wanted.tick());
             long point = graph.point(wanted.edgeIds()[i], wanted.offsetsDm()[i]);
             track.places.add(new double[] {rounded(graph.pointLon(point)), rounded(graph.pointLat(point))});
@@ -102,6 +138,7 @@ final class IncidentPaths {
         ObjectNode collection = Json.MAPPER.createObjectNode().put("type", "FeatureCollection");
         if (stood) {
             collection.put("query", query.id()).put("query_text", Long.toString(query.id()));
+            putIfAny(collection, "query_name", query.names().query());
         }
         collection.put("measure", query.measure().label());
         collection.put("from_tick", rider.firstListed).put("until_tick", rider.lastListed);
@@ -117,6 +154,7 @@ final class IncidentPaths {
         }
         ArrayNode features = collection.put("window", window).putArray("features");
         tracks.values().stream()
+                .flatMap(List::stream)
                 .sorted(Comparator.comparing((Track track) -> !track.equals(rider))
                         .thenComparingInt(track -> -track.timesListed)
                         .thenComparingInt(track -> track.bestRank)
@@ -130,6 +168,12 @@ final class IncidentPaths {
                 .put("vehicle", track.vehicle)
                 .put("vehicle_text", Long.toString(track.vehicle))
                 .put("role", track.equals(rider) ? "rider" : "match");
+        putIfAny(
+                properties,
+                "vehicle_name",
+                track.equals(rider) && ridersNames.size() == 1
+                        ? ridersNames.iterator().next()
+                        : track.name);
         if (!track.equals(rider)) {
             properties.put("best_rank", track.bestRank).put("ticks_listed", track.timesListed);
             properties.put("first_listed", track.firstListed).put("last_listed", track.lastListed);
@@ -146,6 +190,12 @@ final class IncidentPaths {
             case 0 -> feature.putNull("geometry");
             case 1 -> feature.putObject("geometry").put("type", "Point").putPOJO("coordinates", places.getFirst());
             default -> feature.putObject("geometry").put("type", "LineString").putPOJO("coordinates", places);
+        }
+    }
+
+    private static void putIfAny(ObjectNode object, String field, @Nullable String text) {
+        if (text != null) {
+            object.put(field, text);
         }
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A folder's {@code archive.json}: whose ticks it has, and what results depend on besides positions and queries. Formats
- * before 4 lack all from the lineage on, and format 4 the last three.
+ * before 4 lack all from the lineage on, and format 4 the last three. From format 6 the folder's files have names.
  *
  * @param graph its fingerprint
  * @param history tells two foundings with one id apart; null in format 1
@@ -44,7 +44,8 @@ record Origin(
         long lastServed,
         @Nullable List<URI> addresses,
         @Nullable Copies copies) {
-    static final int FORMAT = 5;
+    static final int FORMAT = 6;
+    static final int FIRST_WITH_A_CHECKSUM = 5;
 
     /** Of a cluster that has taken over, or was the first. */
     static Origin of(LogDescription log, long servedFrom, boolean clockWentBack) {

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a folder says of one id in some ticks. Each file speaks for its own ticks only, so a query whose end was missed, or
@@ -21,7 +22,9 @@ record QueryRecord(TickRanges covered, List<Listing> listings) {
     /** A query as one file has it, and that file's ticks. */
     record Listing(StandingQuery standing, TickRanges.Run ticks) {}
 
-    static QueryRecord read(ArchiveFolder folder, long id, long fromTick, long untilTick) throws IOException {
+    /** @param name if null, a query with any name will do */
+    static QueryRecord read(ArchiveFolder folder, long id, @Nullable String name, long fromTick, long untilTick)
+            throws IOException {
         TickRanges covered = new TickRanges();
         List<Listing> listings = new ArrayList<>();
         ArchiveFolder.Listing files = folder.list();
@@ -33,7 +36,7 @@ record QueryRecord(TickRanges covered, List<Listing> listings) {
                 Series.read(file.getValue(), Long.MAX_VALUE, frame -> {
                     through[0] = frame.tick();
                     for (WireQuery listed : frame.hasPositions() ? List.<WireQuery>of() : frame.queries()) {
-                        if (Objects.equals(listed.query(), id)) {
+                        if (Objects.equals(listed.query(), id) && !NamingScorer.differ(listed.queryName(), name)) {
                             byFirstTick.put(listed.standing().firstTick(), listed.standing());
                         }
                     }

@@ -2,6 +2,7 @@ package io.tailwatch.tools.archive;
 
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.tools.archive.Lineage.History;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query over some ticks, and the clusters that served those. Finding it refuses rather than guess.
@@ -22,15 +24,24 @@ import java.util.stream.Collectors;
  * @param legs in order, with no tick between them
  */
 record Ride(Query query, List<Leg> legs) {
+    /** As a user knows it. */
+    private record Id(long number, @Nullable String name) {
+        @Override
+        public String toString() {
+            return name == null ? Long.toString(number) : BadInputException.quote(name);
+        }
+    }
+
     /** No query has this id. */
-    private static final long NO_ID = -1;
+    private static final Id NO_ID = new Id(-1, null);
 
     record Leg(ArchiveFolder folder, Run ticks, Evidence evidence) {}
 
     /** A history, and those of the asked ticks that it is known to have served. */
     private record Served(History history, QueryRecord queries, long from, TickRanges ticks) {
-        static Served read(History history, long id, Run asked, long from) throws IOException {
-            QueryRecord queries = QueryRecord.read(history.folder(), id, asked.first(), asked.last());
+        static Served read(History history, Id id, Run asked, long from) throws IOException {
+            QueryRecord queries =
+                    QueryRecord.read(history.folder(), id.number(), id.name(), asked.first(), asked.last());
             return new Served(history, queries, from, queries.covered().within(from, asked.last()));
         }
 
@@ -65,7 +76,9 @@ record Ride(Query query, List<Leg> legs) {
     }
 
     /** The one query that had the id. It keeps to the ticks in which that stood. */
-    static Ride find(Archive archive, OptionalInt history, long id, Run asked, boolean allowsGaps) throws IOException {
+    static Ride find(Archive archive, OptionalInt history, String nameOrNumber, Run asked, boolean allowsGaps)
+            throws IOException {
+        Id id = new Id(Names.number(nameOrNumber), Names.nameOf(nameOrNumber));
         List<Served> serving = serving(archive, history, id, asked);
         Map<Key, StandingQuery> lives = new HashMap<>();
         Map<Key, TickRanges> seenStanding = new HashMap<>();
@@ -114,7 +127,7 @@ record Ride(Query query, List<Leg> legs) {
                 TickRanges.of(ticks.first(), ticks.last()).without(seen).without(bridged);
         if (!unseen.isEmpty()) {
             throw new BadInputException(
-                    "the archive does not show that query %d stood in %s. It may have ended, and the archive missed when"
+                    "the archive does not show that query %s stood in %s. It may have ended, and the archive missed when"
                             .formatted(id, unseen.runs().getFirst()));
         }
         return new Ride(life.query(), legs);
@@ -145,7 +158,12 @@ record Ride(Query query, List<Leg> legs) {
         List<QueryRecord.Listing> listings = new ArrayList<>();
         for (History history : Lineage.of(archive).histories()) {
             if (only.orElse(history.number()) == history.number()) {
-                listings.addAll(QueryRecord.read(history.folder(), life.query().id(), ticks.first(), ticks.last())
+                listings.addAll(QueryRecord.read(
+                                history.folder(),
+                                life.query().id(),
+                                life.query().names().query(),
+                                ticks.first(),
+                                ticks.last())
                         .listings());
             }
         }
@@ -153,7 +171,7 @@ record Ride(Query query, List<Leg> legs) {
         return listings;
     }
 
-    private static List<Served> serving(Archive archive, OptionalInt number, long id, Run asked) throws IOException {
+    private static List<Served> serving(Archive archive, OptionalInt number, Id id, Run asked) throws IOException {
         var _ = archive.first().origin();
         Lineage lineage = Lineage.of(archive);
         if (number.isEmpty()) {
@@ -167,7 +185,7 @@ record Ride(Query query, List<Leg> legs) {
     }
 
     /** The histories from which subscribers had these ticks, in order, if each tick has only one. */
-    private static List<Served> serving(Lineage lineage, long id, Run asked) throws IOException {
+    private static List<Served> serving(Lineage lineage, Id id, Run asked) throws IOException {
         List<Served> serving = new ArrayList<>();
         List<String> held = new ArrayList<>();
         TickRanges taken = new TickRanges();
@@ -213,8 +231,7 @@ record Ride(Query query, List<Leg> legs) {
      * Copies stand in for the ticks that no history has served. Gives each copy that differs from what another history has:
      * a second owner that the archive never met shows in no other way.
      */
-    private static List<String> addCopies(List<Served> serving, Lineage lineage, long id, Run asked)
-            throws IOException {
+    private static List<String> addCopies(List<Served> serving, Lineage lineage, Id id, Run asked) throws IOException {
         List<String> disputes = new ArrayList<>();
         for (History copier : lineage.histories()) {
             TickRanges copied = lineage.copiedBy(copier, asked);
@@ -289,22 +306,27 @@ record Ride(Query query, List<Leg> legs) {
         return Math.max(origin.servedFrom(), origin.firstTick());
     }
 
-    private static BadInputException noQuery(Archive archive, List<Served> serving, long id, Run asked) {
+    private static BadInputException noQuery(Archive archive, List<Served> serving, Id id, Run asked) {
         TickRanges unknown = TickRanges.of(asked.first(), asked.last()).without(listed(serving));
         return new BadInputException(
                 unknown.isEmpty()
-                        ? "the archive has no query %d in %s".formatted(id, asked)
-                        : "%s is missing %s, and has no query %d in %s"
+                        ? "the archive has no query %s in %s".formatted(id, asked)
+                        : "%s is missing %s, and has no query %s in %s"
                                 .formatted(archive.path(), unknown.runs().getFirst(), id, asked));
     }
 
-    private static BadInputException several(List<StandingQuery> found, long id) {
-        return new BadInputException("%d queries had the id %d in these ticks; ask for one at a time: %s"
+    private static BadInputException several(List<StandingQuery> found, Id id) {
+        return new BadInputException("%d queries had the id %s in these ticks; ask for one at a time: %s"
                 .formatted(found.size(), id, found.stream().map(Ride::describe).collect(Collectors.joining("; "))));
     }
 
     private static String describe(StandingQuery standing) {
-        return "rider %d from tick %d".formatted(standing.query().rider(), standing.firstTick())
+        return "rider %s from tick %d"
+                        .formatted(
+                                new Id(
+                                        standing.query().rider(),
+                                        standing.query().names().rider()),
+                                standing.firstTick())
                 + (standing.lastTick() == Query.FOREVER ? "" : " until " + standing.lastTick());
     }
 }

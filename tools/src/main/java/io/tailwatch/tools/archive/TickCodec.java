@@ -8,13 +8,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes each tick's positions as the change from the ticks before it in one file. One instance either writes a file or
  * reads one, from its start.
  *
  * <p>Vehicles are numbered as they first appear. A tick is four deflated columns of varints: the ids of its new vehicles;
- * a code for every vehicle so far; and for those that are on another edge, that edge and the offset.
+ * a code for every vehicle so far; and for those that are on another edge, that edge and the offset. From format 6
+ * a fifth may follow, with the number and name of each vehicle whose name is not that of its last position.
  */
 final class TickCodec {
     private static final int SILENT = 0;
@@ -33,6 +36,9 @@ final class TickCodec {
     private int[] edges = {};
     private int[] offsets = {};
     private int[] speeds = {};
+
+    /** Empty until a vehicle has one. */
+    private @Nullable String[] names = {};
 
     TickCodec() {
         numbers.defaultReturnValue(-1);
@@ -82,7 +88,37 @@ final class TickCodec {
         for (ByteWriter column : List.of(ids, codes, newEdges, newOffsets)) {
             out.block(Deflation.ofBytesAlone(column.toArray()));
         }
+        if (tick.hasNames() || names.length > 0) {
+            byte[] news = newNames(tick, numberAt);
+            if (news.length > 0) {
+                out.block(Deflation.ofText(news));
+            }
+        }
         return out.toArray();
+    }
+
+    /** No name is empty, so that stands for none. */
+    private byte[] newNames(PositionBatch tick, int[] numberAt) {
+        makeRoomForNames();
+        ByteWriter news = new ByteWriter(0);
+        for (int i = 0, last = 0; i < numberAt.length; i++) {
+            String name = tick.name(i);
+            if (!Objects.equals(name, names[numberAt[i]])) {
+                news.signed(numberAt[i] - last).text(Objects.requireNonNullElse(name, ""));
+                last = numberAt[i];
+            }
+            // Also if it is equal: a stream repeats the same object, which is compared at once.
+            names[numberAt[i]] = name;
+        }
+        return news.toArray();
+    }
+
+    private void readNames(ByteReader news) {
+        for (int number = 0; news.hasMore(); ) {
+            number += (int) news.signed();
+            String name = news.text();
+            names[number] = name.isEmpty() ? null : name;
+        }
     }
 
     /** How many positions an encoded tick has. */
@@ -102,7 +138,14 @@ final class TickCodec {
             vehicles.add(newestVehicle() + ids.signed());
         }
         makeRoom();
-        PositionBatch batch = new PositionBatch(tick, new long[size], new int[size], new int[size]);
+        if (in.hasMore() || names.length > 0) {
+            makeRoomForNames();
+        }
+        if (in.hasMore()) {
+            readNames(new ByteReader(Deflation.undo(in.block())));
+        }
+        PositionBatch batch = new PositionBatch(
+                tick, new long[size], new int[size], new int[size], new String[names.length > 0 ? size : 0]);
         for (int number = 0, i = 0; number < vehicles.size(); number++) {
             long code = codes.unsigned();
             if (code == SILENT) {
@@ -115,6 +158,9 @@ final class TickCodec {
                 moveAlong(number, (int) (change + offsets[number] + speeds[number]));
             }
             batch.vehicles()[i] = vehicles.getLong(number);
+            if (names.length > 0) {
+                batch.names()[i] = names[number];
+            }
             batch.edgeIds()[i] = edges[number];
             batch.offsetsDm()[i++] = offsets[number];
         }
@@ -136,6 +182,10 @@ final class TickCodec {
         speeds[number] = offset <= 2L * speed ? speed : -speed;
         edges[number] = edge;
         offsets[number] = offset;
+    }
+
+    private void makeRoomForNames() {
+        names = names.length < edges.length ? Arrays.copyOf(names, edges.length) : names;
     }
 
     private void makeRoom() {

@@ -139,7 +139,7 @@ abstract class ArchiverFixture {
     }
 
     Incident incident(OptionalInt history, long from, long until) throws IOException {
-        return new Incident(archive, history, List.of(town.folder(), otherTown.folder()), 7, from, until);
+        return new Incident(archive, history, List.of(town.folder(), otherTown.folder()), "7", from, until, false);
     }
 
     List<String> results(long from, long until) throws IOException {

@@ -276,7 +276,8 @@ class ArchiverTest extends ArchiverFixture {
                 .doesNotHaveDuplicates()
                 .anyMatch(tick -> tick < 100)
                 .anyMatch(tick -> tick >= 100);
-        assertThatThrownBy(() -> new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 80, 150))
+        assertThatThrownBy(
+                        () -> new Incident(archive, OptionalInt.empty(), List.of(town.folder()), "7", 80, 150, false))
                 .hasMessageContaining("had in ticks 100 to 140; give --graph for each");
     }
 

@@ -1,7 +1,6 @@
 package io.tailwatch.tools.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailwatch.model.wire.LogDescription;
@@ -17,7 +16,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archive keeps its way to each cluster while servers and folders come and go. */
 class FindingClustersTest extends ArchiverFixture {
@@ -55,8 +53,6 @@ class FindingClustersTest extends ArchiverFixture {
 
         assertRight(10, 60);
     }
-
-
 
     @Test
     void goesOnReadingOneFolderOnceAnotherIsGoneAlsoAfterARestart() throws Exception {
@@ -183,7 +179,7 @@ class FindingClustersTest extends ArchiverFixture {
 
         first.hasMajority = false;
         int before = standby.refusals.get();
- await(() -> standby.refusals.get() > before + 4);
+        await(() -> standby.refusals.get() > before + 4);
         first.hasMajority = true;
         closeAndAwait(first, 1, 60);
 

@@ -57,7 +57,13 @@ class IncidentTest {
 
     private Incident incident(long from, long until) throws IOException {
         return new Incident(
-                new Archive(folder.resolve("archive")), OptionalInt.empty(), List.of(town.folder()), 7, from, until);
+                new Archive(folder.resolve("archive")),
+                OptionalInt.empty(),
+                List.of(town.folder()),
+                "7",
+                from,
+                until,
+                false);
     }
 
     private Path file(long firstTick) {
@@ -254,7 +260,7 @@ class IncidentTest {
         assertThatThrownBy(() -> incident(140, 160)).hasMessageContaining("history 2 served ticks 150 to 160");
         assertThatThrownBy(() -> incident(90, 160)).hasMessageContaining("history 1 served ticks 90 to 99");
         Archive all = new Archive(folder.resolve("archive"));
-        assertThat(new Incident(all, OptionalInt.of(2), List.of(town.folder()), 7, 90, 160).results())
+        assertThat(new Incident(all, OptionalInt.of(2), List.of(town.folder()), "7", 90, 160, false).results())
                 .hasSize(71);
 
         Path origin = archive.path().resolve("archive.json");

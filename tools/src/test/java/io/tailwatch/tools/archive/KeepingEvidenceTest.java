@@ -353,7 +353,7 @@ class KeepingEvidenceTest extends ArchiverFixture {
         atAddress = forced;
         closeAndAwait(forced, 2, 110);
 
-        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 110, true);
+        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), "7", 10, 110, true);
 
         assertThat(partial.gaps()).containsExactly("ticks 41 to 69");
         assertThat(partial.results()).hasSize(101);
@@ -370,7 +370,7 @@ class KeepingEvidenceTest extends ArchiverFixture {
     }
 
     private List<Result> partialResults(long from, long until) throws Exception {
-        return new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, from, until, true).results();
+        return new Incident(archive, OptionalInt.empty(), List.of(town.folder()), "7", from, until, true).results();
     }
 
     @ParameterizedTest
@@ -502,7 +502,7 @@ class KeepingEvidenceTest extends ArchiverFixture {
 
         assertRefused(10, 70, "missing ticks 30 to 40 of shard 1");
         assertRefused(10, 35, "which --partial reads");
-        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 70, true);
+        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), "7", 10, 70, true);
         List<Result> results = partial.results();
         assertThat(partial.gaps()).containsExactly("ticks 30 to 40");
         assertThat(results)
@@ -523,7 +523,7 @@ class KeepingEvidenceTest extends ArchiverFixture {
         closeAndAwait(first, 1, 70);
 
         assertRefused(10, 70, "no shard was running in ticks 30 to 40");
-        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 10, 31, true);
+        Incident partial = new Incident(archive, OptionalInt.empty(), List.of(town.folder()), "7", 10, 31, true);
         assertThat(new String(partial.findings(partial.results()).geoJson(), StandardCharsets.UTF_8))
                 .contains("\"incomplete_ticks\":[30,31]");
     }

@@ -1,9 +1,9 @@
 package io.tailwatch.tools.archive;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.sun.net.httpserver.HttpExchange;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.ShardTick.Mark;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
@@ -17,12 +17,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Answers an archive's requests. A test moves its clock, and says what each shard has. */
 final class MockCluster {
@@ -46,6 +49,7 @@ final class MockCluster {
     volatile String revokedToken = "";
     volatile boolean hasMajority = true;
     volatile boolean givesShards = true;
+    volatile boolean givesNames = true;
     volatile boolean listsQueries = true;
     volatile long forgottenThrough = -1;
     volatile List<WireQuery> queries = List.of();
@@ -104,7 +108,7 @@ final class MockCluster {
                 servers,
                 Collections.nCopies(shards, null),
                 copies,
-                false);
+                givesNames);
     }
 
     /** @param isHere whether the address still leads to this cluster */
@@ -152,9 +156,11 @@ final class MockCluster {
     }
 
     private void stream(HttpExchange exchange, int shard, BooleanSupplier isHere) throws IOException {
-        String[] range =
-                exchange.getRequestURI().getQuery().replaceAll("[a-z=]", "").split("&", -1);
-        long until = range.length > 1 ? Long.parseLong(range[1]) : Long.MAX_VALUE;
+        Map<String, String> asked = Stream.of(
+                        exchange.getRequestURI().getQuery().split("&", -1))
+                .map(parameter -> parameter.split("=", 2))
+                .collect(Collectors.toMap(parameter -> parameter[0], parameter -> parameter[1]));
+        long until = asked.containsKey("until") ? Long.parseLong(asked.get("until")) : Long.MAX_VALUE;
         String tenureName = tenure.name();
         exchange.getResponseHeaders().add("Content-Type", PositionBatchCodec.MEDIA_TYPE);
         exchange.getResponseHeaders().add("Tailwatch-Cluster", id);
@@ -162,13 +168,13 @@ final class MockCluster {
         exchange.getResponseHeaders().add(ApiNames.TENURE_HEADER, tenureName);
         exchange.sendResponseHeaders(200, 0);
         OutputStream out = exchange.getResponseBody();
-        for (long tick = Long.parseLong(range[0]); tick <= until && !hasHandedOver(tick); ) {
+        for (long tick = Long.parseLong(asked.get("from")); tick <= until && !hasHandedOver(tick); ) {
             boolean isClosed = tick <= closed;
             if (!isHere.getAsBoolean() || !givesShards || !tenureName.equals(tenure.name())) {
                 throw new IOException("breaks the connection");
             }
             if (isClosed && !hasHandedOver(tick)) {
-                out.write(encode(shard, tick++, range.length > 2));
+                write(out, shard, tick++, asked.containsKey("partial"), asked.containsKey("names"));
             } else {
                 out.flush();
                 LockSupport.parkNanos(5_000_000);
@@ -182,7 +188,8 @@ final class MockCluster {
         return now.hasHandedOver() && tick >= now.limit().tick();
     }
 
-    private byte[] encode(int shard, long tick, boolean takesParts) {
+    private void write(OutputStream out, int shard, long tick, boolean takesParts, boolean takesNames)
+            throws IOException {
         Mark mark = tick < tenure.knownFrom() && !hadCopied.test(tick) ? Mark.GONE : marks.apply(shard, tick);
         mark = mark == Mark.PART && !takesParts ? Mark.AWAY : mark;
         PositionBatch all = positions.apply(tick);
@@ -193,12 +200,16 @@ final class MockCluster {
                                 : 0)
                 .filter(i -> all.vehicles()[i] % shards == shard)
                 .toArray();
-        return ShardTickCodec.encode(
+        PositionBatch its = all.select(own);
+        if (takesNames) {
+            out.write(ShardTickCodec.encodeNames(tick, its.vehicles(), VehicleNames.of(its.names())));
+        }
+        out.write(ShardTickCodec.encode(
                 tick,
-                own.length,
-                (i, out) -> out.putLong(all.vehicles()[own[i]])
-                        .putInt(all.edgeIds()[own[i]])
-                        .putInt(all.offsetsDm()[own[i]]),
-                mark);
+                its.size(),
+                (i, record) -> record.putLong(its.vehicles()[i])
+                        .putInt(its.edgeIds()[i])
+                        .putInt(its.offsetsDm()[i]),
+                mark));
     }
 }

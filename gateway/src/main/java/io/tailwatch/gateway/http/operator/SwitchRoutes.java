@@ -1,5 +1,6 @@
 package io.tailwatch.gateway.http.operator;
 
+import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Bodies;
@@ -87,7 +88,7 @@ public final class SwitchRoutes {
         if (until == graph.edgeCount()) {
             response.end(ids);
         } else {
-            Context context = Vertx.currentContext();
+            Context context = Objects.requireNonNull(Vertx.currentContext());
             response.write(ids).onSuccess(_ -> context.runOnContext(_ -> write(response, graph, until)));
         }
     }
