@@ -103,6 +103,7 @@ public final class StoppedControl {
                         state.recentlyFixed(),
                         state.changes(),
                         state.queries(),
+                        state.rows(),
                         state.copied());
     }
 
