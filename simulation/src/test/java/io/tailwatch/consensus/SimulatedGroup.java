@@ -3,6 +3,7 @@ package io.tailwatch.consensus;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.proof.Doubt;
 import io.tailwatch.consensus.proof.ReplicaStatus;
+import io.tailwatch.consensus.repair.RollCall;
 import io.tailwatch.consensus.repair.Upkeep;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.Drain;
@@ -211,8 +212,14 @@ final class SimulatedGroup {
                 log.restartsThrough(replica.held)));
     }
 
-    boolean hasSoundReplica(int server) {
-        return statusAt(server).filter(status -> status.doubt() == Doubt.NONE).isPresent();
+    RollCall.Answer rollCallAnswer(int server) {
+        return RollCall.Answer.of(statusAt(server).orElseThrow(), true);
+    }
+
+    boolean isVouchedForAt(int server) {
+        return statusAt(server)
+                .filter(status -> status.fenced() && status.doubt() == Doubt.NONE)
+                .isPresent();
     }
 
     boolean answersRollCall(int server) {

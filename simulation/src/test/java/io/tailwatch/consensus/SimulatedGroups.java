@@ -180,7 +180,10 @@ final class SimulatedGroups implements HostedGroups {
 
     @Override
     public boolean ready() {
-        return directory.isReady(id(), placement);
+        return directory.isReady(
+                id(),
+                placement,
+                group -> hosts(group) && consensus.groups.get(group).isVouchedForAt(id()));
     }
 
     @Override

@@ -49,7 +49,7 @@ final class SimulatedMoves implements Moves.Leader {
         }
         moves.toCall(this, now).stream()
                 .filter(group::answersRollCall)
-                .forEach(server -> moves.rollCall().noteAnswer(server, group.hasSoundReplica(server), now));
+                .forEach(server -> moves.rollCall().noteAnswer(server, group.rollCallAnswer(server), now));
         moves.tend(this, now).ifPresent(this::take);
     }
 

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds such as {@code -Dseeds=7,100-199} on all cores. {@code -Dtrace} prints all that happens. */
 class SeedsTest {
@@ -55,7 +54,6 @@ class SeedsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-restarted-server-says-ready.md", withExceptions = AssertionError.class)
     void noStreamIsHeldUpInSeed840163() {
         assertThat(Simulation.run(Scenario.of(840_163)).broken()).isEmpty();
     }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -132,15 +133,16 @@ public final class LeaderDirectory {
                 : heard.claim().voters();
     }
 
-    /** See {@link HostedGroups#ready}. */
-    public boolean isReady(int self, TargetPlacement placement) {
+    /** See {@link HostedGroups#ready}. A leader's claim may be about the process before this one, so it is not enough. */
+    public boolean isReady(int self, TargetPlacement placement, IntPredicate isVouchedFor) {
         // A replica that comes here later catches up before it votes, unless it takes a free seat.
         Predicate<Integer> hasSeat = group -> voters(group).contains(self)
                 || (placement.hasFreeSeat(group, voters(group))
                         && placement.of(group).contains(self));
         List<Integer> current = kept.current();
         for (int group : current) {
-            if (leader(group).isPresent() && (replicas(group).contains(self) || !hasSeat.test(group))) {
+            boolean keepsUp = replicas(group).contains(self) && isVouchedFor.test(group);
+            if (leader(group).isPresent() && (keepsUp || !hasSeat.test(group))) {
                 caughtUp.add(group);
             }
         }

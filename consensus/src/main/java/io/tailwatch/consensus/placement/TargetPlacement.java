@@ -122,6 +122,11 @@ public final class TargetPlacement {
         return givenUp.contains(server) && !liveness.isUp(server);
     }
 
+    /** How long a shard waits for a replica before another takes its place. */
+    public long replaceAfterMillis() {
+        return replaceAfter.toMillis();
+    }
+
     /** How long a voter may be silent before it counts as dead. */
     public long patienceMillis() {
         return replaceAfter.toMillis() / 3;

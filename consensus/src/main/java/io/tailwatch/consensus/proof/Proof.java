@@ -204,7 +204,7 @@ public final class Proof {
         if (!own.isEmpty() && !own.hasFence() && worksInEarlierTerms(own.committed(), answers)) {
             return endIn(State.UNDONE, new Step.Stop());
         }
-        if (!own.isEmpty() && answers.values().stream().anyMatch(other -> dropsUs(own, other, answers))) {
+        if (!own.isEmpty() && answers.values().stream().anyMatch(other -> dropsUs(own, other, answers, now))) {
             return endIn(State.DROPPED, new Step.Delete());
         }
         if (status.isEmpty() || !isMember()) {
@@ -236,7 +236,7 @@ public final class Proof {
      * An old leader's word counts for nothing if this replica has since been made a voter again. Files that are closed
      * cannot always tell, and then a majority must show that the leader is the present one.
      */
-    private boolean dropsUs(OwnReplica own, ReplicaStatus other, Map<Integer, ReplicaStatus> statuses) {
+    private boolean dropsUs(OwnReplica own, ReplicaStatus other, Map<Integer, ReplicaStatus> statuses, long now) {
         long inItsTerm = other.voters().stream()
                 .filter(voter ->
                         statuses.getOrDefault(voter, ReplicaStatus.ABSENT).term() == other.term())
@@ -245,9 +245,16 @@ public final class Proof {
                 && !other.voters().contains(self)
                 && !directory.isJoining(group, self)
                 // It may be about to get its seat back.
-                && !placement.hasFreeSeat(group, other.voters())
+                && (!placement.hasFreeSeat(group, other.voters()) || hasLongBeenUseless(own, now))
                 && (other.votersIndex() >= own.votersIndex()
                         || (!own.isOpen() && inItsTerm > other.voters().size() / 2));
+    }
+
+    /** Only a replica that is fed purges its positions. One that is closed or in doubt gets no vote before it has caught up. */
+    private boolean hasLongBeenUseless(OwnReplica own, long now) {
+        return group != Groups.CONTROL
+                && now - contentAt >= placement.replaceAfterMillis()
+                && own.status().filter(status -> status.doubt() == Doubt.NONE).isEmpty();
     }
 
     private List<Step> decide(OwnReplica own, Map<Integer, ReplicaStatus> statuses, boolean askedAll, long now) {

@@ -6,9 +6,9 @@ import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.TargetPlacement;
-import io.tailwatch.consensus.proof.Doubt;
 import io.tailwatch.consensus.proof.ReplicaStatus;
 import io.tailwatch.consensus.repair.Feeding;
+import io.tailwatch.consensus.repair.RollCall;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Futures;
@@ -252,8 +252,8 @@ final class Group {
     }
 
     private byte[] answerRollCall(ReplicaStatus status) {
-        boolean sound = status.doubt() == Doubt.NONE && local.diskRecord().outlastsACrash(number);
-        return new byte[] {(byte) (sound ? 1 : 0)};
+        return RollCall.Answer.of(status, local.diskRecord().outlastsACrash(number))
+                .encode();
     }
 
     /** A replica in doubt is judged between two writes, which on a busy disk its turn to be tended may never be. */

@@ -322,7 +322,13 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     @Override
     public boolean ready() {
-        return takesPart() && directory.isReady(local.self(), placement);
+        return takesPart()
+                && directory.isReady(
+                        local.self(),
+                        placement,
+                        group -> keeperOf(group)
+                                .filter(ReplicaKeeper::isVouchedFor)
+                                .isPresent());
     }
 
     @Override

@@ -199,6 +199,23 @@ final class RatisInternals {
         }
     }
 
+    /** Has a follower remove its newest list of voters and all later entries, unless that list is known to be committed. */
+    static CompletableFuture<?> truncateFromVoters(RaftServer.Division replica) throws IOException {
+        synchronized (replica) {
+            long index = replica.getRaftConf().getLogEntryIndex();
+            if (!replica.getInfo().isFollower() || index <= replica.getRaftLog().getLastCommittedIndex()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            try {
+                Object state = field(replica, "state");
+                method(state, "truncate", long.class).invoke(state, index);
+            } catch (ReflectiveOperationException e) {
+                throw new IOException("cannot forget the voters of " + replica, e);
+            }
+            return replica.getRaftLog().truncate(index);
+        }
+    }
+
     /** Ends the lead if no majority answers. Ratis looks only while it has nothing else to do, such as to add a voter. */
     static void checkLeadership(RaftServer.Division replica) throws IOException {
         try {

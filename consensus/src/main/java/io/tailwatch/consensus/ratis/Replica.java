@@ -228,6 +228,11 @@ final class Replica implements Moves.Leader, AutoCloseable {
         return voters().contains(self) && !keepsVoter(self);
     }
 
+    /** Whether its newest list of voters leaves it out, and may be in no other log. */
+    boolean mayBeAloneWithItsRemoval() {
+        return !voters().contains(RatisNames.server(server.getId())) && votersIndex() > log().getLastCommittedIndex();
+    }
+
     /** A replica that may take itself for the sole voter opens with its elections paused, until this allows them. */
     void reviewElections(boolean allowed) throws IOException {
         if (electionsPaused) {

@@ -4,6 +4,7 @@ import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.consensus.disk.RatisNames;
 import io.tailwatch.consensus.disk.ReplicaFolder;
 import io.tailwatch.consensus.proof.Fence;
+import io.tailwatch.runtime.Futures;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -228,6 +229,25 @@ final class ReplicaGate {
             boolean usable = caughtUp(replica) && local.diskRecord().outlastsACrash(group);
             return new AppendReply(usable ? replica.info().getLastAppliedIndex() : -1, reply).encode();
         });
+    }
+
+    /**
+     * A replica that alone holds the list which drops it cannot stand, and would refuse its vote to the others, who still need
+     * it. No majority counted on it from that list on, so it gives those entries up, and is like any voter that is leaving.
+     */
+    void forgetRemoval(Replica replica) throws IOException {
+        if (writing.isDone() && replica.isFlushed()) {
+            var written = new CompletableFuture<Void>();
+            CompletableFuture<?> truncated = RatisInternals.truncateFromVoters(replica.division());
+            writing = written;
+            Futures.when(truncated, (_, thrown) -> {
+                if (thrown == null) {
+                    written.complete(null);
+                } else {
+                    replica.machine().fail(thrown);
+                }
+            });
+        }
     }
 
     /** The server that was in the fence's term may be gone, and no other would then tell the leader to step down. */

@@ -5,6 +5,7 @@ import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.consensus.repair.Feeding;
 import io.tailwatch.consensus.repair.Moves;
+import io.tailwatch.consensus.repair.RollCall;
 import io.tailwatch.runtime.Futures;
 import java.io.IOException;
 import java.util.List;
@@ -102,15 +103,15 @@ final class ReplicaMover {
     private void call(int server) {
         Futures.ifSucceeds(local.messenger().send(server, Messenger.Kind.ROLL_CALL, group, new byte[0]), reply -> {
             if (reply.length > 0) {
-                thread.execute(() -> noteAnswer(server, reply[0] == 1));
+                thread.execute(() -> noteAnswer(server, RollCall.Answer.decode(reply)));
             }
         });
     }
 
-    private void noteAnswer(int server, boolean sound) {
+    private void noteAnswer(int server, RollCall.Answer answer) {
         long now = LocalServer.millis();
         boolean isBack = !moves.rollCall().answers(server, now);
-        moves.rollCall().noteAnswer(server, sound, now);
+        moves.rollCall().noteAnswer(server, answer, now);
         if (isBack) {
             tendSoon.run();
         }

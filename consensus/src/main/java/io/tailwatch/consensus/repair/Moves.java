@@ -234,8 +234,7 @@ public final class Moves {
             long now) {
         List<Integer> missing = wanted.stream()
                 .filter(server -> !voters.contains(server) && liveness.isUp(server) && rollCall.answers(server, now))
-                // Equal disks fill together, and moving replicas between them would use up every reserve.
-                .filter(server -> roomOn(server) == DiskRoom.ENOUGH)
+                .filter(this::hasRoom)
                 // Feeding a sick server is slow, and holds up this server's other groups.
                 .filter(server -> ready.size() < wanted.size()
                         || !Drain.of(liveness, server).cause().isSickness())
@@ -309,9 +308,18 @@ public final class Moves {
         return begin(State.SEATING, new Step.Seat(with(voters, back.get())));
     }
 
-    /** One in doubt counts as a lost disk, and so is fed first. If it has no room for that, two voters would be left for good. */
+    /** One in doubt counts as a lost disk, and so is fed first. */
     private boolean maySitAtOnce(int server, long now) {
-        return rollCall.answers(server, now) && (rollCall.wasSound(server) || roomOn(server) != DiskRoom.ENOUGH);
+        return rollCall.answers(server, now) && rollCall.said(server, RollCall.Answer.SOUND);
+    }
+
+    /** Equal disks fill together, and moving replicas between them would use up every reserve. Old files have their room already. */
+    private boolean hasRoom(int server) {
+        return switch (roomOn(server)) {
+            case ENOUGH -> true;
+            case TIGHT -> !rollCall.said(server, RollCall.Answer.NO_FILES);
+            case SHORT -> false;
+        };
     }
 
     /** Where the living are a bare majority of an odd number, none of them could restart without a dead one's word. */

@@ -1,5 +1,7 @@
 package io.tailwatch.consensus.repair;
 
+import io.tailwatch.consensus.proof.Doubt;
+import io.tailwatch.consensus.proof.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,11 +13,34 @@ import java.util.OptionalLong;
  * them whatever state its disk is in. It is given the time, and one thread drives it.
  */
 public final class RollCall {
+    /** What a server says of its replica. Ordinals are part of the wire format. */
+    public enum Answer {
+        NO_FILES,
+        /** It is in no doubt, also on disk. */
+        SOUND,
+        IN_DOUBT;
+
+        public static Answer of(ReplicaStatus status, boolean outlastsACrash) {
+            if (status.voterSets().isEmpty()) {
+                return NO_FILES;
+            }
+            return status.doubt() == Doubt.NONE && outlastsACrash ? SOUND : IN_DOUBT;
+        }
+
+        public static Answer decode(byte[] bytes) {
+            return values()[bytes[0]];
+        }
+
+        @SuppressWarnings("EnumOrdinal")
+        public byte[] encode() {
+            return new byte[] {(byte) ordinal()};
+        }
+    }
+
     /**
      * @param waitedMillis how long it has been called in vain, or less than 0 if it has not been since its last answer
-     * @param sound whether, by that answer, it has a replica that is in no doubt
      */
-    private record Line(long calledAt, OptionalLong answeredAt, long waitedMillis, boolean sound) {
+    private record Line(long calledAt, OptionalLong answeredAt, long waitedMillis, Answer answer) {
         boolean answeredWithin(long millis, long now) {
             return answeredAt.isPresent() && now - answeredAt.getAsLong() < millis;
         }
@@ -31,20 +56,21 @@ public final class RollCall {
         lines.keySet().retainAll(servers);
         List<Integer> due = new ArrayList<>();
         for (int server : servers) {
-            Line line = lines.getOrDefault(server, new Line(now - RETRY_MILLIS, OptionalLong.empty(), -1, false));
+            Line line =
+                    lines.getOrDefault(server, new Line(now - RETRY_MILLIS, OptionalLong.empty(), -1, Answer.NO_FILES));
             if (now - line.calledAt >= RETRY_MILLIS && !line.answeredWithin(PERIOD_MILLIS, now)) {
                 // Time in which this process did not run says nothing of the other.
                 long waited =
                         line.waitedMillis < 0 ? 0 : line.waitedMillis + Math.min(now - line.calledAt, PERIOD_MILLIS);
-                lines.put(server, new Line(now, line.answeredAt, waited, line.sound));
+                lines.put(server, new Line(now, line.answeredAt, waited, line.answer));
                 due.add(server);
             }
         }
         return due;
     }
 
-    public void noteAnswer(int server, boolean sound, long now) {
-        lines.computeIfPresent(server, (_, line) -> new Line(line.calledAt, OptionalLong.of(now), -1, sound));
+    public void noteAnswer(int server, Answer answer, long now) {
+        lines.computeIfPresent(server, (_, line) -> new Line(line.calledAt, OptionalLong.of(now), -1, answer));
     }
 
     public boolean answers(int server, long now) {
@@ -52,9 +78,9 @@ public final class RollCall {
         return line != null && line.answeredWithin(2 * PERIOD_MILLIS, now);
     }
 
-    boolean wasSound(int server) {
+    boolean said(int server, Answer answer) {
         Line line = lines.get(server);
-        return line != null && line.sound;
+        return line != null && line.answer == answer;
     }
 
     boolean hasWaitedFor(int server, long millis) {

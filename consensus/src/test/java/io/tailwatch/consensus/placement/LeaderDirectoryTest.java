@@ -23,6 +23,8 @@ class LeaderDirectoryTest {
     private final ClusterConfig config = LocalNetworks.config(3, 1, 6, Schedule.WALL);
     private final Map<Integer, byte[]> board = new HashMap<>();
 
+    private boolean isVouchedFor = true;
+
     /** A healthy cluster in which announcements arrive at once. */
     private record Healthy(List<Member> members, int self, Map<Integer, byte[]> board) implements Liveness {
         @Override
@@ -79,6 +81,17 @@ class LeaderDirectoryTest {
         assertThat(isReadyAmong(config, own, 2, all, all)).isTrue();
     }
 
+    @Test
+    void aClaimThatIsAboutTheProcessBeforeItMakesNoServerReady() {
+        LeaderDirectory own = directoryOf(2);
+        List<Integer> all = List.of(0, 1, 2);
+
+        isVouchedFor = false;
+        assertThat(isReadyAmong(config, own, 2, all, all)).isFalse();
+        isVouchedFor = true;
+        assertThat(isReadyAmong(config, own, 2, all, all)).isTrue();
+    }
+
     private boolean isReadyAmong(
             ClusterConfig cluster, LeaderDirectory own, int self, List<Integer> voters, List<Integer> caughtUp) {
         directoryOf(0)
@@ -87,7 +100,7 @@ class LeaderDirectoryTest {
                         .toList());
         own.refresh(List.of());
         var liveness = new Healthy(cluster.members(), self, board);
-        return own.isReady(self, new TargetPlacement(cluster, liveness, Duration.ofHours(1)));
+        return own.isReady(self, new TargetPlacement(cluster, liveness, Duration.ofHours(1)), _ -> isVouchedFor);
     }
 
     @Test

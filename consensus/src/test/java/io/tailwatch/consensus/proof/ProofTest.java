@@ -151,6 +151,42 @@ class ProofTest {
     }
 
     @Test
+    void filesInDoubtGoOnceTheyHaveLongHadNoVoteButSoundOnesWaitForTheirSeat() {
+        var leader = new ReplicaStatus(
+                Doubt.NONE,
+                TERM,
+                TERM,
+                20,
+                List.of(List.of(1, 2)),
+                15,
+                true,
+                true,
+                true,
+                false,
+                ReplicaStatus.Delay.NONE,
+                List.of());
+        OwnReplica copy = new Open(new ReplicaStatus(
+                Doubt.UNPROVEN,
+                TERM,
+                TERM,
+                10,
+                List.of(VOTERS),
+                0,
+                false,
+                false,
+                false,
+                false,
+                ReplicaStatus.Delay.NONE,
+                List.of()));
+
+        assertThat(proof.weigh(restarted, WIDE, Map.of(1, leader), 60_000)).doesNotContain(new Step.Delete());
+        assertThat(proof.weigh(copy, WIDE, Map.of(1, status(20, true)), 60_000)).doesNotContain(new Step.Delete());
+        proof.restartWait(60_000);
+        assertThat(proof.weigh(copy, WIDE, Map.of(1, leader), 61_000)).doesNotContain(new Step.Delete());
+        assertThat(proof.weigh(copy, WIDE, Map.of(1, leader), 120_000)).containsExactly(new Step.Delete());
+    }
+
+    @Test
     void aReplicaWhoseEntriesWereUndoneStopsForGood() {
         assertThat(proof.weigh(restarted, WIDE, Map.of(1, resumedAt(10)), 0)).containsExactly(new Step.Stop());
         proof.restartWait(1);

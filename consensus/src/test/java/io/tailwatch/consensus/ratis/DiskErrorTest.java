@@ -7,12 +7,12 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.disk.ReplicaFolder;
-import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that fail for a while cost only time, and files that do not work go only when others hold what they did. */
 class DiskErrorTest {
@@ -164,26 +163,32 @@ class DiskErrorTest {
         }
     }
 
-    /** Five minutes are 300 ticks by default. Nothing deletes the files, so a slower run changes nothing. */
+    /** No other server can take its place, and only an open replica purges its positions. */
     @Test
-    @ExpectedToFail(value = "journal/bug-damaged-replica-keeps-positions.md", withExceptions = AssertionError.class)
     @Execution(CONCURRENT)
-    void aLogThatStaysClosedGoesOnceItsPositionsHaveExpired() throws IOException, InterruptedException {
-        var quick = new Schedule(false, 5, 2);
-        try (var cluster = new TestCluster(folder, 3, 1, TestCluster.PURGING, quick)) {
+    void aLogThatStaysClosedGoesOnceItHasNoVoteAndAnotherDiskMayThenBeLost() throws IOException {
+        try (var cluster =
+                new TestCluster(folder, 3, 1, TestCluster.tuning(Duration.ofMillis(150), Duration.ofSeconds(3)))) {
             cluster.startAll();
             cluster.commit(SHARD, 20, 100);
             cluster.awaitWhole(SHARD, 0, 1, 2);
             int sick = followers(cluster)[0];
-            Files.createDirectories(cluster.disk(sick).resolve("probe-group-" + SHARD + ".draft", "full"));
+            int other = followers(cluster)[1];
+            Path obstacle = cluster.disk(sick).resolve("probe-group-" + SHARD + ".draft");
+            Files.createDirectories(obstacle.resolve("full"));
             replica(cluster, sick).machine().fail(new IOException("planted"));
 
-            for (int tick = 0; tick < 300; tick++) {
-                cluster.commit(SHARD, 1, 8);
-                Thread.sleep(quick.tickMillis());
-            }
+            await(
+                    "its files have gone",
+                    () -> Files.notExists(files(cluster, sick).root()));
+            cluster.stop(other);
+            DurableFiles.deleteTree(cluster.disk(other));
+            DurableFiles.deleteTree(obstacle);
+            cluster.start(other);
 
-            assertThat(files(cluster, sick).segments()).isEmpty();
+            cluster.commit(SHARD, 1, 100);
+            cluster.awaitWhole(SHARD, 0, 1, 2);
+            assertThat(cluster.tally(sick, SHARD).count()).isEqualTo(21);
         }
     }
 

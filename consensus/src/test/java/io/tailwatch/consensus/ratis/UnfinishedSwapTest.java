@@ -29,7 +29,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class UnfinishedSwapTest {
@@ -114,9 +113,10 @@ class UnfinishedSwapTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bug-elected-leaver-blocks-elections.md", withExceptions = AssertionError.class)
-    void aGroupGoesOnIfOnlyTheLeaverHasTheFinalVoters() {
+    /** The others still have the joint voters, and with the proposer gone they need the leaver's vote. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGroupGoesOnIfOnlyTheLeaverHasTheFinalVoters(boolean allRestart) throws IOException {
         try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
             var _ = killTheLeaderInASwap(cluster, () -> {});
             var isCut = new AtomicBoolean();
@@ -128,15 +128,22 @@ class UnfinishedSwapTest {
                 }
                 return isCut.get() && appendIn(request).hasServerRequest();
             });
-            await("the end of its lead, with the final voters", () -> {
+            await("the final voters", isCut::get);
+            if (allRestart) {
+                cluster.stop(1 - proposer, LEAVER, JOINER);
+                DurableFiles.deleteTree(cluster.disk(proposer));
+                cluster.startAll();
+            }
+            await("the end of its lead", () -> {
                 Replica replica = cluster.get(LEAVER).keeper(SHARD).replica();
-                return replica != null
-                        && !replica.voters().contains(LEAVER)
-                        && !replica.info().isLeader();
+                return replica != null && !replica.info().isLeader();
             });
 
             cluster.lose((_, _) -> false);
             cluster.commit(SHARD, 1, 8);
+            await(
+                    "all entries at the joiner",
+                    () -> cluster.tally(JOINER, SHARD).count() == 4);
         }
     }
 

@@ -7,6 +7,7 @@ import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.consensus.repair.Moves.State;
 import io.tailwatch.consensus.repair.Moves.Step;
+import io.tailwatch.consensus.repair.RollCall.Answer;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.DiskRoom;
@@ -14,15 +15,18 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.links.LocalNetworks;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MovesTest {
     private static final int GROUP = 1;
@@ -36,7 +40,7 @@ class MovesTest {
         final Moves moves;
         final Set<Integer> sick = new HashSet<>();
         final Set<Integer> behind = new HashSet<>();
-        final Set<Integer> inDoubt = new HashSet<>();
+        final Map<Integer, Answer> answers = new HashMap<>();
         List<Integer> voters = List.of(0, 1, 2);
 
         Led(ClusterConfig config) {
@@ -52,7 +56,8 @@ class MovesTest {
             placement.refresh(now);
             moves.toCall(this, now).stream()
                     .filter(server -> liveness.isUp(server) && !sick.contains(server))
-                    .forEach(server -> moves.rollCall().noteAnswer(server, !inDoubt.contains(server), now));
+                    .forEach(server ->
+                            moves.rollCall().noteAnswer(server, answers.getOrDefault(server, Answer.SOUND), now));
             return moves.tend(this, now);
         }
 
@@ -109,30 +114,19 @@ class MovesTest {
         assertThat(led.tend(9_200)).contains(new Step.Seat(List.of(0, 1, 2)));
     }
 
-    @Test
-    void oneInDoubtIsFedFirstUnlessItsDiskHasNoRoomForThat() {
-        for (DiskRoom room : DiskRoom.values()) {
-            Led led = new Led(THREE);
-            led.voters = List.of(0, 1);
-            led.inDoubt.add(2);
-            led.liveness.speaker = 2;
-            room.announce(led.liveness);
-
-            List<Integer> all = List.of(0, 1, 2);
-            assertThat(led.tend(9_000)).contains(room == DiskRoom.ENOUGH ? new Step.Feed(all) : new Step.Seat(all));
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bug-empty-server-was-seated.md", withExceptions = AssertionError.class)
-    void oneInDoubtOnATightDiskIsFedFirstToo() {
+    @ParameterizedTest
+    @CsvSource({
+        "IN_DOUBT, ENOUGH, true", "IN_DOUBT, TIGHT, true", "IN_DOUBT, SHORT, false",
+        "NO_FILES, ENOUGH, true", "NO_FILES, TIGHT, false", "NO_FILES, SHORT, false"
+    })
+    void oneThatIsNotSoundIsNeverSeatedAtOnceAndIsFedIfItFits(Answer answer, DiskRoom room, boolean isFed) {
         Led led = new Led(THREE);
         led.voters = List.of(0, 1);
-        led.inDoubt.add(2);
+        led.answers.put(2, answer);
         led.liveness.speaker = 2;
-        DiskRoom.TIGHT.announce(led.liveness);
+        room.announce(led.liveness);
 
-        assertThat(led.tend(9_000)).contains(new Step.Feed(List.of(0, 1, 2)));
+        assertThat(led.tend(9_000)).isEqualTo(isFed ? Optional.of(new Step.Feed(List.of(0, 1, 2))) : Optional.empty());
     }
 
     @Test
@@ -181,6 +175,7 @@ class MovesTest {
     @Test
     void aReplicaIsFedOnlyToADiskThatHasRoomForIt() {
         Led led = new Led(FIVE);
+        List.of(3, 4).forEach(spare -> led.answers.put(spare, Answer.NO_FILES));
         led.voters = List.of(0, 1);
         led.liveness.down.addAll(List.of(2, 3));
         led.liveness.speaker = 4;
