@@ -1,15 +1,15 @@
 # A job that computes `found --at` founds the cluster again on empty disks
 
-**Status:** open in part. **Found by** reading the journal.
+**Status:** fixed. **Found by** reading the journal.
 
 **How it showed.** After all disks are lost or swapped, such a job starts an empty cluster, with exit code 0. So does making `new-cluster` again.
 
 **Cause.** Empty servers look as they did on the first day. See [an order that founds once](an-order-that-founds-once.md).
 
-**Fix.** `found` notes its order in the folder's `founding-order`, and refuses another.
+**The first fix.** `found` noted its order in the folder's `founding-order`, and refused another. With a read-only folder, or a fresh copy each time, the second run had the same inputs as the first but for the time.
 
-**What is left.** With a read-only folder, or a fresh copy each time, the second run has the same inputs as the first but for the time. Only state outside the disks and the folder could tell them apart.
+**Fix.** The time is in `config.json`, so a job gets a new one only with a new cluster id. `found --at`, `founding-order` and `new-cluster` are gone.
 
-**Cost.** To found a cluster anew on purpose, delete that file.
+**Cost.** To found a cluster anew on purpose takes a person at a terminal, or a new `init`.
 
-**Tests.** `MockServersTest.aJobThatComputesItsTimeFoundsOnce`, and `alsoIfItHasAFreshCopyOfTheFolderEachTime`, which is expected to fail.
+**Tests.** `MockServersTest.aJobCannotChooseTheTime` and `everyCopyOfAFolderGivesTheSameOrder`, `FounderTest`, `OrchestratorTest`, and `FoundedOnceTest.aFreshCopyOfTheConfigurationFoundsNothingWithoutAnOrder`.

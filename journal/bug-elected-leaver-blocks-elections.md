@@ -1,6 +1,6 @@
 # A leaver that is elected, and then cut off, can leave its group without a leader
 
-Status: fixed in part. Found by an independent check by a model that wrote none of the product.
+Status: fixed. Found by an independent check by a model that wrote none of the product.
 
 **How it showed.** A leader [died when only the leaving replica had the joint voters](bug-crash-in-a-swap-left-no-leader.md). That one was elected, and was cut off for 4 s from its first append on. Saving stopped for 32 s, and 50 of 250 acknowledged positions were stranded.
 
@@ -10,7 +10,16 @@ A leaver that is opened again is woken by a made-up append from the next candida
 
 **Fix.** Such a close no longer counts against the files, and a leaver forgets the made-up leader. It costs a reopening, and a warning, every few seconds while the leaver has no leader. The case now saves again 2 s after the cut.
 
-**What is left.** The leaver ends the change with the final list. If it loses the lead before any other replica has that entry, it again has the longest log and cannot stand.
-Raft lets such a server stand without its own vote. To try: give its election a joint list of itself and the final voters, and let `Succession` choose it.
+**What that left.** The leaver ends the change with the final list. If it loses the lead before any other replica has that entry, it again has the longest log and cannot stand. The others still have the joint list, so with the proposer dead they need its vote.
 
-**Tests.** `UnfinishedSwapTest.aLeaverThatCannotBeHeardForAWhileKeepsItsFilesAndThenWins`. `aGroupGoesOnIfOnlyTheLeaverHasTheFinalVoters` is expected to fail.
+| Option | Against it |
+| --- | --- |
+| Let it stand without its own vote, as Raft allows | By reading: Ratis's election, `Succession` and the resumption after a power cut each leave out a replica that is no voter. All three would need an exception. |
+| Keep a leaver from writing the final list | Folders of earlier releases can already be in that state |
+| **Let it give that entry up** | One more private call into Ratis |
+
+**Second fix.** A follower with no leader, whose newest list leaves it out and is not known to be committed, truncates its log from that list on. It is then like any leaver that never got the final list, and needs no other rule.
+That loses nothing. From that entry on, only the final voters make a majority, so no commit has counted this replica. A candidate with the joint list still needs a majority of them.
+A voter that has restarted meanwhile may have the longer log as its fence. It asks again, as any replica does that cannot reach its fence.
+
+**Tests.** `UnfinishedSwapTest.aLeaverThatCannotBeHeardForAWhileKeepsItsFilesAndThenWins`, and `aGroupGoesOnIfOnlyTheLeaverHasTheFinalVoters`, also with a restart of all. Both forms of the second fail without the truncation.

@@ -12,8 +12,8 @@ Status: fixed.
 
 **Rejected.** Refusing in every cluster: a damaged disk is to be refilled without an operator.
 
-**Not covered.** A copy of `raft` alone from a release up to 0.3.0 never had a stamp. Its ledger shows that, and it opens under the graph that it is given.
+**What the first fix left.** A copy of `raft` alone from a release up to 0.3.0 never had a stamp, and opened under any graph. That exception is deleted: such a copy has lost its stamp like any other. If every server has, one of them needs its `stamp` back, and the message says so.
 
 **Cost.** One more small file.
 
-**Tests.** `FlippedBitsTest.aStampStillTellsTheGraphs` and `anOnlyStampThatIsLostAdmitsNoGraph`, `SmallFilesTest.aLostStampIsWrittenAgainOnlyAtTheWordOfAServerThatHasItsOwn`.
+**Tests.** `FlippedBitsTest.aStampStillTellsTheGraphs` and `anOnlyStampThatIsLostAdmitsNoGraph`, `aCopyOfTheReplicasAloneOpensOnlyWithItsStamp`, `SmallFilesTest.aLostStampIsWrittenAgainOnlyAtTheWordOfAServerThatHasItsOwn`.

@@ -1,6 +1,6 @@
 # An old folder could change the servers of a restored cluster
 
-**Status:** fixed in part. [An old server that still runs](bug-old-folder-passes-at-a-survivor.md) passes the check. **Found by** an independent check by a model that wrote none of the product, by reading.
+**Status:** fixed, and later also for [an old server that still runs](bug-old-folder-passes-at-a-survivor.md). **Found by** an independent check by a model that wrote none of the product, by reading.
 
 **How it showed.** A restore with `--keys-from` on the same hosts accepts the old folder's token. In a test, `add-server` with such a folder added a server and exited with 0, though the files that it names are another cluster's. `retire-server` and `set-zones` used that folder's ids too.
 

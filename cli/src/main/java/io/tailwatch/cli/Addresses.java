@@ -1,30 +1,24 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Hosts;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.transport.Member;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.util.List;
 
-/** Turns {@code host} or {@code host:port} into a member that listens on that port and the two after it. */
+/** Turns {@code host} or {@code host:port} into a member that listens on that port and the one after it. */
 final class Addresses {
     private static final int PORTS_PER_SERVER = 2;
 
     private Addresses() {}
 
     static Member member(int id, String address) {
-        try {
-            URI parsed = new URI(null, address.strip(), null, null, null).parseServerAuthority();
-            if (parsed.getHost() != null && parsed.getUserInfo() == null) {
-                int port = parsed.getPort() < 0 ? ClusterSettings.DEFAULT_PORT : parsed.getPort();
-                ClusterSettings.requireRange("the port of " + address, port, 1, 65_536 - PORTS_PER_SERVER);
-                return new Member(id, parsed.getHost().replaceAll("[\\[\\]]", ""), port, port + 1);
-            }
-        } catch (URISyntaxException _) {
-            // Reported below.
-        }
-        throw new BadInputException("'" + address + "' is not a host, or a host and port such as bravo:7400");
+        Hosts.Address parsed = Hosts.parse(address.strip())
+                .orElseThrow(() -> new BadInputException(
+                        "'" + address + "' is not a host, or a host and port such as bravo:7400"));
+        int port = parsed.port() < 0 ? ClusterSettings.DEFAULT_PORT : parsed.port();
+        ClusterSettings.requireRange("the port of " + address, port, 1, 65_536 - PORTS_PER_SERVER);
+        return new Member(id, parsed.host(), port, port + 1);
     }
 
     static void requireOwnPorts(Member member, List<Member> others) {

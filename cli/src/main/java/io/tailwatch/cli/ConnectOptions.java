@@ -55,7 +55,7 @@ final class ConnectOptions {
             throw new BadInputException("give --cluster only once");
         }
         ClientOptions options = eachCluster(needed).getFirst().read();
-        return urls.isEmpty() && folder().isPresent() ? options.withServers(Roster.urls(folder().get())) : options;
+        return urls.isEmpty() && folder().isPresent() ? Roster.aimAt(folder().get(), options) : options;
     }
 
     /** One for each folder, or else just one. They ask no server. */

@@ -1,12 +1,14 @@
 package io.tailwatch.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.client.ClientException;
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import picocli.CommandLine.Option;
@@ -35,7 +37,15 @@ final class FolderOption {
 
     /** A restore may have given the folder's hosts and keys to a new cluster, whose servers have other ids. */
     JsonNode requireOwnStatus(TailwatchClient client) throws IOException, InterruptedException {
-        JsonNode status = client.status();
+        JsonNode status;
+        try {
+            status = client.status();
+        } catch (ClientException e) {
+            throw e.status() == HttpURLConnection.HTTP_CONFLICT
+                    ? new BadInputException(path + " is not this cluster's folder: " + e.getMessage(), e)
+                    : e;
+        }
+        // Servers up to release 0.6.0 take a request for any cluster.
         String answering = status.path("cluster_id").asText();
         String own = folder().config().clusterId();
         if (!answering.equals(own)) {
@@ -46,6 +56,8 @@ final class FolderOption {
     }
 
     ClientOptions clientOptions() throws IOException {
-        return Credentials.clientOptions(folder(), Right.ADMIN).withGiveUpAfter(GIVE_UP_AFTER);
+        return Credentials.clientOptions(folder(), Right.ADMIN)
+                .withCluster(folder().config().clusterId())
+                .withGiveUpAfter(GIVE_UP_AFTER);
     }
 }

@@ -2,6 +2,7 @@ package io.tailwatch.cli;
 
 import io.tailwatch.control.Restorer;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.IsoTimes;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.tools.ClusterFolder;
@@ -12,9 +13,11 @@ import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Origin;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,6 +30,7 @@ import picocli.CommandLine.Option;
         footer = {
             "  tailwatch init --hosts alpha,bravo,charlie --zones east,west,north --out marrow",
             "  tailwatch init --hosts 10.0.0.1:9000,10.0.0.2:9000,10.0.0.3:9000 --shards 40 --out marrow",
+            "  tailwatch init --hosts alpha,bravo,charlie --found-at 2027-01-15T08:00Z --out marrow",
             "  tailwatch init --hosts delta,echo,golf --restore marrow.backup --keys-from marrow --out marrow-2",
             "  tailwatch init --hosts delta,echo,golf --standby-of marrow --out marrow-2"
         })
@@ -51,6 +55,14 @@ final class InitCommand implements Callable<Integer> {
 
     @Option(names = "--clock", paramLabel = "wall|manual", description = "What closes ticks (default: wall).")
     private @Nullable String clock;
+
+    @Option(
+            names = "--found-at",
+            paramLabel = "TIME",
+            description =
+                    "The servers that are running then found the cluster, with no one at a terminal. In ISO 8601 with"
+                            + " a zone. Leave all of them time to start.")
+    private @Nullable String foundAt;
 
     @Mixin
     private RestoreOption restore;
@@ -131,6 +143,7 @@ final class InitCommand implements Callable<Integer> {
         if (old != null) {
             requireKeysOf(predecessor, old);
         }
+        Optional<Instant> foundingTime = Optional.ofNullable(foundAt).map(InitCommand::futureTime);
         DurableFiles.createFolder(out);
         PrivateFiles.restrict(out, name -> name.startsWith(Restorer.FILE));
         ClusterConfig config = folder.prepare(settings, members, predecessor);
@@ -142,7 +155,15 @@ final class InitCommand implements Callable<Integer> {
         } else if (!Credentials.inherit(folder, config, old)) {
             System.out.println(old.path() + " has no ca.key, so a new authority signs: clients need the new ca.pem.");
         }
-        folder.create(config);
+        folder.create(foundingTime.map(config::withFoundingTime).orElse(config));
+    }
+
+    private static Instant futureTime(String text) {
+        return IsoTimes.parse(text)
+                .filter(time -> time.isAfter(Instant.now()))
+                .orElseThrow(() ->
+                        new BadInputException("--found-at must be a time to come, written like 2027-01-15T08:00Z, not "
+                                + BadInputException.quote(text)));
     }
 
     private static void requireKeysOf(@Nullable Predecessor predecessor, ClusterFolder old) throws IOException {

@@ -99,7 +99,8 @@ final class Rollout {
     }
 
     private Map<Member, JsonNode> statuses(List<Member> servers) throws IOException {
-        ClientOptions options = Credentials.withToken(folder, null);
+        ClientOptions options =
+                Credentials.withToken(folder, null).withCluster(folder.config().clusterId());
         Map<Member, JsonNode> statuses = new ConcurrentHashMap<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<?>> asked = new ArrayList<>();

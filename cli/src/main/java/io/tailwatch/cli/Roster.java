@@ -10,7 +10,6 @@ import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Progress;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,12 +32,14 @@ final class Roster {
 
     /** Reaches the present members, with a token that has these rights. */
     static ClientOptions clientOptions(ClusterFolder folder, Right... needed) throws IOException {
-        return Credentials.clientOptions(folder, needed).withServers(urls(folder));
+        return aimAt(folder, Credentials.clientOptions(folder, needed));
     }
 
-    /** Of the present members, even if the folder cannot be written. */
-    static List<URI> urls(ClusterFolder folder) throws IOException {
-        return new Roster(folder).follow().stream().map(folder::url).toList();
+    /** Only at the folder's cluster, and at its present members even if the folder cannot be written. */
+    static ClientOptions aimAt(ClusterFolder folder, ClientOptions options) throws IOException {
+        var roster = new Roster(folder);
+        return options.withServers(roster.follow().stream().map(folder::url).toList())
+                .withCluster(roster.clusterId);
     }
 
     /** Brings the folder up to date, if the cluster answers. */

@@ -151,6 +151,12 @@ class MembersTest {
             assertThat(refused.exitCode()).as(command).isEqualTo(2);
             assertThat(refused.err()).contains(cluster.config().clusterId(), "an-earlier-one");
         }
+        assertThat(Run.of(folder, "backup --cluster @/old --out @/saved").err()).contains("409", "an-earlier-one");
+        try (var stale = new TailwatchClient(Credentials.clientOptions(cluster).withCluster("an-earlier-one"))) {
+            assertThatThrownBy(() -> stale.request("DELETE", "/v1/members/2", null))
+                    .isInstanceOfSatisfying(
+                            ClientException.class, e -> assertThat(e.status()).isEqualTo(409));
+        }
     }
 
     @Test

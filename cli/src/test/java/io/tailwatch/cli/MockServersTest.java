@@ -14,10 +14,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What commands make of two mock servers' words. */
 @Timeout(30)
@@ -39,6 +41,7 @@ class MockServersTest {
     /** By a server's id and a path. */
     private final Map<String, Integer> failing = new ConcurrentHashMap<>();
 
+    private final List<Long> orders = new CopyOnWriteArrayList<>();
     private volatile boolean isFounded = true;
     private ClusterFolder cluster;
 
@@ -71,6 +74,10 @@ class MockServersTest {
     private void answer(int id, HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
         if (path.equals("/v1/founding")) {
+            orders.add(Json.MAPPER
+                    .readTree(exchange.getRequestBody())
+                    .path("at_ms")
+                    .asLong());
             isFounded = true;
         }
         byte[] body = Json.write(status.deepCopy().put("server", id).put("history", isFounded ? "h" : null));
@@ -115,24 +122,27 @@ class MockServersTest {
                 .contains("founded before");
     }
 
-    private Run foundAgainOnEmptyDisks(String from) {
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --at 1970-01-01T00:01Z"})
+    void aJobCannotChooseTheTime(String option) {
         isFounded = false;
-        Run.succeeding(folder, "found --cluster @/c --at 1970-01-01T00:00Z");
-        isFounded = false;
-        return Run.of(folder, "found --at 1970-01-01T00:01Z --cluster @/" + from);
+
+        Run run = Run.of(folder, "found --cluster @/c" + option);
+
+        assertThat(run.exitCode()).isEqualTo(Main.BAD_INPUT);
+        assertThat(run.err()).contains("nothing was founded", "init --found-at");
+        assertThat(orders).isEmpty();
     }
 
     @Test
-    void aJobThatComputesItsTimeFoundsOnce() {
-        assertThat(foundAgainOnEmptyDisks("c").err()).contains("founded before");
-        assertThat(isFounded).isFalse();
-    }
+    void everyCopyOfAFolderGivesTheSameOrder() throws IOException {
+        for (String copy : List.of("first", "second")) {
+            new ClusterFolder(folder.resolve(copy)).create(cluster.config().withFoundingTime(Instant.ofEpochMilli(5)));
+            isFounded = false;
+            assertThat(Run.succeeding(folder, "found --cluster @/" + copy)).contains("Founded the cluster");
+            status.put("now_ms", 2_000_000);
+        }
 
-    @Test
-    @ExpectedToFail("journal/bug-computed-order-founds-again.md")
-    void alsoIfItHasAFreshCopyOfTheFolderEachTime() throws IOException {
-        new ClusterFolder(folder.resolve("copy")).create(cluster.config());
-
-        assertThat(foundAgainOnEmptyDisks("copy").exitCode()).isEqualTo(Main.BAD_INPUT);
+        assertThat(orders).containsExactly(5L, 5L);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
@@ -16,15 +17,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of a folder's two addresses, one has its own server without a majority, and the other a restored cluster's. */
 @Timeout(180)
 class OldSurvivorTest {
     private final List<String> changesOfTheRestored = new CopyOnWriteArrayList<>();
+    private final AtomicInteger refusals = new AtomicInteger();
 
     private static void answerAsSurvivor(HttpExchange exchange, ClusterFolder old) throws IOException {
         if (exchange.getRequestMethod().equals("GET")) {
@@ -38,6 +40,11 @@ class OldSurvivorTest {
     private void answerAsRestored(HttpExchange exchange) throws IOException {
         if (exchange.getRequestMethod().equals("GET")) {
             send(exchange, 503, Map.of());
+        } else if (exchange.getRequestHeaders().containsKey(ApiNames.CLUSTER_HEADER)) {
+            // As MembersTest shows of a real server.
+            exchange.getResponseHeaders().add(ApiNames.CLUSTER_HEADER, "restored");
+            refusals.incrementAndGet();
+            send(exchange, 409, Map.of());
         } else {
             changesOfTheRestored.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
             send(exchange, 200, Map.of());
@@ -60,7 +67,6 @@ class OldSurvivorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-old-folder-passes-at-a-survivor.md", withExceptions = AssertionError.class)
     void itsFolderChangesNoServerOfTheRestoredCluster(@TempDir Path folder) throws IOException {
         ClusterFolder old = new ClusterFolder(folder);
         HttpServer survivor = serve(exchange -> answerAsSurvivor(exchange, old));
@@ -72,7 +78,7 @@ class OldSurvivorTest {
                             new Member(0, "127.0.0.1", survivor.getAddress().getPort(), 2000),
                             new Member(1, "127.0.0.1", restored.getAddress().getPort(), 2001))));
             // A command that stands still for long gives up before it sends the change.
-            for (int tries = 0; tries < 3 && changesOfTheRestored.isEmpty(); tries++) {
+            for (int tries = 0; tries < 3 && refusals.get() == 0 && changesOfTheRestored.isEmpty(); tries++) {
                 Run.of(folder, "add-server --cluster @ --host 127.0.0.1:2002");
             }
         } finally {
@@ -81,5 +87,6 @@ class OldSurvivorTest {
         }
 
         assertThat(changesOfTheRestored).isEmpty();
+        assertThat(refusals).hasPositiveValue();
     }
 }

@@ -90,7 +90,7 @@ class OrchestratorTest {
                 var impatient = new TailwatchClient(
                         Credentials.clientOptions(secrets).withGiveUpAfter(Duration.ofSeconds(3)))) {
             restartServersOn("first");
-            assertThat(Run.of(folder, FOUND).err()).contains("nothing was founded", "add --at 2");
+            assertThat(Run.of(folder, FOUND).err()).contains("nothing was founded", "init --found-at");
             // Such an order would also be for processes that are yet to start.
             var early =
                     Map.of("cluster", secrets.config().clusterId(), "at_ms", System.currentTimeMillis() + 3_600_000);
@@ -100,15 +100,19 @@ class OrchestratorTest {
                             "POST", "/v1/founding", Map.of("cluster", "another", "at_ms", System.currentTimeMillis())))
                     .hasMessageContaining("this cluster's id");
 
-            Instant at = Instant.now().plusSeconds(2);
-            Process job = start("found", Map.of("CLUSTER", "@/secrets", "AT", at.toString()));
-            assertThat(new String(job.getInputStream().readAllBytes(), UTF_8)).contains("Founded the cluster");
+            // As the refusal says, for a folder that has no time.
+            Instant at = Instant.now().plusSeconds(10);
+            new ClusterFolder(folder.resolve("c")).create(secrets.config().withFoundingTime(at));
+            restartServersOn("first");
+            Process job = start("found", Map.of("CLUSTER", "@/secrets"));
+            assertThat(new String(job.getInputStream().readAllBytes(), UTF_8)).contains("with history");
+            assertThat(Instant.now()).isAfter(at);
             assertThat(job.waitFor()).isZero();
             client.addQuery(Query.of(7, 1, 10));
             String history = client.status().path("history").asText();
 
             restartServersOn("empty");
-            Run again = Run.of(folder, FOUND + " --at " + at);
+            Run again = Run.of(folder, FOUND);
             assertThat(again.exitCode()).isEqualTo(Main.BAD_INPUT);
             assertThat(again.err()).contains("have lost their disks");
             for (URI server : client.servers()) {

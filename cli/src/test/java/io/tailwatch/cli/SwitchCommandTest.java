@@ -252,7 +252,7 @@ class SwitchCommandTest {
         Run.succeeding(folder, "switch --to @/new --only-follow");
         old.close();
         Files.move(folder.resolve("old-data"), folder.resolve("lost-data"));
-        Files.createFile(Files.createDirectory(folder.resolve("old-data")).resolve("new-cluster"));
+        Files.delete(folder.resolve("old/founded"));
         start("old");
         connect(Credentials.clientOptions(cluster("old"))).addQuery(Query.of(1, 1, 1));
 

@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Hosts;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param giveUpAfter how long a call may take while no server can settle it, or zero for one attempt
  * @param json whether positions and results travel as JSON instead of the compact binary forms
  * @param clock by which a result is late; this machine's, unless you know the cluster's better
+ * @param cluster the id of the only cluster that may take the requests, or null for any, as a switch needs
  */
 public record ClientOptions(
         List<URI> servers,
@@ -26,7 +28,8 @@ public record ClientOptions(
         Duration patience,
         Duration giveUpAfter,
         boolean json,
-        InstantSource clock) {
+        InstantSource clock,
+        @Nullable String cluster) {
     public ClientOptions {
         servers = List.copyOf(servers);
         token = token == null ? null : checked(token);
@@ -34,13 +37,24 @@ public record ClientOptions(
             throw new BadInputException("give the URL of at least one server");
         }
         for (URI url : servers) {
-            if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
+            if (Hosts.of(url).isEmpty() || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
                 throw new BadInputException("'" + url + "' is not a server's URL, such as http://127.0.0.1:7400");
             }
             if (!url.getRawPath().matches("/*(v1/?)?")) {
                 throw new BadInputException("'" + url + "' has a path, but the API must be at the root of its host");
             }
         }
+    }
+
+    public ClientOptions(
+            List<URI> servers,
+            @Nullable Path caCert,
+            @Nullable String token,
+            Duration patience,
+            Duration giveUpAfter,
+            boolean json,
+            InstantSource clock) {
+        this(servers, caCert, token, patience, giveUpAfter, json, clock, null);
     }
 
     /** One that was read from a file ends in a line break. */
@@ -58,32 +72,36 @@ public record ClientOptions(
     }
 
     public ClientOptions withServers(List<URI> newServers) {
-        return new ClientOptions(newServers, caCert, token, patience, giveUpAfter, json, clock);
+        return new ClientOptions(newServers, caCert, token, patience, giveUpAfter, json, clock, cluster);
     }
 
     public ClientOptions withCredentials(@Nullable Path newCaCert, @Nullable String newToken) {
-        return new ClientOptions(servers, newCaCert, newToken, patience, giveUpAfter, json, clock);
+        return new ClientOptions(servers, newCaCert, newToken, patience, giveUpAfter, json, clock, cluster);
     }
 
     public ClientOptions withPatience(Duration newPatience) {
-        return new ClientOptions(servers, caCert, token, newPatience, giveUpAfter, json, clock);
+        return new ClientOptions(servers, caCert, token, newPatience, giveUpAfter, json, clock, cluster);
     }
 
     public ClientOptions withGiveUpAfter(Duration newGiveUpAfter) {
-        return new ClientOptions(servers, caCert, token, patience, newGiveUpAfter, json, clock);
+        return new ClientOptions(servers, caCert, token, patience, newGiveUpAfter, json, clock, cluster);
     }
 
     public ClientOptions withJson(boolean newJson) {
-        return new ClientOptions(servers, caCert, token, patience, giveUpAfter, newJson, clock);
+        return new ClientOptions(servers, caCert, token, patience, giveUpAfter, newJson, clock, cluster);
     }
 
     public ClientOptions withClock(InstantSource newClock) {
-        return new ClientOptions(servers, caCert, token, patience, giveUpAfter, json, newClock);
+        return new ClientOptions(servers, caCert, token, patience, giveUpAfter, json, newClock, cluster);
+    }
+
+    public ClientOptions withCluster(@Nullable String id) {
+        return new ClientOptions(servers, caCert, token, patience, giveUpAfter, json, clock, id);
     }
 
     /** A plain HTTP client that trusts the cluster's CA, for callers that want no retries. */
     public HttpClient newHttpClient() {
-        return Http.newClient(this);
+        return Http.newClient(this, new Targets());
     }
 
     @Override

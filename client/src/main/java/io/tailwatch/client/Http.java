@@ -4,16 +4,19 @@ import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Single attempts at a named server, with the cluster's CA and the caller's token. */
 final class Http implements AutoCloseable {
@@ -22,6 +25,8 @@ final class Http implements AutoCloseable {
     private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(10);
 
     private final HttpClient client;
+    private final Targets targets;
+    private final @Nullable String cluster;
     private final AtomicReference<Credential> credential;
 
     /** One for all streams, so that they can resume each other's TLS sessions. */
@@ -31,14 +36,27 @@ final class Http implements AutoCloseable {
     private final Duration readTimeout;
 
     Http(ClientOptions options) {
+        this(options, new Targets());
+    }
+
+    private Http(ClientOptions options, Targets targets) {
         this(
-                newClient(options),
+                newClient(options, targets),
+                targets,
+                options.cluster(),
                 new AtomicReference<>(new Credential(options.token())),
                 Duration.ofSeconds(30).plus(options.patience().multipliedBy(4)));
     }
 
-    private Http(HttpClient client, AtomicReference<Credential> credential, Duration readTimeout) {
+    private Http(
+            HttpClient client,
+            Targets targets,
+            @Nullable String cluster,
+            AtomicReference<Credential> credential,
+            Duration readTimeout) {
         this.client = client;
+        this.targets = targets;
+        this.cluster = cluster;
         this.credential = credential;
         this.readTimeout = readTimeout;
         streamSockets = client.sslContext().getSocketFactory();
@@ -46,18 +64,17 @@ final class Http implements AutoCloseable {
 
     /** A change of either's token is one of both. */
     Http withOwnConnections() {
-        return new Http(builder().sslContext(client.sslContext()).build(), credential, readTimeout);
+        return new Http(builder().sslContext(client.sslContext()).build(), targets, cluster, credential, readTimeout);
     }
 
     private static HttpClient.Builder builder() {
         return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);
     }
 
-    static HttpClient newClient(ClientOptions options) {
+    static HttpClient newClient(ClientOptions options, Targets targets) {
         HttpClient.Builder builder = builder();
-        Path caCert = options.caCert();
-        if (caCert != null) {
-            builder.sslContext(TrustFile.context(caCert));
+        if (options.caCert() != null || options.servers().stream().anyMatch(Targets::needsLookup)) {
+            builder.sslContext(ServerTrust.context(options.caCert(), targets));
         }
         return builder.build();
     }
@@ -87,9 +104,19 @@ final class Http implements AutoCloseable {
                     .build();
         } catch (IllegalArgumentException e) {
             return Reply.unusable(server, "the request cannot be sent: " + e.getMessage());
+        } catch (ConnectException e) {
+            return Reply.failed(server, e);
         }
         try {
             HttpResponse<byte[]> response = client.send(request, head -> bodyOf(head, time));
+            if (cluster != null
+                    && response.statusCode() == Reply.CONFLICT
+                    && !response.headers()
+                            .firstValue(ApiNames.CLUSTER_HEADER)
+                            .orElse(cluster)
+                            .equals(cluster)) {
+                return Reply.ofAnotherCluster(server, response.body());
+            }
             String notOwner =
                     response.headers().firstValue(ApiNames.NOT_OWNER_HEADER).orElse("");
             return Reply.of(server, response.statusCode(), response.body(), notOwner)
@@ -107,28 +134,24 @@ final class Http implements AutoCloseable {
     }
 
     StreamConnection stream(URI target, String accept, OptionalLong lastEventId, Credential with) throws IOException {
-        return new StreamConnection(target, accept, lastEventId, with.token, streamSockets, readTimeout);
+        return connect(target, accept, lastEventId, with, readTimeout);
+    }
+
+    private StreamConnection connect(
+            URI target, String accept, OptionalLong lastEventId, Credential with, Duration longestSilence)
+            throws IOException {
+        return new StreamConnection(
+                targets.of(target), accept, lastEventId, headers(with), streamSockets, longestSilence);
     }
 
     StreamConnection openExport(URI target, Duration longestSilence) throws IOException {
-        return new StreamConnection(
-                        target,
-                        PositionBatchCodec.MEDIA_TYPE,
-                        OptionalLong.empty(),
-                        credential().token,
-                        streamSockets,
-                        longestSilence)
+        return connect(target, PositionBatchCodec.MEDIA_TYPE, OptionalLong.empty(), credential(), longestSilence)
                 .ask();
     }
 
     InputStream download(URI server, String path, String accept) throws IOException {
-        StreamConnection connection = new StreamConnection(
-                        server.resolve(path),
-                        accept,
-                        OptionalLong.empty(),
-                        credential().token,
-                        streamSockets,
-                        DOWNLOAD_SILENCE)
+        StreamConnection connection = connect(
+                        server.resolve(path), accept, OptionalLong.empty(), credential(), DOWNLOAD_SILENCE)
                 .ask();
         if (connection.status() == 200) {
             return connection.body();
@@ -139,10 +162,21 @@ final class Http implements AutoCloseable {
         }
     }
 
-    private HttpRequest.Builder request(URI server, String path) {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(server.resolve(path));
-        String secret = credential().token;
-        return secret == null ? builder : builder.header("Authorization", "Bearer " + secret);
+    private HttpRequest.Builder request(URI server, String path) throws ConnectException {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(targets.of(server.resolve(path)));
+        headers(credential()).forEach(builder::header);
+        return builder;
+    }
+
+    private Map<String, String> headers(Credential with) {
+        Map<String, String> headers = new HashMap<>();
+        if (with.token != null) {
+            headers.put("Authorization", "Bearer " + with.token);
+        }
+        if (cluster != null) {
+            headers.put(ApiNames.CLUSTER_HEADER, cluster);
+        }
+        return headers;
     }
 
     @Override

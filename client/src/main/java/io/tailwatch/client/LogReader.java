@@ -1,5 +1,6 @@
 package io.tailwatch.client;
 
+import io.tailwatch.model.Hosts;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LogDescription;
 import io.tailwatch.model.wire.ShardTickCodec;
@@ -200,7 +201,7 @@ public final class LogReader implements AutoCloseable {
         boolean needsTls =
                 given.token() != null && given.servers().stream().anyMatch(url -> "https".equals(url.getScheme()));
         return learnt.stream()
-                .filter(url -> url.getHost() != null)
+                .filter(url -> Hosts.of(url).isPresent())
                 .filter(url -> "https".equals(url.getScheme()) || (!needsTls && "http".equals(url.getScheme())))
                 .toList();
     }

@@ -30,6 +30,11 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     /** Stands for a 401 that another server behind the same address may not give. */
     private static final int TOKEN_IN_DOUBT = 493;
 
+    static final int CONFLICT = 409;
+
+    /** Stands for the 409 of a server that is not of the cluster which the request names. */
+    private static final int OTHER_CLUSTER = 492;
+
     private static final int COME_AGAIN = 408;
 
     static Reply of(URI server, int status, byte[] body) {
@@ -38,6 +43,10 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
 
     static Reply of(URI server, int status, byte[] body, String notOwner) {
         return new Reply(server, status, body, status >= 500 && status != 503, notOwner, OptionalLong.empty());
+    }
+
+    static Reply ofAnotherCluster(URI server, byte[] body) {
+        return of(server, OTHER_CLUSTER, body);
     }
 
     static Reply failed(URI server, Exception cause) {
@@ -88,7 +97,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     }
 
     boolean isUntrusted() {
-        return status == UNTRUSTED;
+        return status == UNTRUSTED || status == OTHER_CLUSTER;
     }
 
     /** The same failure, as one of this server alone. */
@@ -137,7 +146,7 @@ record Reply(URI server, int status, byte[] body, boolean hidesOutcome, String n
     }
 
     ClientException asException() {
-        int shown = status == TOKEN_IN_DOUBT ? UNKNOWN_TOKEN : status;
+        int shown = status == TOKEN_IN_DOUBT ? UNKNOWN_TOKEN : status == OTHER_CLUSTER ? CONFLICT : status;
         String text = new String(body, StandardCharsets.UTF_8);
         boolean local = status == ClientException.NO_REPLY || status == UNUSABLE || status == UNTRUSTED;
         return new ClientException(

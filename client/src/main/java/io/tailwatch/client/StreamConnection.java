@@ -7,6 +7,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -27,7 +28,7 @@ final class StreamConnection implements AutoCloseable {
             URI target,
             String accept,
             OptionalLong lastEventId,
-            @Nullable String token,
+            Map<String, String> headers,
             SSLSocketFactory tls,
             Duration readTimeout)
             throws IOException {
@@ -44,9 +45,7 @@ final class StreamConnection implements AutoCloseable {
         lastEventId.ifPresent(tick -> connection.setRequestProperty("Last-Event-ID", Long.toString(tick)));
         // Otherwise the socket would outlive the client, in a cache that the whole process shares.
         connection.setRequestProperty("Connection", "close");
-        if (token != null) {
-            connection.setRequestProperty("Authorization", "Bearer " + token);
-        }
+        headers.forEach(connection::setRequestProperty);
     }
 
     /** Sends the request, and waits for the reply's status. */

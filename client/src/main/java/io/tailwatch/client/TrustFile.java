@@ -10,37 +10,28 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.util.Arrays;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** Trusts the certificates that a PEM file has at each handshake, so that an authority is replaced with no restart. */
-final class TrustFile implements X509TrustManager {
+final class TrustFile {
     private final Path file;
     private byte[] pem;
-    private X509TrustManager trust;
+    private X509ExtendedTrustManager trust;
 
-    private TrustFile(Path file) throws IOException, GeneralSecurityException {
+    TrustFile(Path file) {
         this.file = file;
-        pem = Files.readAllBytes(file);
-        trust = parse(pem);
-    }
-
-    /** The JDK adds the check of the host's name. */
-    static SSLContext context(Path file) {
         try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, new TrustManager[] {new TrustFile(file)}, null);
-            return context;
+            pem = Files.readAllBytes(file);
+            trust = parse(pem);
         } catch (IOException | GeneralSecurityException e) {
             throw new BadInputException("cannot read a PEM certificate from " + file, e);
         }
     }
 
-    private static X509TrustManager parse(byte[] pem) throws IOException, GeneralSecurityException {
+    private static X509ExtendedTrustManager parse(byte[] pem) throws IOException, GeneralSecurityException {
         KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
         trusted.load(null, null);
         for (Certificate authority :
@@ -50,12 +41,17 @@ final class TrustFile implements X509TrustManager {
         if (trusted.size() == 0) {
             throw new CertificateException("it holds none");
         }
-        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        factory.init(trusted);
-        return (X509TrustManager) factory.getTrustManagers()[0];
+        return trusting(trusted);
     }
 
-    private synchronized X509TrustManager current() {
+    /** @param trusted null for the JDK's authorities */
+    static X509ExtendedTrustManager trusting(@Nullable KeyStore trusted) throws GeneralSecurityException {
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(trusted);
+        return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
+    }
+
+    synchronized X509ExtendedTrustManager current() {
         try {
             byte[] now = Files.readAllBytes(file);
             if (!Arrays.equals(now, pem)) {
@@ -66,20 +62,5 @@ final class TrustFile implements X509TrustManager {
         } catch (IOException | GeneralSecurityException halfWritten) {
             return trust;
         }
-    }
-
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        current().checkServerTrusted(chain, authType);
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        current().checkClientTrusted(chain, authType);
-    }
-
-    @Override
-    public X509Certificate[] getAcceptedIssuers() {
-        return current().getAcceptedIssuers();
     }
 }

@@ -34,7 +34,7 @@ public interface HostedGroups extends Groups {
     /**
      * Makes this server agree to found the cluster, if it was running at that time.
      *
-     * @return false if the time is yet to come
+     * @return false if that time, or the configuration's, is yet to come
      * @throws io.tailwatch.model.BadInputException if it started later
      */
     default boolean agreeToFound(Instant at) {
@@ -86,7 +86,7 @@ public interface HostedGroups extends Groups {
 
     /**
      * Whether this server's replicas have caught up since it started, so that another server may stop. Groups that are
-     * elsewhere, or that have too few voters up, do not count.
+     * elsewhere do not count. Nor do those with too few voters up, once its replica of the control group is vouched for.
      */
     boolean ready();
 }

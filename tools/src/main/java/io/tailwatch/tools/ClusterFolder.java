@@ -2,13 +2,13 @@ package io.tailwatch.tools;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Hosts;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.disk.DurableFiles;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.net.URI;
-import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -109,11 +109,10 @@ public record ClusterFolder(Path path) {
     }
 
     public URI url(Member member) {
-        try {
-            return new URI(usesTls() ? "https" : "http", null, member.host(), member.httpPort(), null, null, null);
-        } catch (URISyntaxException e) {
-            throw new BadInputException("'" + member.host() + "' is not a host name or address", e);
+        if (!Hosts.isValid(member.host())) {
+            throw new BadInputException("'" + member.host() + "' is not a host name or address");
         }
+        return URI.create(member.url(usesTls()));
     }
 
     public List<URI> urls() throws IOException {

@@ -43,8 +43,8 @@ public final class Founders implements AutoCloseable {
 
     public Founders(ClusterFolder folder, ClientOptions options) throws IOException {
         this.folder = folder;
-        this.options = options.withGiveUpAfter(PATIENCE);
         clusterId = folder.config().clusterId();
+        this.options = options.withGiveUpAfter(PATIENCE).withCluster(clusterId);
     }
 
     /** Waits until one has a history, or all answer. */

@@ -1,7 +1,12 @@
 package io.tailwatch.transport;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.IsoTimes;
 import io.tailwatch.model.Schedule;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param members the founding members
  * @param partition {@code cost} or {@code count}: what regions are cut by
  * @param origin null unless it was founded by a restore or as a standby
+ * @param foundAt ISO 8601: the founders that are running then found the cluster, and none does before. Null for no such order
  */
 public record ClusterConfig(
         int format,
@@ -21,8 +27,21 @@ public record ClusterConfig(
         int window,
         Schedule schedule,
         String partition,
-        @Nullable Origin origin) {
+        @Nullable Origin origin,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String foundAt) {
     public static final int FORMAT = 2;
+
+    public ClusterConfig(
+            int format,
+            String clusterId,
+            List<Member> members,
+            int shards,
+            int window,
+            Schedule schedule,
+            String partition,
+            @Nullable Origin origin) {
+        this(format, clusterId, members, shards, window, schedule, partition, origin, null);
+    }
 
     public ClusterConfig(
             int format,
@@ -33,6 +52,19 @@ public record ClusterConfig(
             Schedule schedule,
             String partition) {
         this(format, clusterId, members, shards, window, schedule, partition, null);
+    }
+
+    public ClusterConfig withFoundingTime(Instant time) {
+        return new ClusterConfig(
+                format, clusterId, members, shards, window, schedule, partition, origin, time.toString());
+    }
+
+    public Optional<Instant> foundingTime() {
+        return Optional.ofNullable(foundAt)
+                .map(time -> IsoTimes.parse(time)
+                        .orElseThrow(() ->
+                                new BadInputException("found_at in config.json must be like 2027-01-15T08:00Z, not "
+                                        + BadInputException.quote(time))));
     }
 
     public boolean hasKnownFormat() {

@@ -3,6 +3,7 @@ package io.tailwatch.transport;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.tailwatch.model.Hosts;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -48,13 +49,13 @@ public record Member(
 
     /** Whether the two would need the same port of one host. */
     public boolean clashesWith(Member other) {
-        return host.equalsIgnoreCase(other.host)
+        return Hosts.withoutLastDot(host).equalsIgnoreCase(Hosts.withoutLastDot(other.host))
                 && !Collections.disjoint(List.of(httpPort, peerPort), List.of(other.httpPort, other.peerPort));
     }
 
     /** Where clients reach it. */
     public String url(boolean tls) {
-        return (tls ? "https://" : "http://") + (host.contains(":") ? "[" + host + "]" : host) + ":" + httpPort;
+        return (tls ? "https://" : "http://") + Hosts.inUrl(host) + ":" + httpPort;
     }
 
     /** The same as a browser writes it: in lower case, and without the scheme's usual port. */

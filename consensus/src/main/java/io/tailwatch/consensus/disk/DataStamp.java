@@ -31,6 +31,9 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
         }
     }
 
+    public static final String CURE = "Put back raft/stamp from a copy (up to release 0.3.0 it was stamp, beside raft),"
+            + " or from a new cluster with the graph and settings that this one had";
+
     private static final Logger LOG = LoggerFactory.getLogger(DataStamp.class);
 
     /** With the replicas, which are all that a backup needs. */
@@ -50,8 +53,7 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
             } else if (!isLost) {
                 wanted.mend(dataDir);
             }
-            PrivateFiles.restrict(
-                    dataDir, name -> name.matches("raft|lock|scratch|new-cluster|(stamp|members\\.json).*"));
+            PrivateFiles.restrict(dataDir, name -> name.matches("raft|lock|scratch|(stamp|members\\.json).*"));
             return isLost ? Optional.of(new Lost(dataDir, wanted)) : Optional.empty();
         } catch (IOException e) {
             throw new BadInputException("cannot write to the data folder " + dataDir + ", or make it private: " + e, e);
@@ -63,12 +65,10 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
         try {
             List<DataStamp> found = allIn(dataDir);
             found.forEach(stamp -> of(config, graphFingerprint).requireEqual(stamp, dataDir));
-            boolean isLost = found.isEmpty() && mustHaveHadOne(dataDir);
+            boolean isLost = found.isEmpty() && hasReplicas(dataDir);
             if (isLost && config.members().size() == 1) {
                 throw new BadInputException(dataDir
-                        + " has lost its stamp, so nothing shows which road graph its positions are on. Put back "
-                        + COPIES.getFirst()
-                        + " from a copy, or from a new cluster with the graph and settings that this one had");
+                        + " has lost its stamp, so nothing shows which road graph its positions are on. " + CURE);
             }
             return isLost || !found.isEmpty();
         } catch (IOException e) {
@@ -83,12 +83,9 @@ public record DataStamp(String graph, int shards, int window, Schedule schedule)
                 .orElseThrow(() -> new IOException(dataDir.resolve(COPIES.getFirst()) + " is missing or damaged"));
     }
 
-    /** A copy of the replicas alone has none if a release up to 0.3.0 wrote them. */
-    private static boolean mustHaveHadOne(Path dataDir) throws IOException {
+    private static boolean hasReplicas(Path dataDir) throws IOException {
         Path replicas = dataDir.resolve("raft");
-        return Files.exists(replicas)
-                && !ReplicaFolder.allIn(replicas).isEmpty()
-                && (filesIn(dataDir).stream().anyMatch(Files::exists) || !DiskRecord.predatesFoundingIds(replicas));
+        return Files.exists(replicas) && !ReplicaFolder.allIn(replicas).isEmpty();
     }
 
     private static List<Path> filesIn(Path dataDir) {

@@ -150,12 +150,6 @@ public final class DiskRecord {
         return page == null ? null : page.knownFoundingId();
     }
 
-    /** Whether a release up to 0.3.0 was the last to run on these replicas. */
-    static boolean predatesFoundingIds(Path folder) throws IOException {
-        Page page = read(folder.resolve(FILE));
-        return page != null && page.version() == 0 && page.foundingId() == null && page.knownFoundingId() != null;
-    }
-
     /** It is one, and is saved as one, until a replica here has been vouched for. */
     public boolean isCopy() {
         return copied;

@@ -1,25 +1,34 @@
 package io.tailwatch.consensus.disk;
 
 import io.tailwatch.model.BadInputException;
-import io.tailwatch.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This server's say in whether the cluster is new. It agrees on an operator's order, which serves once. Without one it
- * agrees only if the {@link FoundingRecord} is blank, and can be made to say otherwise for good before anything is founded.
+ * This server's say in whether the cluster is new. It agrees on an order, which has a time and is for the processes that were
+ * running then. The founding comes after that time, and a disk that is emptied later has a later process. So one order founds
+ * once, however often it is given.
+ *
+ * <p>Without one it agrees only if the {@link FoundingRecord} is blank, and can be made to say otherwise for good before
+ * anything is founded. It never agrees before the configuration's own order, which would then be left to found again.
  */
 public final class Founder {
     private static final Logger LOG = LoggerFactory.getLogger(Founder.class);
 
     private final FoundingRecord record;
-    private final Path order;
+    private final Optional<Instant> configured;
+    private final Instant started;
+    private final InstantSource clock;
+
+    /** Up to release 0.6.0 this file was an order. */
+    private final Path formerOrder;
 
     /** A founding that fails on a full disk must be able to try again. */
     private boolean wroteRecord;
@@ -27,51 +36,74 @@ public final class Founder {
     /** Only in memory, so that the order ends with the process that it was for. */
     private volatile boolean ordered;
 
-    public Founder(FoundingRecord record, Path dataDir) {
-        this.record = record;
-        order = dataDir.resolve("new-cluster");
+    /** @param configured the time of the configuration's order */
+    public Founder(FoundingRecord record, Path dataDir, Optional<Instant> configured) {
+        this(
+                record,
+                dataDir,
+                configured,
+                Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime()),
+                InstantSource.system());
     }
 
-    /**
-     * Takes an order that is for the processes which were running at its time. The founding comes after that time, and a disk
-     * that is emptied later has a later process. So one order founds once, however often it is given.
-     *
-     * @return false if its time is yet to come
-     */
+    Founder(FoundingRecord record, Path dataDir, Optional<Instant> configured, Instant started, InstantSource clock) {
+        this.record = record;
+        this.configured = configured;
+        this.started = started;
+        this.clock = clock;
+        formerOrder = dataDir.resolve("new-cluster");
+    }
+
+    /** False if its time, or the configuration's, is yet to come. */
     public boolean takeOrder(Instant at) {
-        Instant started =
-                Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
         if (started.isAfter(at)) {
-            throw new BadInputException(
-                    ("this server started at %s, and the order is for those that were running at %s. If the cluster was founded"
-                                    + " then, its servers have lost their disks. Only if it is new, give a later time")
-                            .formatted(started, at));
+            throw new BadInputException(missed(at));
         }
-        if (at.isAfter(Instant.now())) {
+        if (at.isAfter(clock.instant()) || awaitedTime().isPresent()) {
             return false;
         }
         ordered = true;
         return true;
     }
 
+    private String missed(Instant order) {
+        return ("this server started at %s, and the order is for those that were running at %s. If the cluster was founded"
+                        + " then, its servers have lost their disks. Only if it is new, run `tailwatch found` at a terminal")
+                .formatted(started, order);
+    }
+
+    private Optional<Instant> awaitedTime() {
+        return configured.filter(time -> time.isAfter(clock.instant()));
+    }
+
     private boolean hasOrder() {
-        return ordered || Files.exists(order);
+        return ordered || configured.filter(time -> !started.isAfter(time)).isPresent();
     }
 
     /** Why this server, which has no history, does not agree to found the cluster. */
     public Optional<String> objection() {
+        Optional<Instant> awaited = awaitedTime();
+        if (awaited.isPresent()) {
+            return Optional.of(awaited.get() + ", when config.json has the cluster founded");
+        }
         if (wroteRecord || hasOrder()) {
             return Optional.empty();
         }
+        String holder = "a server that holds the cluster's data";
+        if (configured.isPresent()) {
+            return Optional.of(holder + ": " + missed(configured.get()));
+        }
+        String unheeded = Files.exists(formerOrder)
+                ? ". " + formerOrder + " is no longer an order: for a job, give `init --found-at`"
+                : "";
         if (record.saysFounded()) {
-            return Optional.of(
-                    "a server that holds the cluster's data: this disk is empty, and " + record.folder()
-                            + " shows that the cluster was founded. If all its data is gone for good, `tailwatch found` begins again");
+            return Optional.of(holder + ": this disk is empty, and " + record.folder()
+                    + " shows that the cluster was founded. If all its data is gone for good, `tailwatch found` begins again"
+                    + unheeded);
         }
         return record.canBeKept()
                 ? Optional.empty()
-                : Optional.of(
-                        "a server that holds the cluster's data, or an order: if the cluster is new, run `tailwatch found`");
+                : Optional.of(holder + ", or an order: if the cluster is new, run `tailwatch found`" + unheeded);
     }
 
     /** Comes before the first step of a founding. */
@@ -88,13 +120,6 @@ public final class Founder {
             record.write();
         } catch (IOException readOnly) {
             LOG.debug("Cannot record the founding in {}", record.folder(), readOnly);
-        }
-    }
-
-    /** An order that stayed would excuse a later loss of the replicas. */
-    public void consumeOrder() throws IOException {
-        if (Files.deleteIfExists(order)) {
-            DurableFiles.sync(order.resolveSibling("."));
         }
     }
 

@@ -146,8 +146,10 @@ public final class LeaderDirectory {
                 caughtUp.add(group);
             }
         }
+        // A server can do without a shard that is down, but not without the control group.
+        Predicate<Integer> counts = group -> hasQuorum(group) || (group == Groups.CONTROL && !isVouchedFor.test(group));
         return current.stream()
-                .noneMatch(group -> !caughtUp.contains(group) && hasSeat.test(group) && hasQuorum(group));
+                .noneMatch(group -> !caughtUp.contains(group) && hasSeat.test(group) && counts.test(group));
     }
 
     /** See {@link HostedGroups#absentFrom}. */

@@ -115,7 +115,9 @@ final class DiskCheck {
             return;
         }
         if (!hasStampOrRestoresIt(hellos)) {
-            waitingFor = "a server that knows the cluster's road graph, since this data folder has lost its stamp";
+            waitingFor =
+                    "a server that knows the cluster's road graph, since this data folder has lost its stamp. If all have, then on one: "
+                            + DataStamp.CURE;
             return;
         }
         Map<Integer, Long> disks = known.orElseGet(() -> disksOf(hellos));
@@ -150,7 +152,6 @@ final class DiskCheck {
         diskRecord.setFoundingId(founding.id());
         diskRecord.saveAt(nextCounter());
         announce();
-        founder.consumeOrder();
     }
 
     /** It leaps to the time of every {@link UnprovenRestart}, past all that others saw of disks that were rolled back together. */
@@ -225,7 +226,6 @@ final class DiskCheck {
         }
         hellos.values().forEach(hello -> diskRecord.noteBreak(hello.brokenAtMillis()));
         diskRecord.saveAt(counterPast(ahead.values()));
-        founder.consumeOrder();
         founder.noteFounded();
         announce();
         admitted = true;

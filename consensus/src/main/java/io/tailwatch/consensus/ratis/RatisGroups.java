@@ -156,7 +156,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
         runs = new Runs(network.self(), liveness);
         List<ReplicaFolder> folders =
                 IntStream.range(0, local.groups()).mapToObj(this::folderOf).toList();
-        founder = new Founder(new FoundingRecord(configFolder, config.clusterId()), dataDir);
+        founder = new Founder(new FoundingRecord(configFolder, config.clusterId()), dataDir, config.foundingTime());
         diskCheck = new DiskCheck(local, founder, folders, lostStamp);
         placement = new TargetPlacement(config, liveness, tuning.replaceAfter());
     }

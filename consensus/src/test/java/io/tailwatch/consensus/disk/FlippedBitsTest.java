@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flips each bit of each small file that a server trusts. */
 class FlippedBitsTest {
@@ -119,24 +118,26 @@ class FlippedBitsTest {
         refused.run();
     }
 
+    /** Releases up to 0.3.0 kept it beside the replicas. */
     @Test
-    void replicasOfAReleaseThatKeptItsStampElsewhereOpenWithoutOne() throws IOException {
+    void aCopyOfTheReplicasAloneOpensOnlyWithItsStamp() throws IOException {
+        byte[] stamp = Files.readAllBytes(raft.resolve("stamp"));
         Files.delete(raft.resolve("stamp"));
         Files.delete(raft.resolve("stamp.spare"));
         writeLedgerWithout("version", "bare_votes", "founding_id");
 
+        for (String graph : List.of("first", "second")) {
+            assertThatThrownBy(() -> DataStamp.require(data, ALONE, graph))
+                    .isInstanceOf(BadInputException.class)
+                    .hasMessageContaining("beside raft");
+            assertThat(DataStamp.require(data, LocalNetworks.config(3, 1, 60, ALONE.schedule()), graph))
+                    .as("it waits for another server's word")
+                    .isPresent();
+        }
+
+        Files.write(data.resolve("stamp"), stamp);
         assertThat(DataStamp.require(data, ALONE, "first")).isEmpty();
         assertThat(DataStamp.in(data).graph()).isEqualTo("first");
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bug-lost-stamp-admitted-any-graph.md", withExceptions = AssertionError.class)
-    void butNotUnderAnotherGraph() throws IOException {
-        Files.delete(raft.resolve("stamp"));
-        Files.delete(raft.resolve("stamp.spare"));
-        writeLedgerWithout("version", "bare_votes", "founding_id");
-
-        assertThatThrownBy(() -> DataStamp.require(data, ALONE, "second")).isInstanceOf(BadInputException.class);
     }
 
     /** The first is as Ratis's own writer left it. */

@@ -14,6 +14,7 @@ import io.tailwatch.transport.links.LocalNetworks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -71,9 +72,9 @@ class FoundedOnceTest {
             String first = cluster.get(0).history().orElseThrow();
             restartEmpty(cluster);
 
-            Files.createFile(order(cluster, 0));
+            order(cluster, 0);
             await("the wait for the other", () -> cluster.reports(0, "servers [1] to agree"));
-            Files.createFile(order(cluster, 1));
+            order(cluster, 1);
             cluster.forgetAfter(SHARD, 0);
             cluster.commit(SHARD, 1, 8);
             assertThat(cluster.get(0).history()).isEqualTo(cluster.get(1).history());
@@ -92,8 +93,8 @@ class FoundedOnceTest {
             long saved = cluster.acknowledged(SHARD);
             cluster.stop(0, 1, 2);
             DurableFiles.deleteTree(cluster.disk(0));
-            Files.createFile(order(cluster, 0));
             cluster.startUnaware(0);
+            order(cluster, 0);
             cluster.forgetAfter(SHARD, 0);
             cluster.commit(SHARD, 100, 8);
 
@@ -141,7 +142,11 @@ class FoundedOnceTest {
                             || cluster.findLeader(SHARD).isPresent());
             assertThat(cluster.findLeader(SHARD)).isEmpty();
 
-            Files.createFile(order(cluster, 0));
+            Files.createFile(cluster.disk(0).resolveSibling("new-cluster"));
+            await("its refusal", () -> cluster.reports(0, "new-cluster is no longer an order"));
+            assertThat(cluster.findLeader(SHARD)).isEmpty();
+
+            order(cluster, 0);
             cluster.commit(SHARD, 1, 8);
         }
     }
@@ -269,7 +274,7 @@ class FoundedOnceTest {
         await("both refusals", () -> cluster.reports(0, "tailwatch found") && cluster.reports(1, "tailwatch found"));
     }
 
-    private static Path order(TestCluster cluster, int server) {
-        return cluster.disk(server).resolveSibling("new-cluster");
+    private static void order(TestCluster cluster, int server) {
+        assertThat(cluster.get(server).agreeToFound(Instant.now())).isTrue();
     }
 }

@@ -1,10 +1,13 @@
 package io.tailwatch.transport.links;
 
+import io.tailwatch.model.Hosts;
 import io.tailwatch.transport.ListenAddress;
 import io.tailwatch.transport.Member;
+import io.tailwatch.transport.tls.CertificateAuthority;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -35,10 +38,21 @@ final class PeerAddress {
                 : SocketAddress.inetSocketAddress(new InetSocketAddress(address, peer.peerPort()));
     }
 
+    /** The JDK checks the certificate against the address's name. One that it cannot read gives way to the name that all have. */
+    private InetAddress withNameForTls(InetAddress found) {
+        String name =
+                Hosts.isStandard(peer.host()) ? Hosts.withoutLastDot(peer.host()) : CertificateAuthority.SHARED_NAME;
+        try {
+            return name.equals(peer.host()) ? found : InetAddress.getByAddress(name, found.getAddress());
+        } catch (UnknownHostException wrongLength) {
+            throw new IllegalStateException(wrongLength);
+        }
+    }
+
     private void lookUp() {
         InetAddress found = ListenAddress.find(peer.host());
         if (found != null) {
-            known = found;
+            known = withNameForTls(found);
         }
         // A dead server is dialled many times a second.
         LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));

@@ -1,6 +1,7 @@
 package io.tailwatch.transport.tls;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Hosts;
 import io.tailwatch.runtime.disk.PrivateFiles;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
@@ -144,7 +145,8 @@ public final class CertificateAuthority {
             KeyPair pair = newKeyPair();
             int kind = IPAddress.isValid(server.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
             GeneralName[] names = {
-                new GeneralName(kind, server.host()), new GeneralName(GeneralName.dNSName, SHARED_NAME)
+                new GeneralName(kind, Hosts.withoutLastDot(server.host())),
+                new GeneralName(GeneralName.dNSName, SHARED_NAME)
             };
             KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
             X500Name issuer =

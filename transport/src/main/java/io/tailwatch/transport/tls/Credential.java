@@ -1,6 +1,7 @@
 package io.tailwatch.transport.tls;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.Hosts;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.impl.KeyStoreHelper;
@@ -66,7 +67,8 @@ public record Credential(List<X509Certificate> chain, PrivateKey key, PemKeyCert
         return covers(certificate(), host);
     }
 
-    static boolean covers(X509Certificate certificate, String host) {
+    static boolean covers(X509Certificate certificate, String called) {
+        String host = Hosts.withoutLastDot(called);
         try {
             for (List<?> name :
                     Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of())) {

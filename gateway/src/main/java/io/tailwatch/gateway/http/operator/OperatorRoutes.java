@@ -10,12 +10,12 @@ import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
+import io.tailwatch.model.Hosts;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import io.vertx.ext.web.RoutingContext;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,7 +26,6 @@ import java.util.function.BooleanSupplier;
 public final class OperatorRoutes {
     private static final int MAX_ORDER_BYTES = 1024;
     private static final int MAX_MEMBER_BYTES = 4096;
-    private static final int MAX_HOST_LENGTH = 253;
     private static final int MAX_ZONES_BYTES = 128 << 10;
 
     private final GatewayParts parts;
@@ -39,6 +38,18 @@ public final class OperatorRoutes {
         this.parts = parts;
         this.bodies = bodies;
         this.loads = loads;
+    }
+
+    /** A restore or a standby may have another cluster's hosts, keys and tokens. */
+    public void requireOwnCluster(RoutingContext request) {
+        String named = request.request().getHeader(ApiNames.CLUSTER_HEADER);
+        String own = parts.config().clusterId();
+        if (named != null && !named.equals(own)) {
+            request.response().putHeader(ApiNames.CLUSTER_HEADER, own);
+            throw new Refusal(
+                    409, "this server is of cluster " + own + ", and the request is for " + Numbers.quote(named));
+        }
+        request.next();
     }
 
     public static CompletableFuture<?> health() {
@@ -95,7 +106,7 @@ public final class OperatorRoutes {
             Instant at =
                     Instant.ofEpochMilli(Numbers.whole("at_ms", Numbers.text(order.path("at_ms")), 0, Long.MAX_VALUE));
             if (!parts.admin().agreeToFound(at)) {
-                throw new Refusal(503, "it is not " + at + " yet on this server");
+                throw new Refusal(503, "it is not " + at + ", or the time in config.json, yet on this server");
             }
             return CompletableFuture.completedFuture(
                     Map.of("server", parts.self().id()));
@@ -130,7 +141,7 @@ public final class OperatorRoutes {
 
     private static Member member(JsonNode object) {
         JsonNode host = object.path("host");
-        if (!host.isTextual() || !isHost(host.textValue())) {
+        if (!host.isTextual() || !Hosts.isValid(host.textValue())) {
             throw new Refusal(400, "host must be the server's name or address");
         }
         int id = (int) Numbers.whole("id", Numbers.text(object.path("id")), 0, Member.MAX_ID);
@@ -138,15 +149,6 @@ public final class OperatorRoutes {
                 ? Zones.requireName(object.path("zone").asText())
                 : "";
         return new Member(id, host.textValue(), port(object, "http_port"), port(object, "peer_port"), zone);
-    }
-
-    private static boolean isHost(String text) {
-        try {
-            String host = new URI("http", null, text, 1, null, null, null).getHost();
-            return text.length() <= MAX_HOST_LENGTH && (text.contains(":") ? "[" + text + "]" : text).equals(host);
-        } catch (URISyntaxException _) {
-            return false;
-        }
     }
 
     private static int port(JsonNode object, String name) {

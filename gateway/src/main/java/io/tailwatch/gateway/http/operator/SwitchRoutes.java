@@ -7,6 +7,7 @@ import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.Hosts;
 import io.tailwatch.model.wire.Switch;
 import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
@@ -110,8 +111,9 @@ public final class SwitchRoutes {
     private String url(JsonNode text) {
         String scheme = parts.keys() == null ? "http" : "https";
         try {
-            URI url = new URI(text.asText());
-            String bare = scheme + "://" + url.getHost() + ":" + url.getPort();
+            String bare = Hosts.of(new URI(text.asText()))
+                    .map(at -> scheme + "://" + Hosts.inUrl(at.host()) + ":" + at.port())
+                    .orElseThrow(() -> new URISyntaxException(text.asText(), "it has no host"));
             if (bare.equals(text.asText()) && bare.length() <= MAX_URL_CHARS) {
                 return bare;
             }
