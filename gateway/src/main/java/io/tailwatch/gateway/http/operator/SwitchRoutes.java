@@ -7,7 +7,11 @@ import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+<<<<<<< HEAD
 import io.tailwatch.gateway.http.request.Source;
+=======
+import io.tailwatch.model.Hosts;
+>>>>>>> 3e29e467
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.roads.RoadGraph;
 import io.vertx.core.Context;
@@ -124,8 +128,9 @@ public final class SwitchRoutes {
     private String url(JsonNode text) {
         String scheme = parts.keys() == null ? "http" : "https";
         try {
-            URI url = new URI(text.asText());
-            String bare = scheme + "://" + url.getHost() + ":" + url.getPort();
+            String bare = Hosts.of(new URI(text.asText()))
+                    .map(at -> scheme + "://" + Hosts.inUrl(at.host()) + ":" + at.port())
+                    .orElseThrow(() -> new URISyntaxException(text.asText(), "it has no host"));
             if (bare.equals(text.asText()) && bare.length() <= MAX_URL_CHARS) {
                 return bare;
             }
