@@ -55,15 +55,11 @@ final class ConnectOptions {
             throw new BadInputException("give --cluster only once");
         }
         ClientOptions options = eachCluster(needed).getFirst().read();
-<<<<<<< HEAD
         if (folder().isEmpty()) {
             return options;
         }
-        ClientOptions present = urls.isEmpty() ? options.withServers(Roster.urls(folder().get())) : options;
+        ClientOptions present = urls.isEmpty() ? Roster.aimAt(folder().get(), options) : options;
         return givenToken() == null ? Credentials.withAcceptedSecret(folder().get(), present) : present;
-=======
-        return urls.isEmpty() && folder().isPresent() ? Roster.aimAt(folder().get(), options) : options;
->>>>>>> 3e29e467
     }
 
     /** One for each folder, or else just one. They ask no server. */

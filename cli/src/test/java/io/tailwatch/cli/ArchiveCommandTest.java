@@ -148,6 +148,49 @@ class ArchiveCommandTest {
     }
 
     @Test
+    void anIncidentGivesTheNamesThatTheSubscriberGotAsText() throws Exception {
+        start("a", "g", "--clock manual --window 4 --shards 2");
+        ClientOptions options = optionsOf("a");
+        TailwatchClient client = connect(options);
+        String follower = "\"KX-52\"\u001b[2J\n<b>";
+        client.addQuery(Query.of(8, 4, 1));
+        List<String> got = new ArrayList<>();
+        for (long tick = 0; tick < 10; tick++) {
+            var batch = new PositionBatch.Builder(tick);
+            batch.add("phone-1", graph.edgeId(0), 0);
+            batch.add(follower, graph.edgeId(0), 1);
+            batch.add("4", graph.edgeId(9), 0);
+            assertThat(client.send(batch.build()).join().count(Outcome.ACCEPTED))
+                    .isEqualTo(3);
+            if (tick == 2) {
+                client.addQuery(Query.of("trip/7", "phone-1", 2));
+            }
+            client.closeTick(tick);
+        }
+        client.subscribeToQuery(
+                        io.tailwatch.model.Names.number("trip/7"),
+                        2,
+                        9,
+                        (event, _) -> got.add(new String(
+                                ResultJson.writeResult(event.results().getFirst()), UTF_8)))
+                .done()
+                .join();
+        archiveThrough(options, 9);
+
+        assertThat(Run.succeeding(folder, INCIDENT + "--query trip/7 --from 0 --until 9"))
+                .contains("query trip/7, rider phone-1", "\"KX-52\"<U+001B>[2J<U+000A><b>");
+        assertThat(Files.readAllLines(folder.resolve("case/results.jsonl")))
+                .isEqualTo(got)
+                .hasSize(8)
+                .allMatch(line -> line.contains("vehicle_name"));
+        Run.succeeding(folder, INCIDENT + "--rider phone-1 --from 0 --until 9");
+        assertThat(Json.MAPPER
+                        .readTree(folder.resolve("case/paths.geojson").toFile())
+                        .findValuesAsText("vehicle_name"))
+                .containsExactly("phone-1", follower);
+    }
+
+    @Test
     void anArchiveReportsWhatItMissedAndGivesABriefQuerysResultsAgain() throws Exception {
         start("a", "g", "--clock manual --window 4 --shards 2");
         ClientOptions options = optionsOf("a");

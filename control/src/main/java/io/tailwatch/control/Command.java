@@ -321,7 +321,10 @@ public sealed interface Command {
     /** Ends that standby's {@link Enlistment}, unless it has a later number. */
     record Release(String standby, long number) implements Command {}
 
-    /** Only in the logs of releases 0.5.0 and 0.6.0, whose standbys could be forced. {@link ForceReplay} applies them. */
+    /**
+     * From releases 0.5.0 and 0.6.0, whose standbys could be forced. {@link ForceReplay} applies them. Only a {@code Grant}
+     * is still written, to note that such a standby has taken over.
+     */
     sealed interface OfForce extends Command {}
 
     record Yield(long tick, String successor, List<String> urls) implements OfForce {}

@@ -1,17 +1,13 @@
 package io.tailwatch.gateway.http.operator;
 
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
-<<<<<<< HEAD
 import io.tailwatch.gateway.http.request.Source;
-=======
 import io.tailwatch.model.Hosts;
->>>>>>> 3e29e467
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.roads.RoadGraph;
 import io.vertx.core.Context;
@@ -23,6 +19,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
