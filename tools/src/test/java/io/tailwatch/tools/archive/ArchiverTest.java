@@ -192,7 +192,7 @@ class ArchiverTest extends ArchiverFixture {
         atAddress = first;
         awaitArchived(1, 100);
 
-        assertThat(incident(OptionalInt.empty(), 31, 40).rider()).isEqualTo(6);
+        assertThat(incident(OptionalInt.empty(), 31, 40).query().rider()).isEqualTo(6);
         assertRight(70, 100);
         assertRefused(35, 45, "2 queries had the id 7");
     }
@@ -247,7 +247,7 @@ class ArchiverTest extends ArchiverFixture {
         closeAndAwait(again, 2, 70);
 
         assertRight(10, 40);
-        assertThat(incident(OptionalInt.empty(), 51, 70).rider()).isEqualTo(6);
+        assertThat(incident(OptionalInt.empty(), 51, 70).query().rider()).isEqualTo(6);
         assertRefused(45, 50, "only from tick 51");
     }
 

@@ -242,7 +242,7 @@ class IncidentTest {
         write(0, 99, query(5, 10, 20L), query(6, 30, null));
         write(100, 199);
 
-        assertThat(incident(0, 29).rider()).isEqualTo(5);
+        assertThat(incident(0, 29).query().rider()).isEqualTo(5);
         assertThatThrownBy(() -> incident(0, 30)).hasMessageContainingAll("rider 5 from tick 10 until 20", "rider 6");
         assertThatThrownBy(() -> incident(90, 110)).hasMessageContaining("missed when");
         assertThatThrownBy(() -> incident(150, 160)).hasMessageContaining("no query 7");
@@ -254,8 +254,8 @@ class IncidentTest {
         archive = EarlierArchive.begin(archive.path().resolve("history-2"), 3, town, WINDOW, "restored", 150);
         write(50, 299, query(6, 10, null));
 
-        assertThat(incident(60, 99).rider()).isEqualTo(5);
-        assertThat(incident(150, 160).rider()).isEqualTo(6);
+        assertThat(incident(60, 99).query().rider()).isEqualTo(5);
+        assertThat(incident(150, 160).query().rider()).isEqualTo(6);
         assertThatThrownBy(() -> incident(110, 120)).hasMessageContaining("only from tick 150");
         assertThatThrownBy(() -> incident(140, 160)).hasMessageContaining("history 2 served ticks 150 to 160");
         assertThatThrownBy(() -> incident(90, 160)).hasMessageContaining("history 1 served ticks 90 to 99");

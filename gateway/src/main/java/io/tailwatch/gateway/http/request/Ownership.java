@@ -85,7 +85,7 @@ public record Ownership(ClusterConfig config, Liveness liveness, QueryBook book)
         if (tenure.mayBeReplaced()) {
             throw Refusal.notOwner(
                     config.clusterId(),
-                    "a standby may have taken over by force, under release 0.6.0: see status",
+                    "this cluster's lease has run out, so its standby may have taken over: see status",
                     true);
         }
         return tenure;
