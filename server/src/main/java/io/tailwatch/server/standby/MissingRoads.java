@@ -50,7 +50,9 @@ final class MissingRoads {
         long lacked = 0;
         int lowest = Integer.MAX_VALUE;
         try (edgeIds) {
-            for (byte[] bytes; (bytes = edgeIds.readNBytes(BYTES_AT_ONCE)).length > 0; ) {
+            for (byte[] bytes = edgeIds.readNBytes(BYTES_AT_ONCE);
+                    bytes.length > 0;
+                    bytes = edgeIds.readNBytes(BYTES_AT_ONCE)) {
                 IntBuffer ids =
                         ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
                 while (ids.hasRemaining()) {

@@ -149,12 +149,14 @@ public final class Switchover {
         if (parts.liveness().nowMillis() <= parts.config().schedule().deadlineMillis(limit.tick())) {
             return CompletableFuture.completedFuture(report(Stage.STARTING, "it is serving its last tick"));
         }
-        return parts.callOnce(limit.successor(), limit.urls(), OtherCluster::describe)
-                .handle((description, failure) -> failure == null
-                        ? followIfTakenOver(limit, description.tenure())
+        CompletableFuture<LogDescription> successor =
+                parts.callOnce(limit.successor(), limit.urls(), OtherCluster::describe);
+        return successor
+                .handle((_, failure) -> Optional.ofNullable(failure))
+                .thenCompose(failure -> failure.isEmpty()
+                        ? followIfTakenOver(limit, successor.resultNow().tenure())
                         : CompletableFuture.completedFuture(
-                                report(Stage.STUCK, "its successor does not answer: " + causeOf(failure))))
-                .thenCompose(step -> step);
+                                report(Stage.STUCK, "its successor does not answer: " + causeOf(failure.get()))));
     }
 
     private CompletableFuture<Switch.Report> followIfTakenOver(Tenure.Limit limit, LogDescription.Tenure successor) {
