@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.model.wire.Json;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +40,7 @@ class LostHistoryTest {
     }
 
     private void assertThatEndIsRefused(OptionalLong addedVersion, long unchangedSince) {
-        assertThatThrownBy(() -> restored.await(book(restored).end(7, addedVersion, unchangedSince)))
+        assertThatThrownBy(() -> restored.await(book(restored).end(7, null, addedVersion, unchangedSince)))
                 .hasMessageContaining("query 7");
         assertThat(book(restored).standing(-1, 10).queries())
                 .map(StandingQuery::query)
@@ -66,7 +66,7 @@ class LostHistoryTest {
     }
 
     private static ControlState leap(ControlState state, long seconds) {
-        return Transition.apply(state, Json.write(Command.Leap.at(1000 * seconds, "one")))
+        return Transition.apply(state, Json.write(Command.Leap.at(1000 * seconds, "one", true)))
                 .state();
     }
 
@@ -80,20 +80,25 @@ class LostHistoryTest {
         assertThat(leap(ControlState.restore(backup, false), 1070).version()).isGreaterThan(state.version());
     }
 
-    /** Format 6 is the same, but for the three bytes on copying and the lead, after its number. */
+    /** Format 6 is the same, but for the three bytes on copying and the lead, after its number, and the rows before the queries. */
     @Test
     void aCheckpointWithoutALeadOpensWhole() {
         AppliedLog log = new AppliedLog(Schedule.WALL);
         log.add(100, FIRST);
         byte[] newest = log.state.snapshot();
-        byte[] older = Arrays.copyOfRange(newest, 4, newest.length);
+        var rowsAndQueries = new ByteWriter(0);
+        log.state.rows().write(rowsAndQueries);
+        log.state.queries().write(rowsAndQueries);
+        ByteWriter out = new ByteWriter(0).raw(newest, 4, newest.length - 4 - rowsAndQueries.size());
+        log.state.queries().write(out);
+        byte[] older = out.toArray();
         older[0] = 6;
         assertThat(ControlState.restore(older, false).snapshot()).isEqualTo(newest);
     }
 
     @Test
     void twoClustersDifferAtOneMomentAndNoClockTakesAVersionPastJavaScript() {
-        assertThat(Command.Leap.at(1000, "one")).isNotEqualTo(Command.Leap.at(1000, "other"));
-        assertThat(Command.Leap.at(Long.MAX_VALUE, "one").version()).isBetween(0L, 1L << 53);
+        assertThat(Command.Leap.at(1000, "one", true)).isNotEqualTo(Command.Leap.at(1000, "other", true));
+        assertThat(Command.Leap.at(Long.MAX_VALUE, "one", true).version()).isBetween(0L, 1L << 53);
     }
 }

@@ -31,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 /** Everything behind a gateway, in memory, with a clock that only the test moves. */
 public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     public volatile long noRoomFor = -1;
-
-    /** While it holds, the time is a minute later. */
-    volatile BooleanSupplier late = () -> false;
 
     public record Collect(long tick, int queries) {}
 
@@ -296,11 +292,6 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
     }
 
     @Override
-    public CompletableFuture<Switch.Answer> accept(Switch.Grant grant) {
-        return CompletableFuture.completedFuture(new Switch.Answer(null));
-    }
-
-    @Override
     public CompletableFuture<Long> answer(Switch.Claim claim) {
         return CompletableFuture.completedFuture(claim.confirms() == null ? 40 : claim.confirms());
     }
@@ -345,7 +336,7 @@ public class FakeCluster implements Liveness, PositionLog, ResultSource, Admin {
 
     @Override
     public long nowMillis() {
-        return late.getAsBoolean() ? now + 60_000 : now;
+        return now;
     }
 
     @Override

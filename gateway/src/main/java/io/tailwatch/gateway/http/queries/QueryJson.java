@@ -3,7 +3,10 @@ package io.tailwatch.gateway.http.queries;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
+import io.tailwatch.model.AsOf;
+import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
@@ -17,12 +20,21 @@ public final class QueryJson {
 
     /** The answer to adding a query. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
-    public record Added(long query, @Nullable String queryText, long firstTick, long addedVersion) {
+    public record Added(
+            long query,
+            @Nullable String queryText,
+            @Nullable String queryName,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long firstTick,
+
+            long addedVersion) {
         public static Added of(StandingQuery standing) {
             return new Added(
                     standing.query().id(),
                     LargeIds.text(standing.query().id()),
-                    standing.firstTick(),
+                    standing.query().names().query(),
+                    standing.firstTick() == StandingQuery.UNSETTLED ? null : standing.firstTick(),
                     standing.addedVersion());
         }
     }
@@ -38,6 +50,14 @@ public final class QueryJson {
                     .readTree(json);
         } catch (IOException e) {
             throw Refusal.badJson(e);
+        }
+    }
+
+    static long asOf(String text) {
+        try {
+            return AsOf.parse(text);
+        } catch (BadInputException noTime) {
+            throw new Refusal(400, noTime.getMessage() + ", not " + Numbers.quote(text));
         }
     }
 
