@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * {"format":3,…}                        the header
  * {"query":7,"rider":5,…}               each life of each id, in order of id, the oldest life first
- * {"row":{"id":"7",…}}                  after an id's lives, if it has any: its rows
+ * {"rows":"AQAh…"}                      before every few lives: the rows of those ids and the ones between, packed
  * {"feed_row":{"feed":"app",…}}         the rows of feeds
  * {"changed":7,"version":…,"tick":…}    each recent change
  * {"end":2}                             how many lines lie between the header and this one
@@ -114,7 +114,7 @@ public final class QueryFile {
     record Line(
             @JsonUnwrapped WireQuery life,
             @Nullable Boolean deleted,
-            @Nullable Row row,
+            byte @Nullable [] rows,
             @Nullable FeedRow feedRow,
             @Nullable Long changed,
             @Nullable Long version,

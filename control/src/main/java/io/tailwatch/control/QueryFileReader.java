@@ -30,7 +30,9 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -66,6 +68,7 @@ public final class QueryFileReader implements Closeable {
     private final JsonParser parser;
     private final Header header;
     private final CRC32C checksum = new CRC32C();
+    private final Deque<Row> unread = new ArrayDeque<>();
     private Line next;
     private long passed;
     private long lastId = -1;
@@ -99,8 +102,14 @@ public final class QueryFileReader implements Closeable {
 
     /** Empty after the last id. */
     public Optional<OfId> nextId() throws IOException {
-        Row firstRow = next.row();
-        Long id = firstRow == null ? next.life().query() : Long.valueOf(firstRow.id());
+        byte[] packed = next.rows();
+        if (packed != null && unread.isEmpty()) {
+            unpack(packed);
+        }
+        Long id = next.life().query();
+        if (!unread.isEmpty() && (id == null || unread.getFirst().id() < id)) {
+            id = unread.getFirst().id();
+        }
         if (id == null) {
             return Optional.empty();
         }
@@ -118,16 +127,23 @@ public final class QueryFileReader implements Closeable {
         ids += lives.isEmpty() ? 0 : 1;
         require(ids <= QueryTable.MAX_IDS, "no cluster holds over " + QueryTable.MAX_IDS + " query ids");
         List<Row> rows = new ArrayList<>(1);
-        for (Row row = next.row(); row != null && row.id() == id; row = next.row()) {
-            require(header.hasRows(), "this format has no rows");
-            require(
-                    Objects.nonNull(row.use()) && (rows.isEmpty() || row.use() == Row.Use.OTHER),
-                    "only an id's first row may be its own");
+        while (!unread.isEmpty() && unread.getFirst().id() == id) {
+            Row row = unread.removeFirst();
+            require(rows.isEmpty() || row.use() == Row.Use.OTHER, "only an id's first row may be its own");
             checkFeedAndTime(row.feed(), row.asOf(), row.keptUntil());
             rows.add(row);
-            advance();
         }
         return Optional.of(new OfId(id, lives, rows));
+    }
+
+    private void unpack(byte[] packed) throws IOException {
+        require(header.hasRows(), "this format has no rows");
+        try {
+            unread.addAll(RowCodec.decode(packed));
+        } catch (IndexOutOfBoundsException | ArithmeticException notRows) {
+            throw damaged("its rows cannot be read");
+        }
+        advance();
     }
 
     /** Once the ids have been read. */
@@ -152,7 +168,7 @@ public final class QueryFileReader implements Closeable {
     }
 
     private void requireNoMoreIds(String part) {
-        require(next.life().query() == null && next.row() == null, "a query follows the " + part);
+        require(next.life().query() == null && next.rows() == null, "a query follows the " + part);
     }
 
     /** Once the feeds have been read. */

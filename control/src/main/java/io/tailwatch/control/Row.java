@@ -1,6 +1,5 @@
 package io.tailwatch.control;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;
@@ -19,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param keptUntil in Unix seconds. An id's own row also stays while the table has a query of the id.
  */
 public record Row(
-        @JsonFormat(shape = JsonFormat.Shape.STRING) long id,
+        long id,
         Use use,
         boolean firstForgotten,
-        @JsonFormat(shape = JsonFormat.Shape.STRING) long fingerprint,
+        long fingerprint,
         String feed,
-        @JsonFormat(shape = JsonFormat.Shape.STRING) long asOf,
+        long asOf,
         boolean ended,
         long keptUntil) {
     /** Which query the id is at. The order is part of the stored formats. */

@@ -6,7 +6,10 @@ import io.tailwatch.model.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A run of rows in memory, a checkpoint or the log. Each is written as its difference from the one before. */
+/**
+ * A run of rows in memory, a checkpoint, a file or the log. Their feeds come first, and then each row as its difference
+ * from the one before. An instance passes over a run, and makes only the rows that it is asked for.
+ */
 final class RowCodec {
     private static final int USE_MASK = 7;
     private static final int FIRST_FORGOTTEN = 1 << 3;
@@ -16,7 +19,20 @@ final class RowCodec {
 
     private static final Row.Use[] USES = Row.Use.values();
 
-    private RowCodec() {}
+    private final ByteReader in;
+    private final int feedsAt;
+    private List<String> feeds = List.of();
+    private int flags;
+    private long id;
+    private long keptUntil;
+    private long fingerprint;
+    private long asOf;
+    private int feed;
+
+    RowCodec(byte[] bytes) {
+        in = new ByteReader(bytes);
+        feedsAt = in.skip(in.unsignedInt());
+    }
 
     @SuppressWarnings("EnumOrdinal")
     static byte[] encode(List<Row> rows) {
@@ -40,47 +56,70 @@ final class RowCodec {
             }
             if (row.hasTime()) {
                 int known = feeds.indexOf(row.feed());
-                out.signed(row.asOf() - asOf).unsigned(known + 1);
+                out.signed(row.asOf() - asOf).unsigned(known < 0 ? feeds.size() : known);
                 asOf = row.asOf();
                 if (known < 0) {
                     feeds.add(row.feed());
-                    out.text(row.feed());
                 }
             }
         }
-        return out.toArray();
+        ByteWriter texts = new ByteWriter(16 * feeds.size()).unsigned(feeds.size());
+        feeds.forEach(texts::text);
+        return ByteWriter.ofSize(ByteWriter.unsignedBytes(texts.size()) + texts.size() + out.size())
+                .block(texts.toArray())
+                .raw(out.array(), 0, out.size())
+                .toArray();
     }
 
     static List<Row> decode(byte[] bytes) {
         List<Row> rows = new ArrayList<>();
-        List<String> feeds = new ArrayList<>();
-        long id = 0;
-        long keptUntil = 0;
-        long asOf = 0;
-        for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
-            int flags = in.unsignedInt();
-            id += in.signed();
-            keptUntil += in.signed();
-            long fingerprint = (flags & NAMED) == 0 ? Row.NO_NAME : in.signed();
-            String feed = QueryBook.ANY_FEED;
-            if ((flags & TIMED) != 0) {
-                asOf += in.signed();
-                int known = in.unsignedInt() - 1;
-                if (known < 0) {
-                    feeds.add(in.text());
-                }
-                feed = known < 0 ? feeds.getLast() : feeds.get(known);
-            }
-            rows.add(new Row(
-                    id,
-                    USES[flags & USE_MASK],
-                    (flags & FIRST_FORGOTTEN) != 0,
-                    fingerprint,
-                    feed,
-                    (flags & TIMED) == 0 ? StandingQuery.NO_TIME : asOf,
-                    (flags & ENDED) != 0,
-                    keptUntil));
+        for (var run = new RowCodec(bytes); run.next(); ) {
+            rows.add(run.row());
         }
         return rows;
+    }
+
+    /** False after the last row. */
+    boolean next() {
+        if (!in.hasMore()) {
+            return false;
+        }
+        flags = in.unsignedInt();
+        id += in.signed();
+        keptUntil += in.signed();
+        fingerprint = (flags & NAMED) == 0 ? Row.NO_NAME : in.signed();
+        if ((flags & TIMED) != 0) {
+            asOf += in.signed();
+            feed = in.unsignedInt();
+        }
+        return true;
+    }
+
+    long id() {
+        return id;
+    }
+
+    Row row() {
+        boolean isTimed = (flags & TIMED) != 0;
+        return new Row(
+                id,
+                USES[flags & USE_MASK],
+                (flags & FIRST_FORGOTTEN) != 0,
+                fingerprint,
+                isTimed ? feeds().get(feed) : QueryBook.ANY_FEED,
+                isTimed ? asOf : StandingQuery.NO_TIME,
+                (flags & ENDED) != 0,
+                keptUntil);
+    }
+
+    private List<String> feeds() {
+        if (feeds.isEmpty()) {
+            feeds = new ArrayList<>();
+            ByteReader texts = new ByteReader(in.array(), feedsAt);
+            for (int left = texts.unsignedInt(); left > 0; left--) {
+                feeds.add(texts.text());
+            }
+        }
+        return feeds;
     }
 }

@@ -38,6 +38,8 @@ record RowTable(SortedTree<Block> blocks, int blockCount, long bytes, long swept
 
     private static final Comparator<Block> BY_ID = Comparator.comparingLong(Block::firstId);
 
+    private static final byte[] NO_ROWS = RowCodec.encode(List.of());
+
     static final RowTable EMPTY = of(List.of(), -1);
 
     private static RowTable of(List<Block> blocks, long sweptThrough) {
@@ -49,20 +51,19 @@ record RowTable(SortedTree<Block> blocks, int blockCount, long bytes, long swept
     }
 
     List<Row> of(long id) {
-        Block block = blockAt(id);
-        if (block == null) {
-            return List.of();
+        List<Row> rows = new ArrayList<>(1);
+        for (RowCodec run = runAt(id); run.next() && run.id() <= id; ) {
+            if (run.id() == id) {
+                rows.add(run.row());
+            }
         }
-        List<Row> rows = block.rows();
-        rows.removeIf(row -> row.id() != id);
         return rows;
     }
 
     OptionalLong idAfter(long id) {
-        Block block = blockAt(id);
-        for (Row row : block == null ? List.<Row>of() : block.rows()) {
-            if (row.id() > id) {
-                return OptionalLong.of(row.id());
+        for (RowCodec run = runAt(id); run.next(); ) {
+            if (run.id() > id) {
+                return OptionalLong.of(run.id());
             }
         }
         return blocksAfter(id, 1).stream().mapToLong(Block::firstId).findFirst();
@@ -92,6 +93,11 @@ record RowTable(SortedTree<Block> blocks, int blockCount, long bytes, long swept
         return rows.removeIf(drop) ? replacing(swept, rows, through) : new RowTable(blocks, blockCount, bytes, through);
     }
 
+    private RowCodec runAt(long id) {
+        Block block = blockAt(id);
+        return new RowCodec(block == null ? NO_ROWS : block.encoded());
+    }
+
     private @Nullable Block blockAt(long id) {
         return blocks.lastIn(block -> block.firstId() > id ? 1 : 0);
     }
@@ -107,7 +113,8 @@ record RowTable(SortedTree<Block> blocks, int blockCount, long bytes, long swept
         int count = blockCount - old.size();
         long total = bytes;
         for (Block block : old) {
-            tree = tree.without(block);
+            // Most changes only give a block other bytes.
+            tree = !rows.isEmpty() && rows.getFirst().id() == block.firstId() ? tree : tree.without(block);
             total -= block.bytes();
         }
         for (int from = 0, to; from < rows.size(); from = to, count++) {

@@ -250,6 +250,58 @@ class QueryCopyTest {
                 .hasMessageContaining(cause);
     }
 
+    private void giveOldRowsAndFloors() {
+        old.atSecond(100);
+        old.change(100, Rides.start("ride", "rider", 90), Rides.end("other", 91));
+        old.apply(new Command.RaiseFloor(100, "app", Rides.nanos(50), -1, 10));
+        old.apply(old.endingFeed(100, "gone"));
+    }
+
+    @Test
+    void everyFlippedBitOfAFileWithRowsIsRefused() {
+        giveOldRowsAndFloors();
+        byte[] sound = file(OptionalLong.empty());
+        for (int bit = 0; bit < Byte.SIZE * sound.length; bit++) {
+            byte[] flipped = sound.clone();
+            flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            assertThatThrownBy(() -> reader(flipped).finish(), "bit %d", bit).isInstanceOf(BadInputException.class);
+        }
+    }
+
+    @Test
+    void rowsOfIdsWithAndWithoutQueriesAreCopiedAndThoseThatTheOwnerHasForgottenGo() {
+        giveOldRowsAndFloors();
+        addMany(100, 0, 3000);
+        LongStream.range(1500, 6000).filter(id -> id % 3 > 0).forEach(id -> old.end(100, id));
+        next.atSecond(100).copy(old);
+        assertThat(LongStream.range(0, 6000))
+                .allMatch(id -> next.state.known(id).equals(old.state.known(id)));
+        assertThat(next.state.rows().feeds().floor("app")).isEqualTo(Rides.nanos(50));
+
+        old.skipTo(4000);
+        old.pass(4002, 4010);
+        assertThat(old.addPlain(-1, Query.of(5999, 1, 1)).refusal()).isNull();
+        next.copy(old);
+
+        assertThat(next.state.known(5999)).isEqualTo(old.state.known(5999));
+        assertThat(next.state.rows().feeds().floor(Rides.FEED)).isEqualTo(Rides.nanos(91));
+    }
+
+    @Test
+    void aStandbyOfAnEarlierReleaseIsGivenNoLineThatItLacks() {
+        old.atSecond(100).end(100, 5);
+        addMany(100, 0, 2);
+        old.apply(old.endingFeed(100, "gone"));
+        var out = new ByteArrayOutputStream();
+
+        new QuerySnapshot(old.state)
+                .fileWithoutRows(
+                        QueryFile.Source.of(AppliedLog.config(Schedule.WALL), "graph"), NOW, OptionalLong.empty())
+                .forEachRemaining(out::writeBytes);
+
+        assertThat(out.toString(UTF_8)).startsWith("{\"format\":1,").doesNotContain("row", "restored", "checksum");
+    }
+
     @Test
     void readsAFileThatAnEditorHasSaved() throws IOException {
         addMany(10, 0, 2);
