@@ -104,7 +104,7 @@ final class BackupCommand implements Callable<Integer> {
                 List<String> failures = new ArrayList<>();
                 List<RuntimeException> refusals = new ArrayList<>();
                 for (URI server : client.servers()) {
-                    try (InputStream body = client.open(server, "/v1/log/queries", QueryFile.MEDIA_TYPE)) {
+                    try (InputStream body = client.open(server, "/v1/log/queries", QueryFile.ACCEPT)) {
                         var in = new QueryFileReader(body, "the reply of " + server);
                         requireCurrent(in.header(), server, expected);
                         return write(in);

@@ -8,6 +8,7 @@ import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.tools.ClusterSettings;
@@ -84,6 +85,8 @@ class ManualClockTest {
             client.send(new PositionBatch(0, new long[] {8}, new int[1], new int[1]))
                     .join();
 
+            assertThat(client.addQuery(Query.of(7, 1, 10)).firstTick()).isEqualTo(StandingQuery.UNSETTLED);
+            client.closeTick(UNIX_TICK + 1);
             assertThat(client.addQuery(Query.of(7, 1, 10)).firstTick()).isEqualTo(UNIX_TICK);
         }
     }

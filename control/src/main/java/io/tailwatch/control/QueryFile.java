@@ -41,6 +41,9 @@ public final class QueryFile {
     /** A reader that does not name this in {@code Accept} is given {@link #FORMAT_WITHOUT_ROWS}. */
     public static final String MEDIA_TYPE = CONTENT_TYPE + ";format=" + FORMAT;
 
+    /** What a reader of this release accepts. */
+    public static final String ACCEPT = MEDIA_TYPE + ", " + CONTENT_TYPE;
+
     /**
      * The first line.
      *

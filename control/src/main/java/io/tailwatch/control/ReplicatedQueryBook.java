@@ -151,19 +151,19 @@ public final class ReplicatedQueryBook implements QueryBook {
     @Override
     public CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince) {
         CompletableFuture<?> checked = unchangedSince == PLAIN
-                ? version().thenRunAsync(() -> checkPlainEnd(feed), checker)
+                ? version().thenApplyAsync(_ -> checkPlainEnd(feed), checker)
                 : CompletableFuture.completedFuture(null);
         return checked.thenCompose(_ -> endFeed(feed, unchangedSince, -1, new EndedFeed(0, -1)));
     }
 
     /** Each part is checked as it applies. This check of the whole feed only keeps a refusal from coming half way. */
-    private void checkPlainEnd(String feed) {
+    private List<StoredQuery> checkPlainEnd(String feed) {
         Draft now = new Draft(view.state());
         now.requireOwnership(nowTick());
-        FirstQueryRule.checkEnd(
-                now,
-                feed,
-                now.queries.inFeed(feed, -1, Integer.MAX_VALUE, query -> query.standsAfter(now.fixedThrough())));
+        List<StoredQuery> standing =
+                now.queries.inFeed(feed, -1, Integer.MAX_VALUE, query -> query.standsAfter(now.fixedThrough()));
+        FirstQueryRule.checkEnd(now, feed, standing);
+        return standing;
     }
 
     /** A few at a time, so that a large feed holds up no other entry. */

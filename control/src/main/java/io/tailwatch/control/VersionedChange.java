@@ -214,7 +214,7 @@ final class VersionedChange {
                 throw new ChangeException(Kind.CONFLICT, "query " + query.id() + " is given twice, and differs");
             }
             StoredQuery known = draft.queries.newest(query.id());
-            boolean isSame = known != null && holdsItsId(known, query, heldFrom)
+            boolean isSame = (known != null && holdsItsId(known, query, heldFrom))
                     ? known.hasBodyOf(query)
                     : query.equals(fresh.computeIfAbsent(query.id(), _ -> query));
             if (!isSame) {
