@@ -109,6 +109,7 @@ final class Routes {
         Router router = Router.router(eventLoop.owner());
         OtherOrigins origins = new OtherOrigins(parts);
         router.route().handler(origins::admit);
+        router.route().handler(operator::requireOwnCluster);
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
