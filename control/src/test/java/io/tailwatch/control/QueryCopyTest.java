@@ -98,7 +98,7 @@ class QueryCopyTest {
                 new Origin("test", "test", List.of("http://test"))));
         next.apply(new Command.AllowForce("next"));
         long number = next.state.clusterState().tenure().enlistment().number();
-        next.apply(new Command.Grant(new Enlistment("next", List.of(), number, 40, true), false));
+        next.apply(new Command.Grant(new Enlistment("next", List.of(), number, 40, true, 0, false), false));
         copyAll();
         addMany(10, 0, 1500);
         copy(file(OptionalLong.empty()), 2);
@@ -166,7 +166,7 @@ class QueryCopyTest {
         assertThat(new QuerySnapshot(next.state).copiedThrough()).isEmpty();
 
         List<Integer> sent = copyAll().stream()
-                .map(part -> CopiedRows.decode(part.rows()).ids().size())
+                .map(part -> CopiedRows.decode(part.rows(), List.of()).ids().size())
                 .toList();
 
         assertThat(sent).allMatch(ids -> ids <= 1000);
@@ -228,7 +228,7 @@ class QueryCopyTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "\"format\":1|\"format\":3|has format 3",
+                "\"format\":1|\"format\":4|has format 4",
                 "\"k\":5|\"Measure\":\"trail\",\"k\":5|there is no field",
                 "\"rider\":1,|\"rider\":1,\"rider_text\":\"2\",|disagree",
                 "\"taken_at_ms\"|\"other\"|not a Tailwatch backup",
@@ -250,6 +250,58 @@ class QueryCopyTest {
                 .hasMessageContaining(cause);
     }
 
+    private void giveOldRowsAndFloors() {
+        old.atSecond(100);
+        old.change(100, Rides.start("ride", "rider", 90), Rides.end("other", 91));
+        old.apply(new Command.RaiseFloor(100, "app", Rides.nanos(50), -1, 10));
+        old.apply(old.endingFeed(100, "gone"));
+    }
+
+    @Test
+    void everyFlippedBitOfAFileWithRowsIsRefused() {
+        giveOldRowsAndFloors();
+        byte[] sound = file(OptionalLong.empty());
+        for (int bit = 0; bit < Byte.SIZE * sound.length; bit++) {
+            byte[] flipped = sound.clone();
+            flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            assertThatThrownBy(() -> reader(flipped).finish(), "bit %d", bit).isInstanceOf(BadInputException.class);
+        }
+    }
+
+    @Test
+    void rowsOfIdsWithAndWithoutQueriesAreCopiedAndThoseThatTheOwnerHasForgottenGo() {
+        giveOldRowsAndFloors();
+        addMany(100, 0, 3000);
+        LongStream.range(1500, 6000).filter(id -> id % 3 > 0).forEach(id -> old.end(100, id));
+        next.atSecond(100).copy(old);
+        assertThat(LongStream.range(0, 6000))
+                .allMatch(id -> next.state.known(id).equals(old.state.known(id)));
+        assertThat(next.state.rows().feeds().floor("app")).isEqualTo(Rides.nanos(50));
+
+        old.skipTo(4000);
+        old.pass(4002, 4010);
+        assertThat(old.addPlain(-1, Query.of(5999, 1, 1)).refusal()).isNull();
+        next.copy(old);
+
+        assertThat(next.state.known(5999)).isEqualTo(old.state.known(5999));
+        assertThat(next.state.rows().feeds().floor(Rides.FEED)).isEqualTo(Rides.nanos(91));
+    }
+
+    @Test
+    void aStandbyOfAnEarlierReleaseIsGivenNoLineThatItLacks() {
+        old.atSecond(100).end(100, 5);
+        addMany(100, 0, 2);
+        old.apply(old.endingFeed(100, "gone"));
+        var out = new ByteArrayOutputStream();
+
+        new QuerySnapshot(old.state)
+                .fileWithoutRows(
+                        QueryFile.Source.of(AppliedLog.config(Schedule.WALL), "graph"), NOW, OptionalLong.empty())
+                .forEachRemaining(out::writeBytes);
+
+        assertThat(out.toString(UTF_8)).startsWith("{\"format\":1,").doesNotContain("row", "restored", "checksum");
+    }
+
     @Test
     void readsAFileThatAnEditorHasSaved() throws IOException {
         addMany(10, 0, 2);
@@ -265,11 +317,11 @@ class QueryCopyTest {
     @CsvSource({"0,0,0", "0,0,-9000", "9000,9000,0", "9000,0,0", "0,366,0", "0,0,9000", "-9000,-9000,-9000"})
     void aRestoredClusterGivesNoVersionAgainAndRefusesAllFromBefore(long atBackup, long later, long restored)
             throws IOException {
-        old.apply(Command.Leap.at(NOW + atBackup * DAY, "test"));
+        old.apply(Command.Leap.at(NOW + atBackup * DAY, "test", true));
         addMany(10, 0, 2);
         byte[] backup = file(OptionalLong.empty());
         long backedUp = old.state.version();
-        old.apply(Command.Leap.at(NOW + (7 + later) * DAY, "test"));
+        old.apply(Command.Leap.at(NOW + (7 + later) * DAY, "test", true));
         long lost = old.add(20, Query.of(9, 9, 5)).version();
 
         long first = restore(backup, NOW + (8 + restored) * DAY);
@@ -292,7 +344,7 @@ class QueryCopyTest {
         assertThat(table(next)).hasSize(2).noneMatch(QueryFile.Life::deleted);
         assertThat(next.add(-1, Query.of(9, 9, 5)).refusal()).isNull();
 
-        next.apply(Command.Leap.at(NOW + (8 + restored) * DAY + 60_000, "next"));
+        next.apply(Command.Leap.at(NOW + (8 + restored) * DAY + 60_000, "next", true));
         long lastOfTheFirstTry = next.state.version();
         next = successor();
         assertThat(restore(backup, NOW + (9 + restored) * DAY)).isGreaterThan(lastOfTheFirstTry);
@@ -324,7 +376,7 @@ class QueryCopyTest {
     }
 
     private long restore(byte[] backup, long nowMillis) throws IOException {
-        next.apply(Command.Leap.at(nowMillis, "next"));
+        next.apply(Command.Leap.at(nowMillis, "next", true));
         copy(backup, Integer.MAX_VALUE);
         return next.apply(Restorer.takeOver(reader(backup).header(), nowMillis, nowMillis))
                 .version();

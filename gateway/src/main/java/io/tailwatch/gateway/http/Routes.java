@@ -12,8 +12,9 @@ import io.tailwatch.gateway.http.export.LogRoutes;
 import io.tailwatch.gateway.http.operator.LoadBoard;
 import io.tailwatch.gateway.http.operator.OperatorRoutes;
 import io.tailwatch.gateway.http.operator.SwitchRoutes;
+import io.tailwatch.gateway.http.positions.PathRoute;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
-import io.tailwatch.gateway.http.queries.ChangeOrder;
+import io.tailwatch.gateway.http.queries.ChangeRoutes;
 import io.tailwatch.gateway.http.queries.QueryFileRoute;
 import io.tailwatch.gateway.http.queries.QueryListing;
 import io.tailwatch.gateway.http.queries.QueryRoutes;
@@ -24,10 +25,12 @@ import io.tailwatch.gateway.http.request.Parameters;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.gateway.http.request.RequestMemory;
+import io.tailwatch.gateway.http.request.UrlPaths;
 import io.tailwatch.gateway.http.results.EventSources;
 import io.tailwatch.gateway.http.results.GrantedQuery;
 import io.tailwatch.gateway.http.results.StreamRoutes;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
+import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.transport.Drain;
 import io.vertx.core.Context;
@@ -49,6 +52,7 @@ final class Routes {
     private final ExportRoutes exports;
     private final LogRoutes log;
     private final QueryRoutes queries;
+    private final ChangeRoutes changes;
     private final QueryListing listing;
     private final QueryFileRoute queryFile;
     private final OperatorRoutes operator;
@@ -64,7 +68,8 @@ final class Routes {
         positions = new PositionRoutes(parts, bodies, audit);
         exports = new ExportRoutes(parts);
         log = new LogRoutes(parts);
-        queries = new QueryRoutes(parts, bodies);
+        changes = new ChangeRoutes(parts, bodies);
+        queries = new QueryRoutes(parts, bodies, changes);
         listing = new QueryListing(parts, queries);
         queryFile = new QueryFileRoute(parts, audit);
         granted = new GrantedQuery(parts, queries);
@@ -104,17 +109,19 @@ final class Routes {
         Router router = Router.router(eventLoop.owner());
         OtherOrigins origins = new OtherOrigins(parts);
         router.route().handler(origins::admit);
+        router.route().handler(operator::requireOwnCluster);
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
+        router.route().handler(UrlPaths::admit);
         Api api = new Api(router);
         api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
-        api.get("/v1/positions", "from", "until", "partial")
+        api.get("/v1/positions", "from", "until", "partial", "names")
                 .handler(access.with(Right.EXPORT, audit.ofStream(exports::get)));
         api.get("/v1/log").handler(access.withServerPassOr(Right.EXPORT, json(audit.of(log::describe))));
-        api.get("/v1/log/shards/:shard", "from", "until", "partial")
+        api.get("/v1/log/shards/:shard", "from", "until", "partial", "names")
                 .handler(access.withServerPassOr(Right.EXPORT, audit.ofStream(log::stream)));
-        api.post("/v1/queries", ChangeOrder.parameters())
+        api.post("/v1/queries", ApiNames.UNCHANGED_SINCE)
                 .handler(access.with(Right.QUERY, json(audit.of(queries::post))));
         api.get("/v1/queries", "after", "limit")
                 .handler(access.with(Right.QUERY, json(audit.ofRead(listing::standing))));
@@ -122,17 +129,17 @@ final class Routes {
                 .handler(access.with(Right.EXPORT, json(audit.of(listing::history))));
         api.get("/v1/log/queries", "since").handler(access.withServerPassOr(Right.EXPORT, queryFile::get));
         api.get("/v1/queries/version").handler(access.with(Right.QUERY, json(_ -> queries.version())));
-        api.put("/v1/queries/:id", ChangeOrder.parameters(NamedQuery.PARAMETER))
+        api.put("/v1/queries/:id", NamedQuery.parameters(ApiNames.UNCHANGED_SINCE))
                 .handler(access.with(Right.QUERY, json(audit.of(queries::put))));
-        api.get("/v1/queries/:id", NamedQuery.PARAMETER)
+        api.get("/v1/queries/:id", NamedQuery.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::get))));
-        api.delete("/v1/queries/:id", ChangeOrder.parameters(NamedQuery.PARAMETER))
+        api.delete("/v1/queries/:id", NamedQuery.parameters(ApiNames.UNCHANGED_SINCE, ApiNames.AS_OF))
                 .handler(access.with(Right.QUERY, json(audit.of(queries::delete))));
-        api.get("/v1/queries/:id/results", StreamRoutes.parameters(NamedQuery.PARAMETER))
+        api.get("/v1/queries/:id/results", StreamRoutes.parameters(NamedQuery.parameters()))
                 .handler(results::inTurn)
                 .handler(access.withQueryTokenOr(Right.QUERY, audit.ofStream(results::ofQuery)));
         Replies.Endpoint issue = request -> access.issue(request, queries::sync);
-        api.post("/v1/queries/:id/token", "seconds", "origin", "paths", NamedQuery.PARAMETER)
+        api.post("/v1/queries/:id/token", NamedQuery.parameters("seconds", "origin", "paths"))
                 .handler(access.with(
                         Right.QUERY,
                         json(request -> (Access.asksForPaths(request) ? audit.ofRead(issue) : audit.of(issue))
@@ -142,11 +149,14 @@ final class Routes {
                 .handler(access.with(Right.QUERY, audit.ofStream(results::ofFeed)));
         api.get("/v1/feeds/:feed/queries", "limit")
                 .handler(access.with(Right.QUERY, json(audit.ofRead(queries::ofFeed))));
-        api.delete("/v1/feeds/:feed/queries", ChangeOrder.parameters())
+        api.delete("/v1/feeds/:feed/queries", ApiNames.UNCHANGED_SINCE)
                 .handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
+        api.post("/v1/changes").handler(access.with(Right.QUERY, json(audit.of(changes::post))));
+        api.get("/v1/feeds/:feed/floor").handler(access.with(Right.QUERY, json(queries::floor)));
+        api.put("/v1/feeds/:feed/floor").handler(access.with(Right.QUERY, json(audit.of(changes::raiseFloor))));
         api.get("/v1/vehicles/:id/path", "coordinates")
-                .handler(
-                        access.withQueryTokenOr(Right.VEHICLES, json(audit.ofRead(granted.ifListed(positions::path)))));
+                .handler(access.withQueryTokenOr(
+                        Right.VEHICLES, json(audit.ofRead(granted.ifListed(new PathRoute(parts)::get)))));
         api.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
         api.post("/v1/founding").handler(access.with(Right.ADMIN, json(audit.of(operator::agreeToFound))));
         api.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));
@@ -154,7 +164,7 @@ final class Routes {
         api.put("/v1/zones").handler(access.with(Right.ADMIN, json(audit.of(operator::setZones))));
         api.post(Switch.PATH).handler(access.with(Right.ADMIN, json(audit.of(switches::order))));
         api.post(Switch.CLAIM_PATH).handler(access.withServerPass(Right.ADMIN, json(audit.of(switches::claim))));
-        api.post(Switch.GRANT_PATH).handler(access.withServerPass(Right.ADMIN, json(audit.of(switches::grant))));
+        api.get(Switch.EDGES_PATH).handler(access.withServerPassOr(Right.EXPORT, switches::edges));
         api.get("/v1/map/bounds").handler(access.with(Right.QUERY, json(_ -> map.bounds())));
         api.get("/v1/map/roads/:z/:x/:y").handler(access.with(Right.QUERY, json(map::roads)));
         api.get("/v1/map/regions").handler(access.with(Right.QUERY, json(_ -> map.regions())));
