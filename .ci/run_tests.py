@@ -80,7 +80,7 @@ def fault_of(outcome: lanes.Outcome, is_test: bool) -> str | None:
 
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="run-tests", description=__doc__)
-    parser.add_argument("classes", nargs="*", default=["*"], metavar="PATTERN", help="such as '*.log.*' or '*MovesTest'")
+    parser.add_argument("classes", nargs="*", default=["*"], metavar="PATTERN", help="such as '*.log.*'")
     parser.add_argument("-D", dest="properties", action="append", default=[], metavar="NAME=VALUE",
                         help="a property for the tests, such as browser=true")
     parser.add_argument("--also", action="append", default=[], metavar="SCRIPT", help="another job for a lane")
@@ -123,7 +123,8 @@ def main() -> int:
         lines = job.log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
         print(f"\n{job.name} {fault}. The end of {job.log.relative_to(ROOT)}:", *lines, sep="\n")
     ran, skipped = map(sum, zip(*(counts(job.name) for job in tests)))
-    print(f"\n{ran} tests ran and {skipped} were skipped, in {len(tests)} classes and {time.monotonic() - began:.0f} s.")
+    seconds = time.monotonic() - began
+    print(f"\n{ran} tests ran and {skipped} were skipped, in {len(tests)} classes and {seconds:.0f} s.")
     print("FAILED: " + " ".join(job.name for job in faults) if faults else "All passed.")
     return 1 if faults else 0
 
