@@ -10,6 +10,7 @@ import io.tailwatch.model.Status;
 import io.tailwatch.model.VehicleNames;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
+import io.tailwatch.model.wire.VehicleNamesCodec;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -111,7 +112,7 @@ final class Fleet {
         long[] through = new long[vehicles.length];
         Arrays.fill(through, tick + HOLDS_TICKS);
         return peers.callRepeatable(server, Topic.READ_PATHS, request.toArray(), Duration.ofSeconds(5))
-                .thenApply(reply -> new HeldNames(VehicleNames.read(new ByteReader(reply)), tick, through));
+                .thenApply(reply -> new HeldNames(VehicleNamesCodec.read(new ByteReader(reply)), tick, through));
     }
 
     private byte[] answer(byte[] request) {
@@ -121,6 +122,7 @@ final class Fleet {
             byte[] name = Objects.requireNonNull(names.get(in.id()));
             found.set(i, name, 0, name.length);
         }
-        return found.build().write(new ByteWriter(5 * request.length)).toArray();
+        return VehicleNamesCodec.write(found.build(), new ByteWriter(5 * request.length))
+                .toArray();
     }
 }

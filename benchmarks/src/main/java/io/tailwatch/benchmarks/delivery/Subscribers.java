@@ -73,7 +73,9 @@ final class Subscribers {
                             "/v1/" + subject + "/results?keepalive_ms=300000&from=" + fromTick)
                     .compose(request -> request.putHeader("Accept", json ? "*/*" : FeedCodec.MEDIA_TYPE)
                             .send())
-                    .onSuccess(response -> response.handler(reader::read).endHandler(_ -> System.err.println("A stream ended, with status " + response.statusCode())))
+                    .onSuccess(response -> response.handler(reader::read)
+                            .endHandler(
+                                    _ -> System.err.println("A stream ended, with status " + response.statusCode())))
                     .onFailure(failure -> System.err.println("A stream did not open: " + failure));
         });
     }

@@ -12,6 +12,7 @@ import io.tailwatch.paths.map.Cut;
 import io.tailwatch.paths.map.PathKeys;
 import io.tailwatch.paths.map.RegionMap;
 import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.paths.store.LoggedNames;
 import io.tailwatch.paths.store.NumberedVehicles;
 import io.tailwatch.paths.store.PositionTable;
 import io.tailwatch.roads.distance.RoadIndex;
@@ -132,7 +133,7 @@ public final class StoreBenchmark {
                         "number (leader)",
                         () -> numbered[0] =
                                 Objects.requireNonNull(table.number(part.tick(), part.vehicles(), count, numbers)));
-                time("store", () -> table.store(part.tick(), numbered[0], part.points(), outcomes));
+                time("store", () -> table.store(part.tick(), numbered[0], part.points(), LoggedNames.NONE, outcomes));
             }
         }
         time("offload", () -> Stream.of(tables).forEach(PositionTable::offload));
