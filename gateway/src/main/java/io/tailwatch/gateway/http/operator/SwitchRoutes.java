@@ -7,6 +7,7 @@ import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Source;
+import io.tailwatch.model.Hosts;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.roads.RoadGraph;
 import io.vertx.core.Context;
@@ -18,6 +19,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +89,7 @@ public final class SwitchRoutes {
         if (until == graph.edgeCount()) {
             response.end(ids);
         } else {
-            Context context = Vertx.currentContext();
+            Context context = Objects.requireNonNull(Vertx.currentContext());
             response.write(ids).onSuccess(_ -> context.runOnContext(_ -> write(response, graph, until)));
         }
     }
@@ -123,8 +125,9 @@ public final class SwitchRoutes {
     private String url(JsonNode text) {
         String scheme = parts.keys() == null ? "http" : "https";
         try {
-            URI url = new URI(text.asText());
-            String bare = scheme + "://" + url.getHost() + ":" + url.getPort();
+            String bare = Hosts.of(new URI(text.asText()))
+                    .map(at -> scheme + "://" + Hosts.inUrl(at.host()) + ":" + at.port())
+                    .orElseThrow(() -> new URISyntaxException(text.asText(), "it has no host"));
             if (bare.equals(text.asText()) && bare.length() <= MAX_URL_CHARS) {
                 return bare;
             }
