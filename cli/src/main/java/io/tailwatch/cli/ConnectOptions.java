@@ -58,7 +58,7 @@ final class ConnectOptions {
         if (folder().isEmpty()) {
             return options;
         }
-        ClientOptions present = urls.isEmpty() ? options.withServers(Roster.urls(folder().get())) : options;
+        ClientOptions present = urls.isEmpty() ? Roster.aimAt(folder().get(), options) : options;
         return givenToken() == null ? Credentials.withAcceptedSecret(folder().get(), present) : present;
     }
 
