@@ -146,6 +146,7 @@ These are simulated tails, 20 to 45 s behind, that wander in lag, wait at lights
 | In a rush hour, on one route with 3,600 others | 2 | 0% | 43% | 57% | 37% | 10% |
 
 A row has at least 400 riders of each kind, so it is good to ±5 points. The last three are the scenarios `SPARSE_REPORTS`, `FLICKER` and `RUSH_HOUR`.
+The last column misled. A separate simulation on two real maps had a stranger stay for five minutes with 22% to 25% of unfollowed riders, and [the manual](../docs/meaning.md#trail-queries) now gives that.
 
 ```sh
 ./tailwatch graph generate --intersections 60000 --seed 1 --out town
