@@ -123,6 +123,11 @@ final class BenchCommand implements Callable<Integer> {
                     "Send positions without the client library: N requests at a time to ready servers, one attempt each.")
     private @Nullable Integer connections;
 
+    @Option(
+            names = "--names",
+            description = "Give every vehicle and query a UUID, and check each name that comes back.")
+    private boolean names;
+
     @Option(names = "--json", description = "Send positions and receive results as JSON instead of binary.")
     private boolean json;
 
@@ -234,7 +239,8 @@ final class BenchCommand implements Callable<Integer> {
                 mobileDelay,
                 Objects.requireNonNullElse(samples, affordable),
                 Part.parse(part, start),
-                Names.measure(measure));
+                Names.measure(measure),
+                names);
     }
 
     private Bench drive(RoadGraph graph, Workload workload, ClusterSettings settings)

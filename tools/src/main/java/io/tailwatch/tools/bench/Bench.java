@@ -165,11 +165,14 @@ public final class Bench {
         });
     }
 
-    /** Once a tick while the load runs: starts the queries that are due, gathers costs and shows progress. */
+    /** Once for each tick: starts the queries that are due, gathers costs and shows progress. */
     private void accompany(Future<?> load, NavigableMap<Long, List<Query>> unstarted, Executor threads)
             throws InterruptedException {
         try (Progress progress = new Progress("Tick", workload.allTicks())) {
-            for (long tick = plan.firstTick() - QUERY_LEAD_TICKS; tick <= plan.lastTick() && !load.isDone(); tick++) {
+            // It may be ticks behind when the load ends, and a query that was never added must not count as unanswered.
+            for (long tick = plan.firstTick() - QUERY_LEAD_TICKS;
+                    tick <= plan.lastTick() && load.state() != Future.State.FAILED;
+                    tick++) {
                 Thread.sleep(Math.max(0, tick * schedule.tickMillis() - clock.millis()));
                 start(unstarted.headMap(tick + QUERY_LEAD_TICKS, true));
                 if (tick % COST_POLL_TICKS == 0) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The traffic that one {@link Part} sends: the riders that all parts share, then its own vehicles. */
 public final class PartTraffic {
@@ -22,7 +23,11 @@ public final class PartTraffic {
     /** Generated ids are below this, so each fleet's can be moved apart from the others'. */
     private static final long IDS_PER_FLEET = 1L << 40;
 
-    private record Fleet(Traffic traffic, LongUnaryOperator rename, int firstSeat) {
+    private record Fleet(
+            Traffic traffic,
+            LongUnaryOperator rename,
+            int firstSeat,
+            @Nullable Uuids names) {
         Stream<Ride> rides(int ticks) {
             return traffic.rides(ticks).stream()
                     .map(ride -> ride.withRider(firstSeat + ride.seat(), rename.applyAsLong(ride.rider())));
@@ -31,7 +36,7 @@ public final class PartTraffic {
         PositionBatch next(long tick) {
             PositionBatch batch = traffic.next(tick);
             Arrays.setAll(batch.vehicles(), i -> rename.applyAsLong(batch.vehicles()[i]));
-            return batch;
+            return names == null ? batch : names.name(batch);
         }
     }
 
@@ -55,7 +60,8 @@ public final class PartTraffic {
         int riders = part.sharedRiders();
         CompletableFuture<List<Fleet>> sharing = CompletableFuture.supplyAsync(() -> part.isWhole()
                 ? List.of()
-                : List.of(new Fleet(variant(graph, workload, riders, riders, part.count()), part::sharedVehicle, 0)));
+                : List.of(new Fleet(
+                        variant(graph, workload, riders, riders, part.count()), part::sharedVehicle, 0, null)));
         int vehicles = part.shareOf(workload.vehicles());
         int queries = part.shareOf(workload.queries());
         int fleets = Math.min(queries, Math.ceilDiv(vehicles, mostInAFleet));
@@ -69,7 +75,8 @@ public final class PartTraffic {
                                 (queries + i) / fleets,
                                 part.index() + i * (part.count() + 1)),
                         id -> part.ownVehicle(id + i * IDS_PER_FLEET),
-                        i * Math.ceilDiv(queries, fleets)))
+                        i * Math.ceilDiv(queries, fleets),
+                        workload.names() ? new Uuids() : null))
                 .toList();
         shared = sharing.join();
     }

@@ -1,8 +1,11 @@
 package io.tailwatch.tools.bench;
 
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
 import io.tailwatch.simulator.Ride;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -20,6 +23,10 @@ final class QueryPlan {
     private final List<Query> queries = new ArrayList<>();
     private final List<Ride> rides = new ArrayList<>();
     private final IntArrayList cities = new IntArrayList();
+
+    /** Only if they have names. */
+    private final Long2IntOpenHashMap indexByNumber = new Long2IntOpenHashMap();
+
     private final int sharedCount;
     private final int firstOfSurge;
     private final Workload workload;
@@ -107,15 +114,27 @@ final class QueryPlan {
         // A stream can be opened only for a query that exists.
         long from = queries.size() < workload.streams() ? firstTick : firstTick + ride.from();
         int k = ride.isBrief() ? ride.k() : workload.k();
+        long id = idOf(queries.size(), shared);
+        long rider = ride.rider();
+        QueryNames names = QueryNames.NONE;
+        if (workload.names()) {
+            String name = Uuids.of(id);
+            String riderName = Uuids.of(rider);
+            names = new QueryNames(name, riderName, List.of());
+            id = Names.number(name);
+            rider = Names.number(riderName);
+            indexByNumber.put(id, queries.size());
+        }
         queries.add(new Query(
-                idOf(queries.size(), shared),
-                ride.rider(),
+                id,
+                rider,
                 k,
                 "bench-" + firstTick + "-" + feed,
                 List.of(),
                 from,
                 firstTick + ride.until(),
-                workload.measure()));
+                workload.measure(),
+                names));
         rides.add(ride);
     }
 
@@ -157,6 +176,9 @@ final class QueryPlan {
 
     /** The query's place in {@link #queries}, or -1. */
     int indexOf(long id) {
+        if (workload.names()) {
+            return indexByNumber.getOrDefault(id, -1);
+        }
         long index =
                 Math.floorDiv(id - firstTick * IDS_PER_TICK, workload.part().count());
         return index >= 0 && index < queries.size() && idOf(index, index < sharedCount) == id ? (int) index : -1;

@@ -1,13 +1,18 @@
 package io.tailwatch.tools.bench;
 
 import io.tailwatch.model.FeedEvent;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.ResultNames;
 import io.tailwatch.model.StandingQuery;
+import io.tailwatch.model.Status;
 import io.tailwatch.tools.Faults;
 import java.util.Arrays;
+import java.util.Objects;
 
-/** Checks that each query gets one result for each of its ticks, in order, and that each is ranked as it must be. */
+/** Checks that each query gets one result for each of its ticks, in order, and that each is ranked and named as it must be. */
 final class ResultLedger {
     private static final long NONE = -1;
 
@@ -56,7 +61,32 @@ final class ResultLedger {
             if (!isWellRanked(result, plan.queries().get(index))) {
                 faults.add(() -> "out of order, too long or holding its own rider: " + result);
             }
+            if (!isWellNamed(result, plan.queries().get(index).names())) {
+                faults.add(() -> "with the wrong names %s, %s and %s: %s"
+                        .formatted(
+                                result.names().query(),
+                                result.names().rider(),
+                                Arrays.toString(result.names().vehicles()),
+                                result));
+            }
         }
+    }
+
+    /** A run names all or nothing. Only an incomplete result may lack a match's name. */
+    private static boolean isWellNamed(Result result, QueryNames asked) {
+        ResultNames names = result.names();
+        if (asked.isEmpty()) {
+            return names.isEmpty();
+        }
+        for (int i = 0; i < result.vehicles().length; i++) {
+            String name = names.vehicle(i);
+            if (name == null
+                    ? result.status() != Status.INCOMPLETE
+                    : Names.hash(name).number() != result.vehicles()[i]) {
+                return false;
+            }
+        }
+        return Objects.equals(names.query(), asked.query()) && Objects.equals(names.rider(), asked.rider());
     }
 
     private static boolean isWellRanked(Result result, Query query) {

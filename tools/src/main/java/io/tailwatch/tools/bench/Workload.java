@@ -21,6 +21,7 @@ import io.tailwatch.tools.ClusterSettings;
  * @param samples results to compare with the oracle
  * @param part the share of the vehicles and queries that this machine sends
  * @param measure that of every query
+ * @param names whether every vehicle and query goes by a UUID
  */
 public record Workload(
         Scenario scenario,
@@ -40,7 +41,8 @@ public record Workload(
         boolean mobileDelay,
         int samples,
         Part part,
-        Measure measure) {
+        Measure measure,
+        boolean names) {
     public static final int ANY_CITY = 0;
 
     public Workload {
@@ -52,9 +54,9 @@ public record Workload(
         ClusterSettings.requireRange("--churn", churn, 0, Query.MAX_PER_REQUEST);
         ClusterSettings.requireRange("--surge", surge, 0, 2_000_000);
         ClusterSettings.requireRange("--samples", samples, 0, 1_000_000);
-        if (part.count() > Math.min(vehicles, queries) || (!part.isWhole() && streams + churn > 0)) {
+        if (part.count() > Math.min(vehicles, queries) || (!part.isWhole() && (streams + churn > 0 || names))) {
             throw new BadInputException(
-                    "with --part, each part needs a vehicle and a query, and there is no --streams or --churn");
+                    "with --part, each part needs a vehicle and a query, and there is no --streams, --churn or --names");
         }
     }
 

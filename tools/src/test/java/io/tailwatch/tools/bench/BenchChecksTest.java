@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailwatch.client.Receipt;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Measure;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.ResultNames;
 import io.tailwatch.model.Status;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Scenario;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,7 +51,8 @@ class BenchChecksTest {
             false,
             32,
             Part.WHOLE,
-            Measure.SAME_TICK);
+            Measure.SAME_TICK,
+            false);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();
@@ -83,6 +87,54 @@ class BenchChecksTest {
                 query.id(), FIRST, Status.EXACT, 0, new long[] {1L << 41, 1L << 40}, new long[] {5, 5}, new int[2]);
         new ResultLedger(plan, faults).received(new FeedEvent(FIRST, 0, List.of(result)));
         assertThat(faults.count()).isEqualTo(1);
+    }
+
+    @Test
+    void aWrongOrMissingNameIsAFault() {
+        Workload workload = new Workload(
+                Scenario.STEADY,
+                WrongPlace.of(1),
+                1,
+                20,
+                1,
+                19,
+                0,
+                4,
+                100,
+                10,
+                0,
+                0,
+                0,
+                Workload.ANY_CITY,
+                false,
+                32,
+                Part.WHOLE,
+                Measure.SAME_TICK,
+                true);
+        QueryPlan named = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
+        Query asked = named.queries().getFirst();
+        String ride = asked.names().query();
+        String rider = asked.names().rider();
+        assertThat(workload.newTraffic(GRAPH).next(FIRST).names()).contains(rider);
+        ToLongBiFunction<Status, ResultNames> faultsOf = (status, names) -> {
+            Faults faults = new Faults();
+            Result result =
+                    new Result(asked.id(), FIRST, status, 0, new long[] {Names.number("van")}, new long[1], new int[1]);
+            new ResultLedger(named, faults).received(new FeedEvent(FIRST, 0, List.of(result.named(names))));
+            return faults.count();
+        };
+        String[] van = {"van"};
+
+        assertThat(faultsOf.applyAsLong(Status.EXACT, new ResultNames(ride, rider, van)))
+                .isZero();
+        assertThat(faultsOf.applyAsLong(Status.INCOMPLETE, new ResultNames(ride, rider, new String[0])))
+                .isZero();
+        assertThat(List.of(
+                        new ResultNames(ride, rider, new String[0]),
+                        new ResultNames(ride, rider, new String[] {"bus"}),
+                        new ResultNames(ride, null, van),
+                        new ResultNames(rider, rider, van)))
+                .allMatch(names -> faultsOf.applyAsLong(Status.EXACT, names) == 1);
     }
 
     /** Plays a cluster that never stores half of each tick's positions, and tells the client so or does not. */
@@ -144,7 +196,8 @@ class BenchChecksTest {
                 false,
                 12,
                 Part.WHOLE,
-                Measure.SAME_TICK);
+                Measure.SAME_TICK,
+                false);
         QueryPlan wide = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Samples samples = new Samples(wide, workload.samples(), 1);
         List<Tally> tallies = Stream.generate(Tally::new).limit(300).toList();
@@ -189,7 +242,8 @@ class BenchChecksTest {
                 false,
                 0,
                 Part.WHOLE,
-                Measure.SAME_TICK);
+                Measure.SAME_TICK,
+                false);
         QueryPlan surging = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
         Surge surge = new Surge(surging);
         List<Query> own = surging.queries().stream()

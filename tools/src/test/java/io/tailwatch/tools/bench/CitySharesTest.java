@@ -41,7 +41,8 @@ class CitySharesTest {
                 false,
                 0,
                 Part.WHOLE,
-                Measure.SAME_TICK);
+                Measure.SAME_TICK,
+                false);
         return new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
     }
 

@@ -46,7 +46,8 @@ class SplitRunTest {
                 false,
                 64,
                 new Part(index, PARTS, 1),
-                Measure.SAME_TICK);
+                Measure.SAME_TICK,
+                false);
     }
 
     /** The faults that one part finds in a cluster which does this to the last part's positions. */

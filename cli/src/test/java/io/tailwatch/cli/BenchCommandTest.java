@@ -1,0 +1,116 @@
+package io.tailwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.Stint;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class BenchCommandTest {
+    @TempDir
+    static Path folder;
+
+    private static @Nullable LocalCluster cluster;
+
+    @BeforeAll
+    static void start() throws IOException, InterruptedException {
+        Run.succeeding(folder, "graph generate --intersections 1000 --seed 3 --out @/g");
+        cluster = LocalCluster.startTemporary(folder.resolve("g"), ClusterSettings.of(1), 1, Stint.LIGHT);
+    }
+
+    @AfterAll
+    static void stop() {
+        Objects.requireNonNull(cluster).close();
+    }
+
+    private static URI server() {
+        return Objects.requireNonNull(cluster).clientOptions().servers().getFirst();
+    }
+
+    @Test
+    void itAddsEveryQueryThoughAddingThemTakesLongerThanItsPositions() throws IOException {
+        try (var relay = new SlowQueries(server())) {
+            String report = Run.succeeding(
+                    folder,
+                    "bench --graph @/g --vehicles 300 --queries 20 --churn 2 --warmup 0 --ticks 8 --url "
+                            + relay.url());
+
+            assertThat(report).contains("no fault");
+            assertThat(relay.heldOneUp).isTrue();
+        }
+    }
+
+    /** Once positions come, it holds up the next addition of queries until they have ended. */
+    private static final class SlowQueries implements AutoCloseable {
+        private static final Duration PAST_THE_LAST_TICK = Duration.ofSeconds(2);
+
+        private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        private volatile @Nullable Long positionsAtNanos;
+        private volatile boolean heldOneUp;
+
+        SlowQueries(URI server) throws IOException {
+            Thread.startVirtualThread(() -> {
+                try {
+                    while (true) {
+                        Socket client = listener.accept();
+                        Socket upstream = new Socket(server.getHost(), server.getPort());
+                        Thread.startVirtualThread(() -> carry(client, upstream));
+                        Thread.startVirtualThread(() -> carry(upstream, client));
+                    }
+                } catch (IOException _) {
+                    // It is closed.
+                }
+            });
+        }
+
+        String url() {
+            return "http://127.0.0.1:" + listener.getLocalPort();
+        }
+
+        private void carry(Socket from, Socket to) {
+            byte[] buffer = new byte[1 << 16];
+            try (from;
+                    to) {
+                for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
+                    String text = new String(buffer, 0, length, StandardCharsets.ISO_8859_1);
+                    if (text.startsWith("POST /v1/positions")) {
+                        positionsAtNanos = System.nanoTime();
+                    }
+                    while (text.startsWith("POST /v1/queries") && positionsAreComing()) {
+                        heldOneUp = true;
+                        Thread.sleep(50);
+                    }
+                    to.getOutputStream().write(buffer, 0, length);
+                }
+            } catch (IOException | InterruptedException _) {
+                // One end has gone.
+            }
+        }
+
+        private boolean positionsAreComing() {
+            Long at = positionsAtNanos;
+            return at != null && System.nanoTime() - at < PAST_THE_LAST_TICK.toNanos();
+        }
+
+        @Override
+        public void close() throws IOException {
+            listener.close();
+        }
+    }
+}
