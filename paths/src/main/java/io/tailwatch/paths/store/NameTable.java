@@ -129,7 +129,7 @@ final class NameTable {
         spanNames.headMap(tick).clear();
     }
 
-    /** Stores a batch in an open tick that has room for it, one position at a time. A position that is refused gives no name. */
+    /** Stores a batch in an open tick that has room for it. A position that is refused gives no name. */
     void store(
             long tick,
             long sealed,
@@ -142,7 +142,8 @@ final class NameTable {
             byte[] outcomes) {
         reach(vehicles.limit());
         int[] ofSpan = spanNames.getOrDefault(TickSpans.startOf(tick), NO_SPAN_NAMES);
-        for (int i = 0; i < count; i++) {
+        int usualFrom = usualFrom(slots, count, names.hasSpanName(), ofSpan);
+        for (int i = 0; i < usualFrom; i++) {
             int slot = slots[i];
             int name = slot < ofSpan.length ? ofSpan[slot] : NONE;
             boolean added = false;
@@ -178,6 +179,33 @@ final class NameTable {
                 hold(slot, name, tick, sealed);
             }
         }
+        into.store(slots, points, usualFrom, count, outcomes);
+        for (int i = usualFrom; i < count; i++) {
+            if (outcomes[i] != CONFLICT) {
+                lastTicks[slots[i]] = Math.max(lastTicks[slots[i]], tick);
+                newestTick = Math.max(newestTick, tick);
+            }
+        }
+    }
+
+    /**
+     * The index from which every position has its span name, and that holds its number. New vehicles come first in a
+     * numbered batch, so that is nearly all. No branch waits for a slot's fields, so their cache misses overlap.
+     */
+    private int usualFrom(int[] slots, int count, long[] hasSpanName, int[] ofSpan) {
+        if (hasSpanName.length == 0 || ofSpan.length == 0 || !refusals.isEmpty()) {
+            return count;
+        }
+        int from = 0;
+        for (int i = 0; i < count; i++) {
+            int slot = slots[i];
+            int name = slot < ofSpan.length ? ofSpan[slot] : NONE;
+            // Its sign is set unless the position is usual.
+            long unusual =
+                    (hasSpanName[i] - 1) | (name - 1) | -(name ^ holders[slot]) | (lastTicks[slot] - retainedFrom);
+            from = Math.max(from, (i + 1) & (int) (unusual >> 63));
+        }
+        return from;
     }
 
     private void hold(int slot, int name, long lastTick, long sealed) {
