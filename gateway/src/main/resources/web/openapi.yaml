@@ -262,6 +262,7 @@ paths:
             Tailwatch-Rider: {description: The query's rider., schema: {$ref: '#/components/schemas/Whole'}}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/QueryEvent'}}
+            application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -310,6 +311,7 @@ paths:
             Tailwatch-First-Tick: {$ref: '#/components/headers/FirstTick'}
           content:
             text/event-stream: {schema: {$ref: '#/components/schemas/FeedEvent'}}
+            application/vnd.tailwatch.feed.v4: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v3: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed.v2: {schema: {$ref: '#/components/schemas/Frames'}}
             application/vnd.tailwatch.feed: {schema: {$ref: '#/components/schemas/Frames'}}
@@ -751,6 +753,8 @@ components:
       properties:
         query: {$ref: '#/components/schemas/Whole'}
         query_text: {$ref: '#/components/schemas/IdText'}
+        query_name: {type: string}
+        rider_name: {type: string}
         tick: {$ref: '#/components/schemas/Whole'}
         status: {type: string, enum: [exact, no_path, stale]}
         reason: {type: string, enum: [late, incomplete]}
@@ -765,6 +769,7 @@ components:
             properties:
               vehicle: {$ref: '#/components/schemas/Whole'}
               vehicle_text: {$ref: '#/components/schemas/IdText'}
+              vehicle_name: {type: string, description: 'If it has one. A token for one query gets it only if it may read paths.'}
               score_m: {type: number, minimum: 0}
               silent_ticks: {type: integer, minimum: 0, description: Ticks since this vehicle's latest position.}
               lag_ticks: {type: integer, minimum: 0, description: 'Only for a trail query: how many ticks ago the rider was nearest to where this vehicle is.'}
@@ -967,7 +972,7 @@ components:
         loads:
           type: array
           description: >
-            For each server that is up, its CPU over its last ten ticks, and the results that it wrote to subscribers
+            For each server that is up, its matching CPU over its last ten ticks, its cores over ten seconds, and the results that it wrote to subscribers
             in the last minute.
           items:
             title: Load

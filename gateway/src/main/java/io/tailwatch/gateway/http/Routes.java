@@ -12,6 +12,7 @@ import io.tailwatch.gateway.http.export.LogRoutes;
 import io.tailwatch.gateway.http.operator.LoadBoard;
 import io.tailwatch.gateway.http.operator.OperatorRoutes;
 import io.tailwatch.gateway.http.operator.SwitchRoutes;
+import io.tailwatch.gateway.http.positions.PathRoute;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
 import io.tailwatch.gateway.http.queries.ChangeOrder;
 import io.tailwatch.gateway.http.queries.QueryFileRoute;
@@ -24,6 +25,7 @@ import io.tailwatch.gateway.http.request.Parameters;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
 import io.tailwatch.gateway.http.request.RequestMemory;
+import io.tailwatch.gateway.http.request.UrlPaths;
 import io.tailwatch.gateway.http.results.EventSources;
 import io.tailwatch.gateway.http.results.GrantedQuery;
 import io.tailwatch.gateway.http.results.StreamRoutes;
@@ -107,6 +109,7 @@ final class Routes {
         if (parts.tokens() == null) {
             router.route().handler(new LocalOnly(parts.self().host())::check);
         }
+        router.route().handler(UrlPaths::admit);
         Api api = new Api(router);
         api.post("/v1/positions", "brief").handler(access.with(Right.POSITIONS, json(positions::post)));
         api.get("/v1/positions", "from", "until", "partial", "names")
@@ -145,8 +148,8 @@ final class Routes {
         api.delete("/v1/feeds/:feed/queries", ChangeOrder.parameters())
                 .handler(access.with(Right.QUERY, json(audit.of(queries::deleteFeed))));
         api.get("/v1/vehicles/:id/path", "coordinates")
-                .handler(
-                        access.withQueryTokenOr(Right.VEHICLES, json(audit.ofRead(granted.ifListed(positions::path)))));
+                .handler(access.withQueryTokenOr(
+                        Right.VEHICLES, json(audit.ofRead(granted.ifListed(new PathRoute(parts)::get)))));
         api.post("/v1/ticks/:tick/close").handler(access.with(Right.ADMIN, json(operator::closeTick)));
         api.post("/v1/founding").handler(access.with(Right.ADMIN, json(audit.of(operator::agreeToFound))));
         api.post("/v1/members").handler(access.with(Right.ADMIN, json(audit.of(operator::addMember))));

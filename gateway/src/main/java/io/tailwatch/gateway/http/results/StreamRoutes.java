@@ -138,7 +138,7 @@ public final class StreamRoutes {
     private void open(RoutingContext context, Format textFormat, boolean sync, Supplier<Subject> subject) {
         HttpServerRequest request = context.request();
         String accept = String.join(",", request.headers().getAll("Accept"));
-        Format format = Stream.of(Format.BINARY, Format.BINARY_V2, Format.BINARY_V1)
+        Format format = Stream.of(Format.BINARY, Format.BINARY_V3, Format.BINARY_V2, Format.BINARY_V1)
                 .filter(binary -> accept.contains(binary.mediaType()))
                 .findFirst()
                 .orElse(textFormat);
@@ -150,7 +150,15 @@ public final class StreamRoutes {
         Replies.whenDone(
                 context,
                 sync ? queries.sync().thenApply(_ -> true) : CompletableFuture.completedFuture(true),
-                _ -> start(new Subscription(subject.get(), format, fromTick, keepAliveMillis), context));
+                _ -> start(
+                        new Subscription(subject.get(), format, fromTick, keepAliveMillis, seesVehicleNames(context)),
+                        context));
+    }
+
+    /** A name may be a plate, which a phone has no need of. One that may read a match's path can find that out anyway. */
+    private static boolean seesVehicleNames(RoutingContext request) {
+        QueryTokens.Grant grant = Access.grantOf(request);
+        return grant == null || grant.paths();
     }
 
     private void start(Subscription subscription, RoutingContext context) {
@@ -163,6 +171,13 @@ public final class StreamRoutes {
             // Refused subscribers would otherwise hold the connections that are kept for senders.
             closeAfterReply(context);
             throw new Refusal(429, "this server has too many open streams; use a feed, or another server");
+        }
+        boolean resumes = LastEventId.of(request).isPresent();
+        if (!resumes && parts.streams().room().left() == 0) {
+            closeAfterReply(context);
+            throw new Refusal(
+                    429,
+                    "the cluster has too many open streams to keep room for those of a lost server; use feeds, or add servers");
         }
         if (parts.streams().isTooLarge(subscription)) {
             throw new Refusal(
@@ -195,8 +210,7 @@ public final class StreamRoutes {
         if (subscription.fromTick().isEmpty() && next.isPresent()) {
             Subject subject = subscription.subject();
             long first = Math.max(next.getAsLong(), subject.firstTick());
-            subscription = new Subscription(
-                    subject, subscription.format(), OptionalLong.of(first), subscription.keepAliveMillis());
+            subscription = subscription.from(first);
             response.putHeader(ApiNames.FIRST_TICK_HEADER, Long.toString(first));
             opening += subscription.format().isBinary()
                     ? ""
@@ -206,6 +220,9 @@ public final class StreamRoutes {
         if (stream.isEmpty()) {
             response.setStatusCode(204).end();
             return;
+        }
+        if (resumes) {
+            parts.streams().room().noteResume();
         }
         // Not the response's close handler, which the request's first end handler replaces.
         context.addEndHandler(_ -> stream.get().left());
