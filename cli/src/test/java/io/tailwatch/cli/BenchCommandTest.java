@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class BenchCommandTest {
@@ -41,6 +43,17 @@ class BenchCommandTest {
 
     private static URI server() {
         return Objects.requireNonNull(cluster).clientOptions().servers().getFirst();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--streams 2 --churn 2", "--json", "--connections 2"})
+    void itGetsEveryNameBack(String options) {
+        String report = Run.succeeding(
+                folder,
+                "bench --graph @/g --names --vehicles 300 --queries 20 --warmup 1 --ticks 3 --seed %d --url %s %s"
+                        .formatted(options.length(), server(), options));
+
+        assertThat(report).contains("with names", "no fault").doesNotContain("Exact and on time  0.0");
     }
 
     @Test

@@ -38,8 +38,14 @@ public final class PlainSender implements AutoCloseable {
     private byte[] outcomesOf(PositionBatch batch) {
         Optional<String> reply;
         try {
-            reply = caller.call(
-                    "POST", "/v1/positions", PositionBatchCodec.MEDIA_TYPE, PositionBatchCodec.encode(batch));
+            reply = batch.hasNames()
+                    ? caller.call(
+                            "POST",
+                            "/v1/positions",
+                            PositionBatchCodec.NAMED_MEDIA_TYPE,
+                            PositionBatchCodec.encodeNamed(batch))
+                    : caller.call(
+                            "POST", "/v1/positions", PositionBatchCodec.MEDIA_TYPE, PositionBatchCodec.encode(batch));
         } catch (InterruptedException stopped) {
             throw new CompletionException(stopped);
         }

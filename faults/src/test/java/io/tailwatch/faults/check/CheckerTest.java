@@ -243,6 +243,28 @@ class CheckerTest {
     }
 
     @Test
+    void aChangeThatTheRunEndedBeforeSettlingMayHaveBeenMadeButNotBeforeItWasSent() throws IOException {
+        change(reused(98), 0, false, 100_500, 200, 101, 0);
+        events.add(new Event.Opened(2, Topic.ofFeed("other"), 104, false, reply(103_000, 200, "")));
+        events.add(received(2, CLOCK.closeMillis(104), 104, List.of()));
+        events.add(new Event.Reused(reused(98), 0, true, false, reply(103_500, Exchange.NO_REPLY, "")));
+        assertThat(broken()).isEmpty();
+        events.set(
+                events.size() - 1, new Event.Reused(reused(98), 0, true, false, reply(104_500, Exchange.NO_REPLY, "")));
+        assertThat(broken()).containsExactly(Rule.WRONG_QUERIES);
+
+        events.removeLast();
+        change(reused(98), 0, true, 102_500, 200, 101, 102);
+        events.add(received(2, CLOCK.closeMillis(105), Result.noPath(8, 105)));
+        events.add(new Event.Reused(reused(99), 1, false, false, reply(104_500, Exchange.NO_REPLY, "")));
+        assertThat(broken()).isEmpty();
+        events.set(
+                events.size() - 1,
+                new Event.Reused(reused(99), 1, false, false, reply(105_500, Exchange.NO_REPLY, "")));
+        assertThat(broken()).containsExactly(Rule.WRONG_QUERIES);
+    }
+
+    @Test
     void findsAQueryThatAnOldCopyEnded() throws IOException {
         reuseAnId();
         change(reused(99), 1, true, 108_500, 200, 103, 108);

@@ -5,6 +5,7 @@ import io.tailwatch.model.PositionBatch;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** Names one fleet's vehicles. It remembers them, since hashing a city's names would take most of a core. */
 final class Uuids {
@@ -25,24 +26,21 @@ final class Uuids {
             known.clear();
         }
         long[] vehicles = batch.vehicles();
-        // In a loop of their own, so that their cache misses overlap.
-        Named[] found = new Named[vehicles.length];
-        for (int i = 0; i < found.length; i++) {
-            found[i] = known.get(vehicles[i]);
-        }
         String[] names = new String[vehicles.length];
-        for (int i = 0; i < found.length; i++) {
-            Named named = found[i] != null ? found[i] : add(vehicles[i]);
-            vehicles[i] = named.number;
-            names[i] = named.name;
+        long[] ids = vehicles.clone();
+        // The map is only read meanwhile.
+        int[] newcomers = IntStream.range(0, ids.length)
+                .parallel()
+                .filter(i -> {
+                    Named named = known.get(ids[i]);
+                    names[i] = named == null ? of(ids[i]) : named.name;
+                    vehicles[i] = named == null ? Names.number(names[i]) : named.number;
+                    return named == null;
+                })
+                .toArray();
+        for (int i : newcomers) {
+            known.put(ids[i], new Named(vehicles[i], names[i]));
         }
         return new PositionBatch(batch.tick(), vehicles, batch.edgeIds(), batch.offsetsDm(), names);
-    }
-
-    private Named add(long id) {
-        String name = of(id);
-        Named named = new Named(Names.number(name), name);
-        known.put(id, named);
-        return named;
     }
 }
