@@ -9,8 +9,10 @@ import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.wire.Json;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -168,6 +170,15 @@ class SuccessionTest {
     }
 
     @Test
+    void onlyNewEntriesGiveUpUnlikeCopiesOnTheWayBack() {
+        byte[] old = "{\"v1\":\"Follow\",\"tick\":7,\"successor\":\"new\"}".getBytes(StandardCharsets.UTF_8);
+
+        assertThat(Json.read(old, Command.class)).isEqualTo(new Command.Follow(7, "new", false));
+        assertThat(Json.read(Json.write(new Command.Follow(7, "new")), Command.class))
+                .isEqualTo(new Command.Follow(7, "new", true));
+    }
+
+    @Test
     void bothClustersKeepTheOthersNewAddresses() {
         List<String> moved = List.of("http://127.0.0.1:2");
         handOver();
@@ -184,9 +195,9 @@ class SuccessionTest {
     void anotherTenureOfTheSourceMustGiveAllQueriesAfresh() {
         var first = new Command.FeedFrom("old", new Tenure.Feed("from-0", 500));
         byte[] rows = new CopiedRows(List.of(), List.of()).encode();
-        var changes = new Command.CopyQueries("old", 9, 7L, rows, 0, -1, true);
+        var changes = new Command.CopyQueries("old", 9, 7L, rows, 0, -1, true, null, null);
         standby.apply(first);
-        standby.apply(new Command.CopyQueries("old", 7, null, rows, 0, -1, true));
+        standby.apply(new Command.CopyQueries("old", 7, null, rows, 0, -1, true, null, null));
         standby.apply(first);
         assertThat(standby.apply(changes).refusal()).isNull();
 

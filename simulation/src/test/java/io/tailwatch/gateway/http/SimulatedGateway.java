@@ -1,10 +1,10 @@
 package io.tailwatch.gateway.http;
 
 import io.tailwatch.control.QueryBook;
-import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.gateway.http.positions.PositionRoutes;
 import io.tailwatch.gateway.http.queries.QueryJson;
 import io.tailwatch.gateway.http.request.Admin;
+import io.tailwatch.gateway.http.request.LastEventId;
 import io.tailwatch.gateway.http.request.NamedQuery;
 import io.tailwatch.gateway.http.request.Ownership;
 import io.tailwatch.gateway.http.request.Refusal;
@@ -15,21 +15,24 @@ import io.tailwatch.gateway.streams.Subject;
 import io.tailwatch.gateway.streams.Subscription;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
+import io.tailwatch.model.AsOf;
+import io.tailwatch.model.Change;
+import io.tailwatch.model.ChangeOutcome;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.roads.RoadGraph;
-import io.tailwatch.simulation.clients.Crew;
 import io.tailwatch.transport.ClusterConfig;
-import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Liveness;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -53,7 +56,7 @@ public record SimulatedGateway(
     }
 
     private Ownership ownership() {
-        return new Ownership(config, liveness, book, admin);
+        return new Ownership(config, liveness, book);
     }
 
     public CompletableFuture<?> save(PositionBatch batch) {
@@ -80,30 +83,42 @@ public record SimulatedGateway(
     }
 
     public CompletableFuture<?> put(Query query, OptionalLong unchangedSince) {
+        Refusal.requireMajority(liveness);
         return ownership()
-                .change(() -> change(
-                        unchangedSince,
-                        ifPlain(
-                                unchangedSince,
-                                () -> book.admitPlainAddition(List.of(query)),
-                                since -> book.add(List.of(query), since))))
+                .change(() -> book.add(List.of(query), unchangedSince.orElse(QueryBook.PLAIN)))
                 .thenApply(added -> QueryJson.Added.of(added.getFirst()));
     }
 
     public CompletableFuture<?> delete(long id, OptionalLong unchangedSince) {
+        Refusal.requireMajority(liveness);
         return ownership()
-                .change(() -> change(
-                        unchangedSince,
-                        ifPlain(
-                                unchangedSince,
-                                () -> book.admitPlainEnd(id),
-                                since -> book.end(id, OptionalLong.empty(), since))))
+                .change(() -> book.end(id, null, OptionalLong.empty(), unchangedSince.orElse(QueryBook.PLAIN)))
                 .thenApply(WireQuery::shown);
     }
 
-    private static <T> LongFunction<CompletableFuture<T>> ifPlain(
-            OptionalLong named, Supplier<CompletableFuture<?>> admit, LongFunction<CompletableFuture<T>> change) {
-        return named.isPresent() ? change : since -> admit.get().thenCompose(_ -> change.apply(since));
+    public CompletableFuture<?> put(Query query, Instant asOf) {
+        Refusal.requireMajority(liveness);
+        return ownership()
+                .change(() -> book.startAll(List.of(Change.start(query, asOf)), QueryBook.PLAIN))
+                .thenApply(added -> QueryJson.Added.of(added.getFirst()));
+    }
+
+    /** The checker needs the rider, so the reply is the query that the receipt names. */
+    public CompletableFuture<?> delete(Query query, Instant asOf) {
+        Refusal.requireMajority(liveness);
+        var end = new Change(query.id(), query.names().query(), query.feed(), AsOf.of(asOf), null);
+        return ownership().change(() -> book.apply(List.of(end))).thenApply(receipts -> {
+            ChangeReceipt receipt = receipts.getFirst();
+            if (receipt.outcome() != ChangeOutcome.APPLIED) {
+                throw new Refusal(
+                        receipt.outcome() == ChangeOutcome.FULL ? 429 : 412, String.valueOf(receipt.detail()));
+            }
+            return book.lives(query.id()).stream()
+                    .filter(life -> Objects.equals(life.addedVersion(), receipt.addedVersion()))
+                    .map(WireQuery::shown)
+                    .findFirst()
+                    .orElseThrow(() -> new Refusal(404, "the end found no query"));
+        });
     }
 
     public CompletableFuture<Void> close(long tick) {
@@ -128,8 +143,11 @@ public record SimulatedGateway(
         return sync(!certain)
                 .thenApplyAsync(
                         _ -> {
-                            Subject subject =
-                                    Subject.Single.of(resumes ? named.after(book, from - 1) : named.from(book, from));
+                            Subject subject = named.followed(
+                                    book,
+                                    config.schedule(),
+                                    OptionalLong.of(from),
+                                    resumes ? Optional.of(new LastEventId(from - 1, true)) : Optional.empty());
                             return open(subject, Format.QUERY_EVENTS, from, sink);
                         },
                         eventLoop);
@@ -145,36 +163,6 @@ public record SimulatedGateway(
         return needed
                 ? Refusal.unavailableIfFails(book.sync(), "read the queries").thenRun(ownership()::require)
                 : CompletableFuture.completedFuture(null);
-    }
-
-    private <T> CompletableFuture<T> change(OptionalLong unchangedSince, LongFunction<CompletableFuture<T>> change) {
-        Refusal.requireMajority(liveness);
-        if (unchangedSince.isPresent()) {
-            return change.apply(unchangedSince.getAsLong());
-        }
-        // As in ChangeOrder, a request that may have waited out a pause must not undo what was changed meanwhile.
-        OptionalLong beforePause = book.versionBeforePause();
-        if (beforePause.isPresent()) {
-            return change.apply(beforePause.getAsLong())
-                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                            isOvertaken(failure) ? new Refusal(503, "this request may be old") : failure));
-        }
-        long hangsUpAt = liveness.nowMillis() + (long) Crew.TIMEOUT_MILLIS;
-        return book.version()
-                .thenComposeAsync(
-                        version -> liveness.nowMillis() < hangsUpAt
-                                ? change.apply(version)
-                                : CompletableFuture.<T>failedFuture(new Refusal(503, "the client has hung up")),
-                        eventLoop)
-                .exceptionallyCompose(failure -> isOvertaken(failure)
-                        ? change(unchangedSince, change)
-                        : CompletableFuture.failedFuture(failure));
-    }
-
-    private static boolean isOvertaken(Throwable failure) {
-        return Failures.cause(failure) instanceof ChangeException refused
-                && (refused.kind() == ChangeException.Kind.OVERTAKEN
-                        || refused.kind() == ChangeException.Kind.REPEATED);
     }
 
     private record Receipt(long tick, int accepted, List<Rejection> rejected) {}

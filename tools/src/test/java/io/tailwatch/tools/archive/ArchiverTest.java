@@ -192,7 +192,7 @@ class ArchiverTest extends ArchiverFixture {
         atAddress = first;
         awaitArchived(1, 100);
 
-        assertThat(incident(OptionalInt.empty(), 31, 40).rider()).isEqualTo(6);
+        assertThat(incident(OptionalInt.empty(), 31, 40).query().rider()).isEqualTo(6);
         assertRight(70, 100);
         assertRefused(35, 45, "2 queries had the id 7");
     }
@@ -247,7 +247,7 @@ class ArchiverTest extends ArchiverFixture {
         closeAndAwait(again, 2, 70);
 
         assertRight(10, 40);
-        assertThat(incident(OptionalInt.empty(), 51, 70).rider()).isEqualTo(6);
+        assertThat(incident(OptionalInt.empty(), 51, 70).query().rider()).isEqualTo(6);
         assertRefused(45, 50, "only from tick 51");
     }
 
@@ -276,7 +276,8 @@ class ArchiverTest extends ArchiverFixture {
                 .doesNotHaveDuplicates()
                 .anyMatch(tick -> tick < 100)
                 .anyMatch(tick -> tick >= 100);
-        assertThatThrownBy(() -> new Incident(archive, OptionalInt.empty(), List.of(town.folder()), 7, 80, 150))
+        assertThatThrownBy(
+                        () -> new Incident(archive, OptionalInt.empty(), List.of(town.folder()), "7", 80, 150, false))
                 .hasMessageContaining("had in ticks 100 to 140; give --graph for each");
     }
 
