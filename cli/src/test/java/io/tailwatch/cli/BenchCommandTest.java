@@ -13,9 +13,8 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,21 +27,19 @@ class BenchCommandTest {
     @TempDir
     static Path folder;
 
-    private static @Nullable LocalCluster cluster;
+    @AutoClose
+    private final LocalCluster cluster =
+            LocalCluster.startTemporary(folder.resolve("g"), ClusterSettings.of(1), 1, Stint.LIGHT);
+
+    BenchCommandTest() throws IOException, InterruptedException {}
 
     @BeforeAll
-    static void start() throws IOException, InterruptedException {
+    static void generateCity() {
         Run.succeeding(folder, "graph generate --intersections 1000 --seed 3 --out @/g");
-        cluster = LocalCluster.startTemporary(folder.resolve("g"), ClusterSettings.of(1), 1, Stint.LIGHT);
     }
 
-    @AfterAll
-    static void stop() {
-        Objects.requireNonNull(cluster).close();
-    }
-
-    private static URI server() {
-        return Objects.requireNonNull(cluster).clientOptions().servers().getFirst();
+    private URI server() {
+        return cluster.clientOptions().servers().getFirst();
     }
 
     @ParameterizedTest
@@ -50,10 +47,10 @@ class BenchCommandTest {
     void itGetsEveryNameBack(String options) {
         String report = Run.succeeding(
                 folder,
-                "bench --graph @/g --names --vehicles 300 --queries 20 --warmup 1 --ticks 3 --seed %d --url %s %s"
-                        .formatted(options.length(), server(), options));
+                "bench --graph @/g --names --vehicles 300 --queries 20 --warmup 1 --ticks 3 --url %s %s"
+                        .formatted(server(), options));
 
-        assertThat(report).contains("with names", "no fault").doesNotContain("Exact and on time  0.0");
+        assertThat(report).contains("with names", "no fault").doesNotContain(", 0 against the oracle");
     }
 
     @Test

@@ -23,6 +23,7 @@ final class ReuseCheck {
     private final Findings findings;
     private final Lives lives;
     private final Map<Change, Long> firstSentMs = new HashMap<>();
+    private final Map<Change, Event.Reused> unsettled = new HashMap<>();
     private final Map<Long, Life> standing = new HashMap<>();
 
     ReuseCheck(Evidence evidence, Lives lives, Findings findings) {
@@ -34,12 +35,29 @@ final class ReuseCheck {
     void run() {
         for (Event.Reused copy : evidence.all(Event.Reused.class)) {
             firstSentMs.merge(Change.of(copy), copy.exchange().sentMs(), Math::min);
+            unsettled.put(Change.of(copy), copy);
             if (copy.exchange().status() == 412 && !copy.settles()) {
                 findings.count("old copies of a change turned away", 1);
             }
         }
         evidence.all(Event.Reused.class).stream().filter(Event.Reused::settles).forEach(this::check);
+        unsettled.values().forEach(this::allowFor);
         evidence.all(Event.NoVersion.class).forEach(this::check);
+    }
+
+    /** The run ended before an id's last change was settled. It may have been made, at any time after it was sent. */
+    private void allowFor(Event.Reused copy) {
+        long madeTick = evidence.surelyBegunBy(firstSentMs.getOrDefault(Change.of(copy), 0L));
+        Life life = standing.get(copy.query().id());
+        findings.count("changes that the run ended before settling", 1);
+        if (!copy.ends()) {
+            Life possible = new Life(copy.query());
+            possible.firstTick = madeTick + 1;
+            possible.sureUntil = madeTick;
+            lives.add(possible);
+        } else if (life != null) {
+            life.sureUntil = madeTick;
+        }
     }
 
     private void check(Event.NoVersion plain) {
@@ -60,6 +78,7 @@ final class ReuseCheck {
     private void check(Event.Reused change) {
         long id = change.query().id();
         Exchange exchange = change.exchange();
+        unsettled.remove(Change.of(change));
         Life life = standing.remove(id);
         if (!exchange.isOk()) {
             findings.breach(Rule.UNDONE_CHANGE, "use %d of query %d: %s", change.use(), id, exchange);

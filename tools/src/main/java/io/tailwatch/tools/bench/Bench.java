@@ -100,9 +100,9 @@ public final class Bench {
         long startMillis = workload.part().startMillis(clock.millis(), setUpMillis);
         plan = new QueryPlan(workload, traffic, schedule.tickAt(startMillis) + 1);
         tallies = Stream.generate(Tally::new).limit(workload.allTicks()).toList();
-        ledger = new ResultLedger(plan, faults);
         // Positions from before this run are not in the oracle. One can fill a path for two windows.
         firstKnowableTick = plan.firstTick() + (costs.hasSeenPaths() ? 2L * window : 0);
+        ledger = new ResultLedger(plan, faults, firstKnowableTick);
         samples = new Samples(plan, workload.samples(), workload.seed());
         surge = new Surge(plan);
         cityShares = new CityShares(plan, graph, traffic.cities());

@@ -18,12 +18,15 @@ final class ResultLedger {
 
     private final QueryPlan plan;
     private final Faults faults;
+    private final long aloneFromTick;
     private final long[] promisedFirst;
     private final long[] firstSeen;
     private final long[] lastSeen;
     private final int[] staleTicks;
 
-    ResultLedger(QueryPlan plan, Faults faults) {
+    /** @param aloneFromTick from then on the cluster has no vehicles of earlier runs */
+    ResultLedger(QueryPlan plan, Faults faults, long aloneFromTick) {
+        this.aloneFromTick = aloneFromTick;
         this.plan = plan;
         this.faults = faults;
         promisedFirst = plan.queries().stream().mapToLong(Query::fromTick).toArray();
@@ -72,17 +75,13 @@ final class ResultLedger {
         }
     }
 
-    /** A run names all or nothing. Only an incomplete result may lack a match's name. */
-    private static boolean isWellNamed(Result result, QueryNames asked) {
+    /** A run names all or nothing. Only an incomplete result may lack a match's name, or one that may list an earlier run's vehicles. */
+    private boolean isWellNamed(Result result, QueryNames asked) {
         ResultNames names = result.names();
-        if (asked.isEmpty()) {
-            return names.isEmpty();
-        }
+        boolean needsAll = !asked.isEmpty() && result.status() != Status.INCOMPLETE && result.tick() >= aloneFromTick;
         for (int i = 0; i < result.vehicles().length; i++) {
             String name = names.vehicle(i);
-            if (name == null
-                    ? result.status() != Status.INCOMPLETE
-                    : Names.hash(name).number() != result.vehicles()[i]) {
+            if (name == null ? needsAll : Names.hash(name).number() != result.vehicles()[i]) {
                 return false;
             }
         }

@@ -59,7 +59,7 @@ class BenchChecksTest {
 
     private List<String> ledgerFaults(long... ticks) {
         Faults faults = new Faults();
-        ResultLedger ledger = new ResultLedger(plan, faults);
+        ResultLedger ledger = new ResultLedger(plan, faults, 0);
         for (long tick : ticks) {
             ledger.received(new FeedEvent(tick, 0, List.of(Result.noPath(query.id(), tick))));
         }
@@ -85,7 +85,7 @@ class BenchChecksTest {
         Faults faults = new Faults();
         Result result = new Result(
                 query.id(), FIRST, Status.EXACT, 0, new long[] {1L << 41, 1L << 40}, new long[] {5, 5}, new int[2]);
-        new ResultLedger(plan, faults).received(new FeedEvent(FIRST, 0, List.of(result)));
+        new ResultLedger(plan, faults, 0).received(new FeedEvent(FIRST, 0, List.of(result)));
         assertThat(faults.count()).isEqualTo(1);
     }
 
@@ -120,7 +120,7 @@ class BenchChecksTest {
             Faults faults = new Faults();
             Result result =
                     new Result(asked.id(), FIRST, status, 0, new long[] {Names.number("van")}, new long[1], new int[1]);
-            new ResultLedger(named, faults).received(new FeedEvent(FIRST, 0, List.of(result.named(names))));
+            new ResultLedger(named, faults, 0).received(new FeedEvent(FIRST, 0, List.of(result.named(names))));
             return faults.count();
         };
         String[] van = {"van"};
