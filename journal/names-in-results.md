@@ -45,11 +45,11 @@ Names add about 0.4 µs a match, or 40 ms of CPU a tick on each of five servers,
 
 The first named run fell behind while its code and caches were cold, and was still catching up at its end, so 60 of 3,000 events had not come. In an earlier cold run one server's ten streams gave no events, which was not traced. Five servers that start together on three cores are the likely cause.
 
-**The roofline** is three cache misses a match, which overlap, and three copies of 45 bytes: perhaps 60 ns. The rest is spread evenly. A fifth goes on the queries' own names, which are four objects away from a result. Nothing else is over a tenth.
+**The roofline** is three cache misses a match, which overlap, and three copies of 45 bytes: perhaps 60 ns. In a profile, finding entries took a fifth of the workers' time, and so did the queries' own names, which are four objects away from a result. The rest was spread thinly.
 
 ## What failed
 
-- **A table of whole numbers beside the entries** took 16 MB for 2M places, and finding a place was over a third of the workers' time. With one byte of the hash for each place it takes 2 MB, and the workers went from about 0.57 cores to 0.49. Huge pages were turned on in the same step, so not all of that is the table's.
+- **A table of whole numbers beside the entries** took 16 MB for 2M places, and finding a place was over a third of the workers' time. With one byte of the hash for each place it takes 2 MB, and the workers went from 0.46 cores for four servers' streams to 0.49 for five. Huge pages were turned on in the same step, so not all of that is the table's.
 - **Fetching each entry's second cache line early** gained nothing that could be seen, and went.
 - **An event that waits for one slow query** would have had a twentieth of a tick for all the others' names. So two thirds of the way to the deadline, the names of the results that are in are fetched.
 - **A question that was dropped at the deadline** left the cache empty, so a slow shard would be asked for everything again at every tick. Late answers now fill the cache.

@@ -7,7 +7,7 @@ Status: fixed.
 | Option | Outcome |
 | --- | --- |
 | A server keeps a third of its own places for resumes | Not built. It needs no news from the others, but refuses a client that uses one server while the rest are empty. After a server's return it also admits more than a second loss leaves room for. |
-| One limit for the cluster, over the servers that are up | A loss lowers the count, so new streams that were being refused take the room before its owners come back. |
+| One limit for the cluster, over the servers that are up | Not built. A loss lowers the count, so new streams that were being refused take the room before its owners come back. |
 | **The same, and a lost server's streams count until they have resumed** | Chosen |
 
 Each server tells its limit, its streams and its count of resumes with its heartbeats. A new stream is refused once the sum would not fit the servers that are left after the worst loss that the cluster survives.
