@@ -1,6 +1,6 @@
 # A forced standby forgot recent ends, and took a delayed copy for a new change
 
-**Status:** fixed for a force, and open for a restore.
+**Status:** fixed. Force is gone, and a backup now has the [rows](first-query.md) of ended ids and feeds. The rest of this entry is about release 0.6.0.
 
 **Found by.** Reading the code, and then in a test of the control state.
 
@@ -12,4 +12,4 @@
 
 **Cost.** None. A planned switch always kept the list, and no earlier release wrote this entry.
 
-**Test.** `ForcedQueriesTest.endsFromBeforeAForceStillTurnAwayDelayedCopies`. `andSoDoThoseFromBeforeARestore` is expected to fail.
+**Test.** `ForcedQueriesTest.endsFromBeforeAForceStillTurnAwayDelayedCopies`. `andSoDoThoseFromBeforeARestore` and `FirstQueryRuleTest` cover a restore.

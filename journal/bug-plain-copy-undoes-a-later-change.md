@@ -1,6 +1,7 @@
 # A copy of a change that names no version undid a later change
 
-Status: fixed wherever the cluster can know. Two forms are open, and cannot be closed.
+Status: fixed. A change with no version now reaches only its id's [first query](first-query.md), and the cluster remembers each id and each feed's end for an hour. The fault model says that no request is held longer.
+That closes both forms under "What is left", which we had wrongly thought could not be closed. The rest of this entry is about release 0.6.0.
 
 **Found by.** The project's own notes, and then on real servers by an independent check by a model that wrote none of the product.
 
@@ -25,4 +26,4 @@ The guards for a sender that has hung up, and for a paused server, stay: they co
 **Cost.** Programs that use an id again must name versions, as the manual already told them. So must one that deletes an id before its first use. A plain end of a feed passes over the feed's queries once more, on a background thread; that was not timed.
 The fault test's client that reuses ids now names a version once it is asked to.
 
-**Tests.** `PlainChangesTest`, with two that are expected to fail, and `QueriesApiTest.aChangeThatTheClusterDoubtsNeedsAVersion`.
+**Tests.** `FirstQueryRuleTest`, which has the two that were expected to fail.

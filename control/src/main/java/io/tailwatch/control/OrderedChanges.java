@@ -213,7 +213,7 @@ final class OrderedChanges {
                 return tooOld();
             }
             if (standing != null) {
-                draft.end(standing, draft.fixedThrough());
+                draft.queries = draft.queries.deleting(standing, draft.fixedThrough());
             } else if (isUnderFloor) {
                 // The floor already turns away every start that this could.
                 return receipt(id, ChangeOutcome.APPLIED, null, null);
@@ -245,7 +245,7 @@ final class OrderedChanges {
             long earliestTick = draft.fixedThrough() + 1;
             boolean takesOverARide = standing != null && draft.isRunning(standing, earliestTick);
             if (standing != null) {
-                draft.end(standing, draft.fixedThrough());
+                draft.queries = draft.queries.deleting(standing, draft.fixedThrough());
             }
             Admission.requireRoom(draft, List.of(wanted), draft.fixedThrough(), limit);
             Admission.requireRoomForRow(draft, id, null);

@@ -21,7 +21,7 @@ public final class QueryFileWriter {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record LastLine(long end, @Nullable Long checksum) {}
 
-    /** There are millions of rows, and a line for each would be six times as long. */
+    /** There are millions of rows, and a line for each would be five times as long. */
     private static final int IDS_IN_A_LINE = 128;
 
     private final List<QueryFile.OfId> waiting = new ArrayList<>();

@@ -36,6 +36,8 @@ public final class ReplicatedQueryBook implements QueryBook {
     /** Changes that need not apply together are sent in parts of about this size. */
     private static final int PART_BYTES = 256 << 10;
 
+    private static final int PART_CHANGES = 1000;
+
     /** So few queries cost the log less than the entry that it takes to check them first. */
     private static final int FEW = 32;
 
@@ -216,7 +218,7 @@ public final class ReplicatedQueryBook implements QueryBook {
     private static byte[] nextPart(Iterator<Change> changes) {
         ByteWriter out = new ByteWriter(256);
         QueryCodec codec = new QueryCodec();
-        for (int i = 0; i < CHANGED_AT_ONCE && out.size() < PART_BYTES && changes.hasNext(); i++) {
+        for (int i = 0; i < PART_CHANGES && out.size() < PART_BYTES && changes.hasNext(); i++) {
             codec.write(changes.next(), out);
         }
         return out.toArray();
