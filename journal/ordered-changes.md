@@ -17,7 +17,7 @@ Forgetting a row raises its feed's *floor* to the row's time, and no start at or
 | `DELETE` with `as_of` finds no query, and so no feed | Its row has no floor to raise | A floor for all feeds |
 | Each ride has a feed of its own | Floors would fill the heap | Past 10,000 feeds, those over an hour old join the floor for all |
 
-MUTANTS
+We took out each of the first four in turn. The random histories below then failed, at seeds 1, 83, 31 and 41. The histories of three records passed without any of them, so a model of one name in one feed is not enough.
 
 ## Other choices
 

@@ -150,6 +150,10 @@ class ChangeOrdersTest {
 
                     log.change(-1, first, second, third);
 
+                    assertThat(log.change(-1, Rides.start("read later", "1", START - 4)))
+                            .extracting(ChangeReceipt::outcome)
+                            .containsExactly(ChangeOutcome.APPLIED);
+
                     assertThat(Rides.standing(log, NUMBER)
                                     .map(StandingQuery::query)
                                     .orElse(null))
