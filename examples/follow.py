@@ -56,7 +56,7 @@ class Ride:
         # Every copy names one version, so a delayed one cannot start the query again after its end.
         version = self.settle("GET", "/v1/queries/version")["version"]
         added = self.settle("PUT", f"{self.path}?unchanged_since={version}", {"rider": rider})
-        self.first_tick = added["first_tick"]
+        self.first_tick = added["first_tick"] or 0  # a manual clock may have none yet
         # With this, no stream or end can reach another rider's query that gets the same id.
         self.identity = f"added_version={added['added_version']}"
 

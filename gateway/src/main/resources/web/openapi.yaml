@@ -869,7 +869,7 @@ components:
           type: [integer, 'null']
           minimum: 0
           description: How many saved positions the tick had in the whole cluster. Null if the feed has no query, or no region had the tick from every shard.
-        partial: {type: boolean, description: The feed may have had more queries in this tick. They ended long ago and are forgotten.}
+        partial: {type: boolean, description: The feed may have had more queries in this tick. They are forgotten or were lost in a restore.}
         results: {type: array, items: {$ref: '#/components/schemas/Result'}}
     Frames:
       description: Chosen by Accept. The layout is in docs/api.md.

@@ -35,7 +35,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
      *
      * @param places among the order's queries
      * @param started those whose first tick this is, or all at the first tick after a restore
-     * @param partial whether it may lack queries that have been forgotten
+     * @param partial whether it may lack queries that have been forgotten, or that a backup did not have
      */
     record Line(
             long tick, List<StandingQuery> queries, int[] places, List<Long> started, int weight, boolean partial) {}
@@ -105,7 +105,8 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
                 List<StandingQuery> event = covering(candidates.get(i), fromTick + ticks);
                 if (share.lines.size() == ticks && !(event.isEmpty() && subject instanceof Subject.Single)) {
                     // Asked after the queries, so that it covers any that were forgotten meanwhile.
-                    boolean partial = subject instanceof Subject.Feed && fromTick + ticks <= book.forgottenThrough();
+                    boolean partial = subject instanceof Subject.Feed
+                            && (fromTick + ticks <= book.forgottenThrough() || fromTick + ticks < restoredAt);
                     boolean allStart =
                             restoredAt > 0 && fromTick + ticks == Math.max(restoredAt, subject.restartTick());
                     share.lines.add(line(event, fromTick + ticks, queries, partial, allStart));

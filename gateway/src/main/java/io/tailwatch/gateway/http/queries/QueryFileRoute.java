@@ -105,7 +105,9 @@ public final class QueryFileRoute {
             long now = parts.liveness().nowMillis();
             boolean readsRows = request.request().headers().getAll("Accept").stream()
                     .anyMatch(types -> types.replace(" ", "").contains(QueryFile.MEDIA_TYPE));
-            writeNext(request, readsRows ? snapshot.file(source, now, since) : snapshot.fileWithoutRows(source, now, since));
+            writeNext(
+                    request,
+                    readsRows ? snapshot.file(source, now, since) : snapshot.fileWithoutRows(source, now, since));
         }
     }
 

@@ -125,8 +125,8 @@ class LogApiTest {
     void aClusterWhoseLeaseHasRunOutStillListsTheQueriesOfItsOwnTicks() {
         try (TestGateway replaced = new TestGateway(Schedule.WALL)) {
             replaced.cluster.now = 1_000_000;
-            replaced.cluster.book.tenure =
-                    new Tenure(Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("next", List.of(), 1, 900, true, 0, false));
+            replaced.cluster.book.tenure = new Tenure(
+                    Tenure.Role.OWNING, 0, 0, null, null, new Enlistment("next", List.of(), 1, 900, true, 0, false));
 
             replaced.get("/v1/queries").assertRefused(503, "lease has run out");
             assertThat(replaced.get("/v1/queries/history").json().has("queries"))

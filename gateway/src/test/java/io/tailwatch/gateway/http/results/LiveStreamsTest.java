@@ -246,8 +246,8 @@ class LiveStreamsTest {
         cluster.book.restoredAt = 999;
         EventStream feed = api.stream("/v1/feeds/default/results", "Last-Event-ID", "997");
         assertThat(List.of(feed.next(), feed.next(), feed.next()))
-                .map(FeedEvent::started)
-                .containsExactly(List.of(), List.of(7L), List.of());
+                .map(event -> event.started() + " " + event.partial())
+                .containsExactly("[] true", "[7] false", "[] false");
         assertThat(api.stream("/v1/queries/7/results", "Last-Event-ID", "999")
                         .next()
                         .started())
