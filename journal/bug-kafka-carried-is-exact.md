@@ -1,6 +1,6 @@
 # Results say `exact` of positions that `carry.late.ms` has moved
 
-Status: open. Found by a model that wrote none of the product, reading the code and the journal.
+Status: fixed. Found by a model that wrote none of the product, reading the code and the journal.
 
 **How it showed.** The manual lists it: with this setting, which is off by default, a score may be 1,800 m off.
 
@@ -19,4 +19,6 @@ The last was built, and run with a real broker. A van 10 m behind the rider repo
 
 A slot of a path takes the latest position at or before its tick. So no slot has an older place than it would have if the position were refused. What is false is the vehicle's `silent_ticks`, by up to the setting.
 
-**Test.** `CarrierTest.noPlaceIsSavedAsThatOfAnotherTick`, which is expected to fail
+**How it ended.** The setting was deleted after all, and a value other than 0 is refused with its cures. A longer close delay keeps the van above in its list, and in its true place. A fleet that cannot wait dates its positions by their arrival, which is its own statement of their time.
+
+**Test.** `PositionsIntakeTest.carryingIsRefusedWithItsCure` and `aPositionIsSavedInItsOwnTickOrInNone`

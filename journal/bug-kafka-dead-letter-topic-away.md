@@ -1,6 +1,6 @@
 # While the dead-letter topic is away, one refused record stops a Kafka sink
 
-Status: open, but made rarer. Found by an independent check by a model that wrote none of the product.
+Status: fixed. Found by an independent check by a model that wrote none of the product.
 
 **How it showed.** The one broker with the dead-letter topic was down for 25 s, and one position came late. 24 ticks had no position, and the fleet's timely ones were later refused as `late`. By reading, starts and ends stop likewise.
 
@@ -10,4 +10,6 @@ Status: open, but made rarer. Found by an independent check by a model that wrot
 
 **Why it is open.** One letter that is under way blocks the next commit, so no limit on their number helps. The sink would have to write dead letters with a producer of its own, for which it lacks Connect's credentials. That was not built.
 
-**Test.** `PipelineTest.positionsGoOnWhileADeadLetterCannotBeWritten` is expected to fail.
+**How it ended.** The sinks write dead letters with [a producer of their own](kafka-sink-thread.md), which never blocks. Only offsets wait.
+
+**Test.** `HeldOffsetsTest.positionsGoOnWhileADeadLetterCannotBeWritten` and `moreDeadLettersThanATaskHoldsWaitInKafkaForTheirTopic`, and `ConnectDefaultsTest`

@@ -1,6 +1,6 @@
 # A ride that ended during a long outage of the Kafka source lacked its last records
 
-Status: fixed in part. Found by a model that wrote none of the product, reading the code and the journal.
+Status: fixed. Found by a model that wrote none of the product, reading the code and the journal.
 
 **How it showed.** The manual listed it as a limit.
 
@@ -18,4 +18,6 @@ The other choice was built: to fill in only rides whose end a connector saw. The
 
 **Cost.** Two more state entries for each ride, and a pass over the rides at each tick, which was not measured.
 
-**Test.** `ResultsOutletTest.aRideThatTheClusterHasForgottenHasARecordForEachOfItsTicks` and `aRideThatWasSeenToEndOverHttpGetsNoMoreRecords`. `andNoneAfterAnEndOverHttpThatNoConnectorSaw` is expected to fail.
+**How it ended.** [The connectors now keep no state](kafka-without-state.md). The source invents no record. It writes one gap record for the ticks whose rides the cluster may have forgotten, so a missing record no longer hides anything.
+
+**Test.** `ResultsOutletTest.aRideThatTheClusterHasForgottenGetsNoRecordButItsTicksAreAGap` and `ResultRecordsTest.ticksThatMayLackARideHaveOneGapRecordAlsoThroughARestart`

@@ -1,6 +1,6 @@
 # A restarted, idle Kafka rides task could not refill a deleted state topic
 
-Status: fixed in part. Found by an independent check by a model that wrote none of the product.
+Status: fixed. Found by an independent check by a model that wrote none of the product.
 
 **How it showed.** The rides task restarted, and the state topic was deleted before its next record. After another restart, a repeated start revived an ended ride, and a running ride's results were keyed by a number.
 
@@ -12,4 +12,6 @@ Status: fixed in part. Found by an independent check by a model that wrote none 
 
 **Cost.** An idle task holds the marks in memory, and reads one entry back every 5 s. One that may not read the topic fails at its start, and not at its first ride.
 
-**Test.** `RidesIntakeTest.alsoByATaskThatHasHadNoRecordSinceItsStart` and `PipelineTest.soDoesOneThatHasOnlyRead`. `RidesIntakeTest.alsoIfTheyWereLostWhileNoTaskRan` is expected to fail.
+**How it ended.** [The connectors now keep no state](kafka-without-state.md). The order of a ride's records is in the cluster's control log.
+
+**Test.** `RidesIntakeTest.aRepeatedStartRevivesNoRideThoughTheTaskKnowsNothingOfItsEnd`

@@ -1,6 +1,6 @@
 # With the example's Kafka settings, a large numeric id became another
 
-Status: fixed in part. Found by a model that wrote none of the product, testing the real system.
+Status: fixed. Found by a model that wrote none of the product, testing the real system.
 
 **How it showed.** Device 2^64+7 was listed as device 7, and a SIM number as a negative one.
 
@@ -15,4 +15,6 @@ A connector that gives its tasks `ByteArrayConverter` as their `value.converter`
 
 **Cost.** Not measured.
 
-**Test.** `PipelineTest.theExamplesSettingsKeepEveryDigitOfANumericId`, and `PositionTest.aNumericIdKeepsItsDigitsAndLosesItsScale` and `aValueWithTwoObjectsIsRefused`. `JsonConverterTest.soDoesALargerOne` is expected to fail.
+**How it ended.** A sink refuses every numeric id that a converter has read without a schema, as `invalid`, and names the cures: bytes, or quoted ids. That stops fleets with small ids too, until they change one setting.
+
+**Test.** `JsonConverterTest`, and `PipelineTest.theExamplesSettingsKeepEveryDigitOfANumericId` and `eachPositionThatIsNotSavedIsADeadLetterWithItsReason`

@@ -1,6 +1,6 @@
 # Two devices whose ids have one hash became one vehicle
 
-Status: fixed in part. Found by a model that wrote none of the product, reading the code and the journal.
+Status: fixed. Found by a model that wrote none of the product, reading the code and the journal.
 
 **How it showed.** `car-0bf78e0e51069037` and `car-20d67af0a5be8ee3` are such a pair. A search on four cores found it within minutes, so whoever can choose two ids can make one. By chance it happens to one fleet in 900 with 100 million ids.
 
@@ -18,4 +18,6 @@ That wait was built: a task read to the topic's end before it stored a name. The
 
 **Cost.** Up to 2 s at a task's start, and about 64 MB in each task for 2 million devices. The plugin has one more library. [The figures](bug-kafka-skipped-records.md) include the second hash of each position.
 
-**Test.** `PositionsIntakeTest.twoDevicesWithOneHashAreNeverSavedAsOneVehicle`, the two of `RidesIntakeTest` with `AnothersHash` in their names, and `NamingTest`, whose `aTaskThatHasNotReadTheFirstNameYetRefusesTheSecondToo` is expected to fail.
+**How it ended.** [The connectors now keep no state](kafka-without-state.md). Each position carries its name to its shard's leader, where the two meet, and the later is refused.
+
+**Test.** `PipelineTest.theSecondOfTwoDevicesWithOneHashIsADeadLetterWhicheverTaskReadsIt`

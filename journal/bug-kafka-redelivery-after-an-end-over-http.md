@@ -1,6 +1,6 @@
 # A redelivered start revived a ride that had been ended over HTTP
 
-Status: fixed in part. Found by an independent check by a model that wrote none of the product.
+Status: fixed. Found by an independent check by a model that wrote none of the product.
 
 **How it showed.** After a reset of the rides sink's offsets, such a ride ran again.
 
@@ -14,4 +14,6 @@ It also starts the ride if the ended query may be an earlier record's: after an 
 
 **Cost.** For as long as the cluster remembers them, a reset does not bring back queries that were ended by mistake. New starts do.
 
-**Test.** `RidesIntakeTest.onlyANewStartRevivesARideThatWasEndedOverHttp`. `alsoOnceTheClusterHasForgottenIt` is expected to fail.
+**How it ended.** [The connectors now keep no state](kafka-without-state.md). An end over HTTP keeps the time of the ride's start, and wins the tie with it. Once the cluster forgets the ride, the feed's floor refuses that start. A restore lacks both, so a reset still brings back the rides that it has lost.
+
+**Test.** `RidesIntakeTest.onlyANewStartRevivesARideThatWasEndedOverHttp` and `alsoOnceTheClusterHasForgottenIt`, `RidesPipelineTest.redeliveryRevivesNoRideAndEndsNoLaterOne`, and `RestoredClusterTest`

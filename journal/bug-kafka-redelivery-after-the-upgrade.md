@@ -1,6 +1,6 @@
 # After the plugin's upgrade, a redelivery revived one ride and ended another
 
-Status: fixed in part. [A start in the millisecond of its id's last end](bug-kafka-old-mark-ties-with-an-end.md) is still ended.
+Status: fixed. [A start in the millisecond of its id's last end](bug-kafka-old-mark-ties-with-an-end.md) is still ended.
 
 Found by an independent check by a model that wrote none of the product, in the fix for [revived rides](bug-kafka-revived-ride.md).
 
@@ -13,3 +13,5 @@ Found by an independent check by a model that wrote none of the product, in the 
 **Cost.** None.
 
 **Test.** `RideHistoryTest.aBatchOfWhichAnEarlierReleaseMarkedOnlyTheLastEndsAlikeWhenItComesAgain`.
+
+**How it ended.** What was left is [an entry of its own](bug-kafka-old-mark-ties-with-an-end.md), and is fixed.

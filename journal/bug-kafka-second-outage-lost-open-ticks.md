@@ -1,6 +1,6 @@
 # After a second outage, a fast Kafka task passed over every open tick
 
-Status: fixed in part. [Outages of the broker](bug-kafka-second-broker-outage.md) still do it. Found by an independent check by a model that wrote none of the product.
+Status: fixed. [Outages of the broker](bug-kafka-second-broker-outage.md) still do it. Found by an independent check by a model that wrote none of the product.
 
 **How it showed.** A task was eight times as fast as its 3,000 timely devices. It was paused for 30 s, ran for 12 s, and was paused for 7 s. It then logged that it was too slow, and the four open ticks got 1 position of 12,000.
 
@@ -11,3 +11,5 @@ Status: fixed in part. [Outages of the broker](bug-kafka-second-broker-outage.md
 **Cost.** None was measured. A task whose cluster needs over 3 s for every answer goes to the end only if it reads too few.
 
 **Test.** `ShipmentsTest.neitherArrearsNorAnOutageMakeATaskLookSlow`
+
+**How it ended.** What was left is [an entry of its own](bug-kafka-second-broker-outage.md), and is fixed.

@@ -11,4 +11,4 @@ It could not start again until that expired, since it first reads the shared off
 
 A plugin cannot keep Connect from beginning a transaction, or restart its own task.
 
-**Test.** `PipelineTest.theExamplesSourceHasTransactionsOfAMinuteAtMost` guards against that fix. `aSourceOutwaitsAnOutageOfItsTopicThatIsLongerThanATransaction` is expected to fail.
+**Test.** `RidesPipelineTest.theExamplesSourceHasTransactionsOfAMinuteAtMost` guards against that fix. `aSourceOutwaitsAnOutageOfItsTopicThatIsLongerThanATransaction` is expected to fail.

@@ -16,10 +16,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.tailwatch</groupId>
       <artifactId>tailwatch-client</artifactId>
     </dependency>

@@ -2,24 +2,28 @@ package io.tailwatch.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailwatch.model.Names;
 import java.util.Map;
 import org.apache.kafka.connect.json.JsonConverter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink whose user has chosen Connect's converter in place of the example's. */
 class JsonConverterTest {
-    @Test
-    void aNumericIdOf64BitsKeepsEveryDigit() {
-        assertThat(deviceOf("9223372036854775807")).isEqualTo("9223372036854775807");
+    @ParameterizedTest
+    @ValueSource(strings = {"18446744073709551623", "7"})
+    void aNumericIdIsRefusedWithItsCure(String number) {
+        assertThatThrownBy(() -> deviceOf(number)).hasMessageContainingAll("64 bits", "ByteArrayConverter", "strings");
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-kafka-large-numeric-ids.md", withExceptions = AssertionError.class)
-    void soDoesALargerOne() {
-        assertThat(deviceOf("18446744073709551623")).isEqualTo("18446744073709551623");
+    void aQuotedOneKeepsEveryDigit() {
+        assertThat(deviceOf("\"18446744073709551623\"")).isEqualTo("18446744073709551623");
+        assertThat(deviceOf("\"9223372036854775807\"")).isEqualTo("9223372036854775807");
     }
 
     @Test
@@ -41,9 +45,9 @@ class JsonConverterTest {
                     .formatted(number)
                     .getBytes(UTF_8);
             Object value = converter.toConnectData("positions", json).value();
-            return new Position.Reader(settings)
-                    .read(new SinkRecord("positions", 0, null, null, null, value, 0))
-                    .device();
+            Position position =
+                    new Position.Reader(settings).read(new SinkRecord("positions", 0, null, null, null, value, 0));
+            return Names.shown(position.vehicle(), position.name());
         }
     }
 }

@@ -16,12 +16,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -32,13 +35,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A real broker, and a real Connect worker in exactly-once mode, each a process on loopback. */
 final class Kafka implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
     private static final Path EXAMPLE = Path.of("../examples/kafka");
+
+    private static final List<String> LIGHT = List.of("-Xmx500m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
     final Jvm broker;
     final Jvm worker;
@@ -48,10 +52,25 @@ final class Kafka implements AutoCloseable {
     private final HttpClient http = HttpClient.newHttpClient();
     private final Path folder;
     private final List<String> jvmOptions;
+    private final boolean hasDefaults;
     private final Admin admin;
     private final KafkaProducer<String, String> producer;
 
+    Kafka(Path folder) throws Exception {
+        this(folder, LIGHT);
+    }
+
     Kafka(Path folder, List<String> jvmOptions) throws Exception {
+        this(folder, jvmOptions, false);
+    }
+
+    /** Without the example's interval between flushes, and without its overrides of the sinks' clients. */
+    static Kafka withConnectsDefaults(Path folder) throws Exception {
+        return new Kafka(folder, LIGHT, true);
+    }
+
+    private Kafka(Path folder, List<String> jvmOptions, boolean hasDefaults) throws Exception {
+        this.hasDefaults = hasDefaults;
         this.folder = folder;
         this.jvmOptions = jvmOptions;
         String controller = "127.0.0.1:" + freePort();
@@ -104,6 +123,7 @@ final class Kafka implements AutoCloseable {
                 folder.resolve(name + ".properties"),
                 Files.readString(EXAMPLE.resolve("worker.properties"))
                                 .replace("offset.storage.file", "# offset.storage.file")
+                                .replace("offset.flush", hasDefaults ? "# offset.flush" : "offset.flush")
                         + """
                 bootstrap.servers=%s
                 listeners=%s
@@ -122,9 +142,12 @@ final class Kafka implements AutoCloseable {
                 status.storage.replication.factor=1
                 status.storage.partitions=1
                 """.formatted(address, listener, Files.createDirectories(folder.resolve("plugins"))));
+        String flushes = "-Dorg.slf4j.simpleLogger.log.org.apache.kafka.connect.runtime.WorkerSinkTask=debug";
         return new Jvm(
                 folder.resolve(name + ".log"),
-                jvmOptions,
+                jvmOptions.equals(LIGHT)
+                        ? Stream.concat(LIGHT.stream(), Stream.of(flushes)).toList()
+                        : jvmOptions,
                 "org.apache.kafka.connect.cli.ConnectDistributed",
                 workerFile.toString());
     }
@@ -159,18 +182,6 @@ final class Kafka implements AutoCloseable {
                         .get());
     }
 
-    String settingOf(String topic, String name) throws Exception {
-        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        return admin.describeConfigs(List.of(resource))
-                .all()
-                .get()
-                .values()
-                .iterator()
-                .next()
-                .get(name)
-                .value();
-    }
-
     void deleteTopic(String name) throws Exception {
         admin.deleteTopics(List.of(name)).all().get();
         await("the deletion", () -> !admin.listTopics().names().get().contains(name));
@@ -183,7 +194,8 @@ final class Kafka implements AutoCloseable {
             settings.load(text);
         }
         settings.put("tailwatch.servers", servers.stream().map(URI::toString).collect(Collectors.joining(",")));
-        settings.put("tailwatch.kafka.bootstrap.servers", address);
+        settings.replace("tailwatch.kafka.bootstrap.servers", address);
+        settings.keySet().removeIf(name -> hasDefaults && name.toString().contains(".override."));
         settings.putAll(changes);
         order(
                 "PUT",
@@ -226,8 +238,28 @@ final class Kafka implements AutoCloseable {
                 .get()
                 .values()
                 .stream()
+                .filter(Objects::nonNull)
                 .mapToLong(OffsetAndMetadata::offset)
                 .sum();
+    }
+
+    void awaitCommit(String sink, long offset) throws Exception {
+        await("a commit of " + sink, () -> committed(sink) > offset);
+    }
+
+    /** Until a flush of the sink's offsets has begun and ended, whether or not any has moved. */
+    void awaitFlush(String sink) throws Exception {
+        Pattern flush = Pattern.compile("id=" + sink + "-0\\} (Skipping offset commit|Finished offset commit)");
+        int logged = worker.output().length();
+        await(
+                "a flush of " + sink,
+                () -> flush.matcher(worker.output().substring(logged)).results().count() >= 2);
+    }
+
+    void resetOffsets(String connector) throws Exception {
+        order("PUT", "/connectors/" + connector + "/stop", "");
+        order("DELETE", "/connectors/" + connector + "/offsets", "");
+        order("PUT", "/connectors/" + connector + "/resume", "");
     }
 
     /** Of a source's task. */
@@ -237,9 +269,24 @@ final class Kafka implements AutoCloseable {
     }
 
     boolean hasFailed(String connector) throws Exception {
+        return statusOf(connector).contains("\"FAILED\"");
+    }
+
+    /** Of its first task. */
+    void awaitState(String connector, String state) throws Exception {
+        await(
+                connector + " " + state,
+                () -> Json.MAPPER
+                        .readTree(statusOf(connector))
+                        .at("/tasks/0/state")
+                        .asText()
+                        .equals(state));
+    }
+
+    private String statusOf(String connector) throws Exception {
         HttpRequest request = HttpRequest.newBuilder(URI.create(rest + "/connectors/" + connector + "/status"))
                 .build();
-        return http.send(request, HttpResponse.BodyHandlers.ofString()).body().contains("\"FAILED\"");
+        return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
     }
 
     Topic read(String topic) throws Exception {

@@ -3,6 +3,7 @@ package io.tailwatch.kafka;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -76,6 +77,19 @@ final class Backlog {
                 tooSlow ? "as this task is too slow to catch up" : "as they were written before any open tick");
         landings.put(partition, new Landing(to, surplus));
         arrears.leapTo(partition, to);
+    }
+
+    /**
+     * A new record that was not seen in Kafka by its tick's close says nothing of the task's pace. A producer writes many such
+     * after an outage of the brokers.
+     *
+     * @param lateByMillis how long ago its tick closed
+     */
+    Shipments.Origin originOf(SinkRecord record, long nanos, long lateByMillis) {
+        boolean hadAChance = lateByMillis < 0
+                || ends.at(Offsets.partitionOf(record), nanos - TimeUnit.MILLISECONDS.toNanos(lateByMillis))
+                        > record.originalKafkaOffset();
+        return hadAChance ? Shipments.Origin.NEW : Shipments.Origin.WRITTEN_LATE;
     }
 
     /** False while the task keeps falling behind. Each old record that it read would then make a new one late. */

@@ -5,25 +5,22 @@ import io.tailwatch.model.Schedule;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a source has dealt with its feed, whose events have their results in order of query.
+ * How far a source has dealt with its feed, whose events have their results in order of query. It is a record's offset.
  *
  * @param timeMillis when the tick began, which tells how long it was. 0.5.0 stored none.
- * @param stale the tick's {@link Staleness}, if only changes are written
- * @param staleBefore that of the tick before, with which the rest of this one is compared
+ * @param gapMillis when the first tick began of a gap whose record is yet to be written
  */
 record Bookmark(
         long tick,
         long query,
         @Nullable Long timeMillis,
-        @Nullable String stale,
-        @Nullable String staleBefore) {
-    /** 0.5.0's offsets have no number. */
-    private static final int FORMAT = 2;
+        @Nullable Long gapMillis) {
+    /** 0.5.0's offsets have no number, and 0.6.0's have 2. */
+    private static final int FORMAT = 3;
 
     /** With no time stored, a tick that would be further off is taken for one of another length. */
     private static final Duration FURTHEST = Duration.ofDays(365);
@@ -32,15 +29,23 @@ record Bookmark(
         if (offset == null) {
             return null;
         }
-        if (offset.containsKey("format") && number(offset, "format") > FORMAT) {
+        if (formatOf(offset) > FORMAT) {
             throw new ConnectException("the source's offset is a later release's: " + offset);
         }
         return new Bookmark(
                 number(offset, "tick"),
                 number(offset, "query"),
                 offset.containsKey("time_ms") ? number(offset, "time_ms") : null,
-                Objects.toString(offset.get("stale"), null),
-                Objects.toString(offset.get("stale_before"), null));
+                offset.containsKey("gap_ms") ? number(offset, "gap_ms") : null);
+    }
+
+    /** Whether its source kept names in a state topic. */
+    static boolean isOld(@Nullable Map<String, ?> offset) {
+        return offset != null && formatOf(offset) < FORMAT;
+    }
+
+    private static long formatOf(Map<String, ?> offset) {
+        return offset.containsKey("format") ? number(offset, "format") : 1;
     }
 
     private static long number(Map<String, ?> offset, String name) {
@@ -52,8 +57,8 @@ record Bookmark(
     }
 
     /** After all of a tick. */
-    static Bookmark after(long tick, Schedule schedule, @Nullable String stale) {
-        return new Bookmark(tick, Long.MAX_VALUE, tick * schedule.tickMillis(), stale, null);
+    static Bookmark after(long tick, Schedule schedule, @Nullable Long gapMillis) {
+        return new Bookmark(tick, Long.MAX_VALUE, tick * schedule.tickMillis(), gapMillis);
     }
 
     /** The query is text, as tools that show offsets would round it. */
@@ -61,26 +66,17 @@ record Bookmark(
         Map<String, Object> offset =
                 new HashMap<>(Map.of("format", FORMAT, "tick", tick, "query", Long.toString(query)));
         offset.computeIfAbsent("time_ms", name -> timeMillis);
-        offset.computeIfAbsent("stale", name -> stale);
-        offset.computeIfAbsent("stale_before", name -> staleBefore);
+        offset.computeIfAbsent("gap_ms", name -> gapMillis);
         return offset;
-    }
-
-    /** As an {@link Entry.Lull} names it. */
-    String name() {
-        return tick + "/" + query;
     }
 
     boolean covers(Result result) {
         return result.tick() < tick || (result.tick() == tick && result.query() <= query);
     }
 
-    /** The first that is to be written, or compared with. */
-    long firstTickToRead() {
-        if (query == Long.MAX_VALUE) {
-            return stale == null ? tick + 1 : tick;
-        }
-        return staleBefore == null ? tick : tick - 1;
+    /** The first of which something is left to write. */
+    long nextTick() {
+        return query == Long.MAX_VALUE ? tick + 1 : tick;
     }
 
     /** The same place in a cluster whose ticks may have another length, as after a restore. */
@@ -91,7 +87,7 @@ record Bookmark(
                 : Math.abs(nowMillis - ifAlike) < FURTHEST.toMillis() ? ifAlike : nowMillis;
         long tickMillis = Math.round(millis / Math.max(1, tick));
         return tickMillis == schedule.tickMillis()
-                ? new Bookmark(tick, query, tick * tickMillis, stale, staleBefore)
-                : after(schedule.tickAt(Math.min(tick * tickMillis, nowMillis)) - 1, schedule, null);
+                ? new Bookmark(tick, query, tick * tickMillis, gapMillis)
+                : after(schedule.tickAt(Math.min(tick * tickMillis, nowMillis)) - 1, schedule, gapMillis);
     }
 }

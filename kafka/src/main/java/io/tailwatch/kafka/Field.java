@@ -2,21 +2,24 @@ package io.tailwatch.kafka;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
+import io.tailwatch.model.AsOf;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Decimals;
 import io.tailwatch.model.IsoTimes;
 import io.tailwatch.model.Metres;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.time.temporal.ChronoField;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.sink.SinkRecord;
@@ -45,12 +48,18 @@ final class Field {
             }
             return new Source(record, value);
         }
+
+        /** Whether a converter has read this part without a schema, as {@code JsonConverter} does. */
+        boolean isSchemaless(boolean key) {
+            return key ? record.keySchema() == null : record.valueSchema() == null && record.value() instanceof Map;
+        }
     }
 
     /** As seconds this is in the year 5138, and as milliseconds in 1973. */
-    private static final double LEAST_MILLIS = 1e11;
+    private static final long LEAST_MILLIS = 100_000_000_000L;
 
-    private static final Pattern DIGITS = Pattern.compile("\\d{1,20}");
+    /** What producers write for a number that they do not have. Base64 mixes its cases, and comes in fours. */
+    private static final Pattern WORD = Pattern.compile("[A-Z]?[a-z/ -]*|[A-Z/]{1,3}|NaN|NULL|NONE|UNKNOWN");
 
     private final String name;
     private final String[] path;
@@ -60,10 +69,21 @@ final class Field {
         path = name.split("\\.", -1);
     }
 
+    String name() {
+        return name;
+    }
+
     /** An empty value counts as absent, and so does a null, whatever its schema's default. */
-    private @Nullable Object in(Source source) {
+    @Nullable
+    Object in(Source source) {
+        Object value = after(path.length, source);
+        return "".equals(value) ? null : value;
+    }
+
+    private @Nullable Object after(int steps, Source source) {
         Object value = source.value;
-        for (String step : path) {
+        for (int i = 0; i < steps; i++) {
+            String step = path[i];
             if (step.equals("$key")) {
                 value = source.record.key();
             } else if (step.equals("$timestamp")) {
@@ -74,7 +94,21 @@ final class Field {
                 value = value instanceof Map<?, ?> map ? map.get(step) : null;
             }
         }
-        return "".equals(value) ? null : value;
+        return value;
+    }
+
+    /** Gives the fields of the record, and of each object on the way to this field. */
+    void forEachBeside(Source source, BiConsumer<String, @Nullable Object> reader) {
+        for (int steps = 0; steps < path.length; steps++) {
+            Object parent = after(steps, source);
+            if (parent instanceof Struct struct) {
+                struct.schema()
+                        .fields()
+                        .forEach(field -> reader.accept(field.name(), struct.getWithoutDefault(field.name())));
+            } else if (parent instanceof Map<?, ?> map) {
+                map.forEach((key, value) -> reader.accept(String.valueOf(key), value));
+            }
+        }
     }
 
     boolean isIn(Source source) {
@@ -98,12 +132,27 @@ final class Field {
         return asText(required(source));
     }
 
-    List<String> texts(Source source) {
+    /** A name or a plain number. */
+    String id(Source source) {
+        return asId(required(source), source);
+    }
+
+    List<String> ids(Source source) {
         Object value = in(source);
-        if (value instanceof List<?> list) {
-            return list.stream().filter(Objects::nonNull).map(this::asText).toList();
+        List<?> all = value instanceof List<?> list ? list : Collections.singletonList(value);
+        return all.stream()
+                .filter(Objects::nonNull)
+                .map(one -> asId(one, source))
+                .toList();
+    }
+
+    /** {@code JsonConverter} keeps only a number's last 64 bits, and nothing then tells 2^64+7 from 7. */
+    private String asId(Object value, Source source) {
+        if (value instanceof Long && source.isSchemaless(path[0].equals("$key"))) {
+            throw new BadInputException(name + " is a number that the converter may have cut to 64 bits;"
+                    + " use ByteArrayConverter or StringConverter, or write ids as strings");
         }
-        return value == null ? List.of() : List.of(asText(value));
+        return asText(value);
     }
 
     /** Two ids must never become one, so a number with a point, which may have lost digits, is none. Nor is broken Unicode. */
@@ -119,19 +168,12 @@ final class Field {
                 || (value instanceof Number && !(value instanceof Double || value instanceof Float))) {
             text = value.toString();
         }
-        if (text.isEmpty() || text.length() > Ids.MAX_CHARS || hasHalfACharacter(text)) {
-            throw isNot("a whole number or a text of up to " + Ids.MAX_CHARS + " characters", value);
+        try {
+            Names.check(text);
+        } catch (BadInputException e) {
+            throw isNot("a whole number or a text of up to " + Names.MAX_CHARS + " characters", value);
         }
         return text;
-    }
-
-    private static boolean hasHalfACharacter(String text) {
-        for (int i = 0; i < text.length(); i++) {
-            if (Character.isSurrogate(text.charAt(i))) {
-                return !StandardCharsets.UTF_8.newEncoder().canEncode(text);
-            }
-        }
-        return false;
     }
 
     /** NaN if it is absent, or no number. */
@@ -141,6 +183,18 @@ final class Field {
             return number.doubleValue();
         }
         return value instanceof String text ? Decimals.parse(text) : Double.NaN;
+    }
+
+    /** NaN if it is absent or a word. Any other value that is no number is refused, since it may be one in another form. */
+    double optionalNumber(Source source) {
+        Object value = in(source);
+        double number = numberIfAny(source);
+        if (Double.isNaN(number)
+                && value != null
+                && !WORD.matcher(value.toString()).matches()) {
+            throw isNot("a number; a decimal needs its schema, or decimal.format=NUMERIC", value);
+        }
+        return number;
     }
 
     double number(Source source) {
@@ -170,49 +224,30 @@ final class Field {
     /** From a timestamp of Connect's, ISO 8601 with a zone, or Unix time in s, ms, µs or ns, which their sizes tell apart. */
     long unixMillis(Source source) {
         Object value = required(source);
+        // Nearly every position has one of these.
+        if ((value instanceof Long || value instanceof Integer) && ((Number) value).longValue() >= 0) {
+            long time = ((Number) value).longValue();
+            if (time < 1000 * LEAST_MILLIS) {
+                return time < LEAST_MILLIS ? 1000 * time : time;
+            }
+        }
+        return instant(source).toEpochMilli();
+    }
+
+    /** The same to the nanosecond. */
+    Instant instant(Source source) {
+        Object value = required(source);
         if (value instanceof Date date) {
-            return date.toInstant().toEpochMilli();
+            return date.toInstant();
         }
         String wanted = "Unix time, or ISO 8601 with a zone";
-        double time = numberIfAny(source);
-        if (Double.isNaN(time) && value instanceof String text) {
-            return IsoTimes.parse(text).orElseThrow(() -> isNot(wanted, value)).toEpochMilli();
+        if (Double.isNaN(numberIfAny(source))) {
+            return IsoTimes.parseField(name, value.toString()).orElseThrow(() -> isNot(wanted, value));
         }
-        if (!(time >= 0 && time < LEAST_MILLIS * 1e9)) {
+        try {
+            return AsOf.instant(AsOf.parse(value.toString().strip()));
+        } catch (BadInputException e) {
             throw isNot(wanted, value);
         }
-        if (time < LEAST_MILLIS) {
-            return (long) (time * 1000);
-        }
-        if (time >= LEAST_MILLIS * 1e6) {
-            return exactly(value, time).movePointLeft(6).longValue();
-        }
-        return (long) (time >= LEAST_MILLIS * 1000 ? time / 1000 : time);
-    }
-
-    /** A double holds Unix time only to 256 ns. */
-    private static BigDecimal exactly(Object value, double time) {
-        return DIGITS.matcher(value.toString()).matches() ? new BigDecimal(value.toString()) : BigDecimal.valueOf(time);
-    }
-
-    /** What {@link #unixMillis} cuts off. */
-    long nanosPastMillis(Source source) {
-        long millis = unixMillis(source);
-        Object value = required(source);
-        double time = numberIfAny(source);
-        if (Double.isNaN(time)) {
-            Instant instant = value instanceof Date date
-                    ? date.toInstant()
-                    : IsoTimes.parse(value.toString()).orElseThrow();
-            return instant.get(ChronoField.NANO_OF_SECOND) % 1_000_000;
-        }
-        int digits = 9;
-        for (double least = LEAST_MILLIS; time >= least; least *= 1000) {
-            digits -= 3;
-        }
-        return exactly(value, time)
-                .movePointRight(digits)
-                .subtract(BigDecimal.valueOf(millis).movePointRight(6))
-                .longValue();
     }
 }

@@ -6,10 +6,16 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 
-/** What a sink task does between its start and its stop. */
+/** What a sink task does between its start and its stop. Its {@link IntakeTask} makes one call at a time. */
 interface Intake extends AutoCloseable {
-    /** Connect also calls it with no records. It returns soon, since a task cannot be stopped before. */
-    void take(Collection<SinkRecord> records) throws InterruptedException;
+    /** Whether it can take more records now. */
+    boolean hasRoom();
+
+    /** Only Connect's thread calls this, so it may seek. There may be no records. */
+    void take(Collection<SinkRecord> records);
+
+    /** Goes on with the records that it has. It never waits. */
+    void work();
 
     /** How far Connect may commit, of what it has read. */
     Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read);

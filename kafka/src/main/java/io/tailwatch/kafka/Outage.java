@@ -3,6 +3,8 @@ package io.tailwatch.kafka;
 import io.tailwatch.client.ClientException;
 import java.time.Duration;
 import java.util.Set;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,14 +26,20 @@ final class Outage {
 
     /** Whether the API itself calls the request bad. A proxy that has lost its servers may give any status. */
     static boolean isBadRequest(Throwable failure) {
+        return isFromTheApi(failure, 400);
+    }
+
+    static boolean isFromTheApi(Throwable failure, int status) {
         return failure instanceof ClientException refusal
-                && refusal.status() == 400
+                && refusal.status() == status
                 && String.valueOf(refusal.getMessage()).contains("{\"error\":");
     }
 
     /** Throws only if no wait can mend it, since Connect restarts no task that has failed. */
     void outwait(Throwable failure) {
         if (failure instanceof Error
+                || failure instanceof AuthenticationException
+                || failure instanceof AuthorizationException
                 || (failure instanceof ClientException refusal && FINAL_STATUSES.contains(refusal.status()))) {
             throw new ConnectException(failure.getMessage(), failure);
         }

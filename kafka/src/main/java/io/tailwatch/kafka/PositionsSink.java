@@ -4,9 +4,10 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
-import org.apache.kafka.common.config.ConfigDef.Range;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.sink.SinkConnector;
+import org.jspecify.annotations.Nullable;
 
 /** Saves a topic's positions in Tailwatch. */
 public final class PositionsSink extends SinkConnector {
@@ -16,22 +17,36 @@ public final class PositionsSink extends SinkConnector {
     private Map<String, String> given = Map.of();
 
     static ConfigDef definition() {
-        return Settings.definition("device", "time", "lat", "lon", "bearing", "speed", "edge", "offset_m")
-                // It keeps a slow pipeline's vehicles live, but puts them behind their true places, so it is off.
-                // Turn it on if no close delay that you can bear covers the pipeline. See journal/kafka.md.
-                .define(
-                        CARRY_MS,
-                        ConfigDef.Type.LONG,
-                        0L,
-                        Range.between(0, 60_000),
-                        Importance.MEDIUM,
-                        "Saves a device's newest late position in the open tick, if it is no older than this. 0 refuses it.")
+        return Settings.definition(
+                        /* needsBrokers= */ true,
+                        "device",
+                        "time",
+                        "lat",
+                        "lon",
+                        "bearing",
+                        "speed",
+                        "accuracy",
+                        "valid",
+                        "edge",
+                        "offset_m")
+                .define(CARRY_MS, ConfigDef.Type.LONG, 0L, PositionsSink::refuseCarrying, Importance.LOW, "Removed.")
                 .define(
                         SKIP_BACKLOG,
                         ConfigDef.Type.BOOLEAN,
                         true,
                         Importance.LOW,
                         "Whether the present comes before a backlog. Each record gets its outcome either way.");
+    }
+
+    private static void refuseCarrying(String name, @Nullable Object millis) {
+        if (millis instanceof Long given && given != 0) {
+            throw new ConfigException(
+                    name,
+                    millis,
+                    "this setting is gone, since results called the moved positions exact. Remove it, and lengthen the"
+                            + " cluster's --close-delay-ms, or date positions by their arrival with "
+                            + Settings.FIELD + "time=$timestamp");
+        }
     }
 
     @Override

@@ -7,6 +7,6 @@ public final class PositionsTask extends IntakeTask {
     @Override
     Intake newIntake(Map<String, String> given) {
         Settings settings = new Settings(PositionsSink.definition(), given);
-        return new PositionsIntake(settings, context, new StateTopic(settings), Ends.ofBrokers(settings));
+        return new PositionsIntake(settings, context, Ends.ofBrokers(settings));
     }
 }

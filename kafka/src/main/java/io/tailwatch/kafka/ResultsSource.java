@@ -5,7 +5,6 @@ import java.util.Map;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.connect.connector.Task;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
 
@@ -13,12 +12,11 @@ import org.apache.kafka.connect.source.SourceConnector;
 public final class ResultsSource extends SourceConnector {
     static final String TOPIC = "tailwatch.results.topic";
     static final String ONLY_CHANGES = "tailwatch.only.changes";
-    private static final int RESET_ATTEMPTS = 5;
 
     private Map<String, String> given = Map.of();
 
     static ConfigDef definition() {
-        return Settings.withFeed(Settings.definition())
+        return Settings.withFeed(Settings.definition(/* needsBrokers= */ false))
                 .define(
                         TOPIC,
                         ConfigDef.Type.STRING,
@@ -46,25 +44,12 @@ public final class ResultsSource extends SourceConnector {
         return ExactlyOnceSupport.SUPPORTED;
     }
 
-    /** The state topic's lulls carry the offsets on, so they must go with them. */
     @Override
     public boolean alterOffsets(Map<String, String> config, Map<Map<String, ?>, Map<String, ?>> offsets) {
         for (Map<String, ?> offset : offsets.values()) {
             var unused = Bookmark.of(offset);
         }
-        Settings settings = new Settings(definition(), config);
-        try (State state = new StateTopic(settings)) {
-            state.add(Entry.of(new Entry.Reset(settings.connector())));
-            for (int attempt = 0; attempt < RESET_ATTEMPTS; attempt++) {
-                if (state.write(State.PATIENCE)) {
-                    return true;
-                }
-            }
-            throw new ConnectException("the state topic cannot be written now; try again");
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new ConnectException(e);
-        }
+        return true;
     }
 
     @Override

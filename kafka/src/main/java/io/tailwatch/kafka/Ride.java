@@ -1,33 +1,85 @@
 package io.tailwatch.kafka;
 
+import io.tailwatch.model.AsOf;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Measure;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
-/** A record that starts or ends a ride. An end has no rider. */
-record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclude) {
-    Query query(String feed, long untilTick) {
-        return new Query(Ids.of(mark.id()), rider, k, feed, exclude, Query.AT_ONCE, untilTick, measure);
+/**
+ * A record that starts or ends a ride. Each id is a name or a plain number.
+ *
+ * @param asOf Unix nanoseconds, by which the cluster orders it among the ride's records. Each delivery has the same.
+ * @param rider null for an end
+ */
+record Ride(String id, long asOf, @Nullable String rider, int k, Measure measure, List<String> exclude) {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    /** A time that is further ahead would hide the ride's later records. */
+    static final Duration MOST_CLOCK_ERROR = Duration.ofHours(1);
+
+    static Ride end(String id, long asOf) {
+        return new Ride(id, asOf, null, 0, Measure.SAME_TICK, List.of());
     }
 
-    /** Whenever it ends. */
-    boolean isServedBy(Query query) {
-        return query.rider() == rider
-                && query.k() == k
-                && query.measure() == measure
-                && Set.copyOf(query.exclude()).equals(Set.copyOf(exclude));
+    /** For a record that states no time. The offset's last digits order those of one millisecond. */
+    static long asOf(long timestampMillis, long offset) {
+        return AsOf.of(Instant.ofEpochMilli(timestampMillis).plusNanos(offset % NANOS_PER_MILLI));
+    }
+
+    boolean ends() {
+        return rider == null;
+    }
+
+    long millis() {
+        return asOf / NANOS_PER_MILLI;
+    }
+
+    long number() {
+        return Names.number(id);
+    }
+
+    Query query(String feed, long untilTick) {
+        String riding = Objects.requireNonNull(rider);
+        return new Query(
+                number(),
+                Names.number(riding),
+                k,
+                feed,
+                exclude.stream().map(Names::number).toList(),
+                Query.AT_ONCE,
+                untilTick,
+                measure,
+                new QueryNames(
+                        Names.nameOf(id),
+                        Names.nameOf(riding),
+                        exclude.stream()
+                                .filter(one -> Names.nameOf(one) != null)
+                                .toList()));
+    }
+
+    /** This ride as a query that runs already states it, or null if that one asks for other matches. */
+    @Nullable
+    Query likeThe(Query running) {
+        List<String> inItsOrder = exclude.stream()
+                .sorted(Comparator.comparingInt(one -> running.exclude().indexOf(Names.number(one))))
+                .toList();
+        Query query = new Ride(id, asOf, rider, k, measure, inItsOrder).query(running.feed(), running.untilTick());
+        return query.named(running.names()).equals(running) ? query : null;
     }
 
     static final class Reader {
         private final Settings settings;
-        private final Holders devices;
 
-        Reader(Settings settings, Holders devices) {
-            this.devices = devices;
+        Reader(Settings settings) {
             this.settings = settings;
         }
 
@@ -40,45 +92,42 @@ record Ride(RideMark mark, long rider, int k, Measure measure, List<Long> exclud
             if (!ends && !settings.getList(RidesSink.START_EVENTS).contains(event)) {
                 return null;
             }
-            Field time = settings.field("time");
-            boolean stated = time.isIn(source);
-            long millis = (stated ? time : new Field("$timestamp")).unixMillis(source);
-            RideMark mark = new RideMark(
-                    settings.field("ride").text(source),
-                    ends,
-                    millis,
-                    stated,
-                    record.originalTopic(),
-                    record.originalKafkaPartition(),
-                    record.originalKafkaOffset(),
-                    record.timestamp(),
-                    null,
-                    RideMark.Sink.of(settings),
-                    null,
-                    stated ? time.nanosPastMillis(source) : null);
+            String id = settings.field("ride").id(source);
+            long asOf = asOf(source);
             if (ends) {
-                return new Ride(mark, 0, 0, Measure.SAME_TICK, List.of());
+                return end(id, asOf);
             }
-            List<Long> exclude = settings.field("exclude").texts(source).stream()
-                    // It has no positions, and its id would hide another device.
-                    .filter(device -> !devices.excludes(device, Ids.of(device)))
-                    .map(Ids::of)
-                    .distinct()
-                    .toList();
+            List<String> exclude =
+                    settings.field("exclude").ids(source).stream().distinct().toList();
             if (exclude.size() > Query.MAX_EXCLUDED) {
                 throw new BadInputException("a ride can exclude at most " + Query.MAX_EXCLUDED + " devices");
             }
-            String rider = settings.field("rider").text(source);
-            if (devices.excludes(rider, Ids.of(rider))) {
-                throw new BadInputException("its rider's id has the same hash as another device's; rename it");
-            }
             Field k = settings.field("k");
             return new Ride(
-                    mark,
-                    Ids.of(rider),
+                    id,
+                    asOf,
+                    settings.field("rider").id(source),
                     k.isIn(source) ? k.whole(source, 1, Query.MAX_K) : settings.getInt(RidesSink.K),
                     measure(source),
                     exclude);
+        }
+
+        /** It is judged by Kafka's timestamp and not by a clock, so that a later delivery gets the same verdict. */
+        private long asOf(Field.Source source) {
+            Field time = settings.field("time");
+            Long written = source.record().timestamp();
+            if (!time.isIn(source)) {
+                if (written == null) {
+                    throw new BadInputException("the record has neither a time nor a timestamp");
+                }
+                return Ride.asOf(written, source.record().originalKafkaOffset());
+            }
+            long asOf = AsOf.of(time.instant(source));
+            if (written != null && asOf / NANOS_PER_MILLI - written > MOST_CLOCK_ERROR.toMillis()) {
+                throw new BadInputException(
+                        "its time, " + AsOf.format(asOf) + ", is over an hour ahead of its timestamp in Kafka");
+            }
+            return asOf;
         }
 
         private Measure measure(Field.Source source) {

@@ -2,6 +2,7 @@ package io.tailwatch.kafka;
 
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -19,10 +20,13 @@ public final class RidesSink extends SinkConnector {
     static final String MEASURE = "tailwatch.measure";
     static final String MAX_HOURS = "tailwatch.ride.max.hours";
 
+    static final int MOST_HOURS = 144;
+
     private Map<String, String> given = Map.of();
 
     static ConfigDef definition() {
-        return Settings.withFeed(Settings.definition("ride", "event", "rider", "time", "k", "measure", "exclude"))
+        return Settings.withFeed(Settings.definition(
+                        /* needsBrokers= */ true, "ride", "event", "rider", "time", "k", "measure", "exclude"))
                 .define(START_EVENTS, ConfigDef.Type.LIST, "start", Importance.MEDIUM, "The events that start a ride.")
                 .define(END_EVENTS, ConfigDef.Type.LIST, "end", Importance.MEDIUM, "The events that end a ride.")
                 .define(
@@ -44,9 +48,13 @@ public final class RidesSink extends SinkConnector {
                         MAX_HOURS,
                         ConfigDef.Type.INT,
                         24,
-                        Range.between(1, StateTopic.RETENTION.minusDays(1).toHours()),
+                        Range.between(1, MOST_HOURS),
                         Importance.LOW,
                         "A ride ends by itself this long after its start.");
+    }
+
+    static Duration longestRide(Settings settings) {
+        return Duration.ofHours(settings.getInt(MAX_HOURS));
     }
 
     @Override
@@ -64,7 +72,7 @@ public final class RidesSink extends SinkConnector {
         return RidesTask.class;
     }
 
-    /** One, so that a ride's records may be in any partitions. */
+    /** One is enough for any fleet. */
     @Override
     public List<Map<String, String>> taskConfigs(int maxTasks) {
         return Settings.forTasks(given, 1);

@@ -7,6 +7,6 @@ public final class RidesTask extends IntakeTask {
     @Override
     Intake newIntake(Map<String, String> given) {
         Settings settings = new Settings(RidesSink.definition(), given);
-        return new RidesIntake(settings, context, new StateTopic(settings));
+        return new RidesIntake(settings, context, OldState.inKafka(settings));
     }
 }

@@ -39,7 +39,7 @@ final class Settings extends AbstractConfig {
     }
 
     /** What every connector has, with a setting for the name of each of these fields. */
-    static ConfigDef definition(String... fields) {
+    static ConfigDef definition(boolean needsBrokers, String... fields) {
         ConfigDef definition = new ConfigDef()
                 .define(
                         SERVERS,
@@ -58,6 +58,7 @@ final class Settings extends AbstractConfig {
                 .define(
                         BROKERS,
                         ConfigDef.Type.LIST,
+                        needsBrokers ? ConfigDef.NO_DEFAULT_VALUE : List.of(),
                         Importance.HIGH,
                         "The brokers of the connector's topics. Any other setting of a Kafka client can follow " + KAFKA
                                 + " too.")
@@ -66,7 +67,7 @@ final class Settings extends AbstractConfig {
                         ConfigDef.Type.STRING,
                         "tailwatch-state",
                         Importance.LOW,
-                        "Where the connectors of one fleet keep its ids and rides.");
+                        "Where 0.6.0 kept ids and rides. It is read once, after the upgrade.");
         for (String field : fields) {
             definition.define(
                     FIELD + field,
@@ -149,6 +150,11 @@ final class Settings extends AbstractConfig {
 
     Field field(String name) {
         return new Field(getString(FIELD + name));
+    }
+
+    /** One of Connect's own settings for the connector, or empty. */
+    String ofConnect(String name) {
+        return Objects.toString(originals().get(name), "").strip();
     }
 
     String connector() {

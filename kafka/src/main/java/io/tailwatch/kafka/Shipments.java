@@ -10,6 +10,8 @@ import io.tailwatch.model.Schedule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -55,7 +56,8 @@ final class Shipments {
 
     enum Origin {
         NEW,
-        CARRIED,
+        /** New too, but no task could have saved it. */
+        WRITTEN_LATE,
         /** Of the {@link Arrears}. It is set aside from the start, so that it takes no room from the present. */
         PASSED_OVER,
         /** The same, and it has been sent before. */
@@ -83,6 +85,11 @@ final class Shipments {
     private boolean inOutage;
     private long timelySurplus;
 
+    /** What the cluster has said since the last sending. */
+    private long newestExpiredTick = Long.MIN_VALUE;
+
+    private long oldestEarlyTick = Long.MAX_VALUE;
+
     Shipments(TailwatchClient client, Tally tally) {
         this.client = client;
         this.tally = tally;
@@ -97,7 +104,10 @@ final class Shipments {
         waitingCount++;
     }
 
-    /** Sends all for the open ticks, and some for others. Only the cluster says which are late or early. */
+    /**
+     * Sends all for the open ticks, and some for others. Only the cluster says which are late or early. But a tick that cannot be
+     * asked about now takes the answer for one that is nearer to the present, if that one was expired or early.
+     */
     void send(Schedule schedule, long nowMillis) {
         long unanswered = batches().filter(batch -> batch.isOddAndUnanswered).count();
         long oddRoom = Math.min(MOST_ODD_BATCHES_AT_ONCE, MOST_ODD_BATCHES_UNANSWERED - unanswered);
@@ -105,7 +115,7 @@ final class Shipments {
             Map.Entry<Kind, List<Position>> entry = each.next();
             Kind kind = entry.getKey();
             if (kind.isOpen(schedule, nowMillis) || oddRoom-- > 0) {
-                List<Position> all = entry.getValue();
+                List<Position> all = newestFirst(entry.getValue());
                 List<Sent> batches = kind.origin == Origin.OWED || kind.origin == Origin.PASSED_OVER ? setAside : sent;
                 for (int from = 0; from < all.size(); from += MAX_BATCH) {
                     batches.add(new Sent(
@@ -113,9 +123,31 @@ final class Shipments {
                 }
                 waitingCount -= all.size();
                 each.remove();
+            } else if (!kind.inDoubt && (kind.tick < newestExpiredTick || kind.tick > oldestEarlyTick)) {
+                Outcome outcome = kind.tick < newestExpiredTick ? Outcome.EXPIRED : Outcome.EARLY;
+                entry.getValue().forEach(position -> refuse(position, outcome));
+                waitingCount -= entry.getValue().size();
+                each.remove();
             }
         }
         putOffCount = waitingCount;
+        newestExpiredTick = Long.MIN_VALUE;
+        oldestEarlyTick = Long.MAX_VALUE;
+    }
+
+    /** Of a vehicle's fixes in one tick the first is saved, so its newest takes that place. */
+    private static List<Position> newestFirst(List<Position> positions) {
+        Map<Long, Integer> firsts = new HashMap<>(2 * positions.size());
+        for (int i = 0; i < positions.size(); i++) {
+            Position position = positions.get(i);
+            Integer first = firsts.putIfAbsent(position.vehicle(), i);
+            if (first != null
+                    && position.millis() > positions.get(first).millis()
+                    && Objects.equals(position.name(), positions.get(first).name())) {
+                Collections.swap(positions, first, i);
+            }
+        }
+        return positions;
     }
 
     private CompletableFuture<Receipt> send(Kind kind, List<Position> positions, Consumer<Receipt> soFar) {
@@ -129,18 +161,15 @@ final class Shipments {
                     soFar);
         }
         PositionBatch.Builder batch = new PositionBatch.Builder(kind.tick);
-        positions.forEach(position -> batch.add(position.vehicle(), position.edge(), position.offsetDm()));
+        positions.forEach(
+                position -> batch.add(position.vehicle(), position.name(), position.edge(), position.offsetDm()));
         return client.send(batch.build(), soFar);
     }
 
-    /**
-     * Takes in the outcomes that have come. Throws if the cluster has refused the token, which settles nothing.
-     *
-     * @param carries is offered each position that is late for its own tick, with its outcome, and says whether it takes it
-     */
-    void settle(long nowMillis, long lastClosedTick, BiPredicate<Position, Outcome> carries) {
+    /** Takes in the outcomes that have come. Throws if the cluster has refused the token, which settles nothing. */
+    void settle(long nowMillis, long lastClosedTick) {
         // A batch has positions of every shard, so one that has no leader would otherwise stop the task for all.
-        boolean heard = sent.removeIf(batch -> batch.settle(nowMillis, carries) && setAside.add(batch));
+        boolean heard = sent.removeIf(batch -> batch.settle(nowMillis) && setAside.add(batch));
         if (heard && inOutage) {
             setAsideBefore(lastClosedTick + 1);
         }
@@ -150,7 +179,7 @@ final class Shipments {
             outage.note("none of %d has had an outcome for %d s"
                     .formatted(sizeOf(sent), (nowMillis - silentSinceMillis) / 1000));
         }
-        setAside.forEach(batch -> batch.settle(nowMillis, carries));
+        setAside.forEach(batch -> batch.settle(nowMillis));
         dropSettled();
     }
 
@@ -230,7 +259,7 @@ final class Shipments {
         }
     }
 
-    void refuse(Position position, Outcome outcome) {
+    private void refuse(Position position, Outcome outcome) {
         String detail = switch (outcome) {
             case INVALID -> position.whyInvalid();
             case EARLY -> "its time is over two ticks ahead of the cluster's";
@@ -315,11 +344,11 @@ final class Shipments {
         }
 
         /** Returns whether any position has got its outcome. */
-        boolean settle(long nowMillis, BiPredicate<Position, Outcome> carries) {
+        boolean settle(long nowMillis) {
             boolean done = last.isDone();
             try {
                 Receipt receipt = done ? last.join() : soFar.getAndSet(null);
-                return receipt != null && hear(receipt, done, nowMillis, carries);
+                return receipt != null && hear(receipt, done, nowMillis);
             } catch (CompletionException e) {
                 return hearFailure(Objects.requireNonNullElse(e.getCause(), e), nowMillis);
             }
@@ -340,17 +369,13 @@ final class Shipments {
             return false;
         }
 
-        private boolean hear(Receipt receipt, boolean done, long nowMillis, BiPredicate<Position, Outcome> carries) {
+        private boolean hear(Receipt receipt, boolean done, long nowMillis) {
             List<Position> left = new ArrayList<>();
             int accepted = 0;
             int late = 0;
             for (int i = 0; i < open.size(); i++) {
                 Outcome outcome = receipt.outcome(indexes[i]);
-                boolean isCarried = missedItsOwnTick(outcome) && carries.test(open.get(i), outcome);
-                late += isCarried || outcome == Outcome.LATE ? 1 : 0;
-                if (isCarried) {
-                    continue;
-                }
+                late += outcome == Outcome.LATE ? 1 : 0;
                 if (outcome == Outcome.ACCEPTED) {
                     accepted++;
                 } else if (outcome != Outcome.UNAVAILABLE && outcome != Outcome.UNKNOWN) {
@@ -365,7 +390,13 @@ final class Shipments {
                     left.add(open.get(i));
                 }
             }
-            tally.count(kind.origin == Origin.CARRIED ? "carried" : "saved", accepted);
+            tally.count("saved", accepted);
+            // A shard that has been away keeps older ticks than the others, so all must agree.
+            if (receipt.count(Outcome.EXPIRED) == receipt.codes().length) {
+                newestExpiredTick = Math.max(newestExpiredTick, kind.tick);
+            } else if (receipt.count(Outcome.EARLY) == receipt.codes().length) {
+                oldestEarlyTick = Math.min(oldestEarlyTick, kind.tick);
+            }
             if (showsTheTasksPace(nowMillis)) {
                 timelySurplus += accepted - late;
             }
@@ -381,19 +412,9 @@ final class Shipments {
             return kind.origin == Origin.NEW && (wasClosed || nowMillis - firstSentMillis < OUTAGE_MILLIS);
         }
 
-        private boolean missedItsOwnTick(Outcome outcome) {
-            boolean wasCompared = outcome == Outcome.CONFLICT || outcome == Outcome.ACCEPTED;
-            return kind.origin != Origin.CARRIED && (outcome == Outcome.LATE || (wasClosed && wasCompared));
-        }
-
         private void hearRefusal(Position position, Outcome outcome) {
-            if (inDoubt && (outcome == Outcome.EXPIRED || outcome == Outcome.EARLY)) {
-                refuse(position, Outcome.UNKNOWN);
-            } else if (kind.origin == Origin.CARRIED) {
-                refuse(position, outcome == Outcome.CONFLICT ? Outcome.LATE : outcome);
-            } else {
-                refuse(position, outcome);
-            }
+            boolean mayBeSaved = inDoubt && (outcome == Outcome.EXPIRED || outcome == Outcome.EARLY);
+            refuse(position, mayBeSaved ? Outcome.UNKNOWN : outcome);
         }
     }
 }

@@ -2,31 +2,23 @@ package io.tailwatch.kafka;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import javax.management.JMException;
 import javax.management.ObjectName;
-import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts a sink task's records by outcome, in JMX and the log, and makes dead letters of the refused. Not thread-safe. */
+/** Counts a sink task's records by outcome, in JMX and the log, and passes on the refused. Not thread-safe. */
 public final class Tally implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Tally.class);
     private static final Duration LOG_PERIOD = Duration.ofSeconds(10);
     private static final Map<String, Records> SHOWN = new HashMap<>();
-
-    /** More than an outage leaves. */
-    static final int MOST_LETTERS = 150_000;
 
     /** One outcome's count, for JMX. */
     public interface RecordsMXBean {
@@ -42,21 +34,13 @@ public final class Tally implements AutoCloseable {
         }
     }
 
-    private record Letter(SinkRecord record, String reason, String detail) {}
-
-    private final Queue<Letter> letters = new ArrayDeque<>();
     private final Map<String, Records> byOutcome = new TreeMap<>();
     private final Settings settings;
-    private final @Nullable ErrantRecordReporter deadLetters;
+    private final Consumer<DeadLetters.Letter> deadLetters;
     private long loggedNanos = System.nanoTime() - LOG_PERIOD.toNanos();
     private @Nullable String unlogged;
 
-    Tally(Settings settings, @Nullable ErrantRecordReporter deadLetters) {
-        if (deadLetters != null
-                && !"all".equalsIgnoreCase(String.valueOf(settings.originals().get("errors.tolerance")))) {
-            throw new ConfigException(
-                    "set errors.tolerance=all, or the first record that is refused would stop the task");
-        }
+    Tally(Settings settings, Consumer<DeadLetters.Letter> deadLetters) {
         this.settings = settings;
         this.deadLetters = deadLetters;
     }
@@ -70,47 +54,10 @@ public final class Tally implements AutoCloseable {
         return records == null ? 0 : records.getCount();
     }
 
-    /** Its dead letter waits for {@link #report}. */
     void refuse(SinkRecord record, String reason, String detail) {
         count(reason, 1);
         unlogged = reason + ": " + detail;
-        if (deadLetters != null) {
-            letters.add(new Letter(record, reason, detail));
-        }
-    }
-
-    /**
-     * Gives dead letters to Connect, which commits no offset until they are written. Each costs several saved positions' time,
-     * so it stops after this long, unless too many are left.
-     */
-    void report(Duration longest) {
-        long start = System.nanoTime();
-        while (deadLetters != null
-                && !letters.isEmpty()
-                && (letters.size() > MOST_LETTERS || System.nanoTime() - start < longest.toNanos())) {
-            Letter letter = letters.remove();
-            var unused = deadLetters.report(letter.record, new Refusal(letter.reason + ": " + letter.detail));
-        }
-    }
-
-    void forget(Predicate<SinkRecord> isGone) {
-        letters.removeIf(letter -> isGone.test(letter.record));
-    }
-
-    /** The refused records whose offsets must not be committed yet. */
-    Stream<SinkRecord> unreported() {
-        return letters.stream().map(Letter::record);
-    }
-
-    int unreportedCount() {
-        return letters.size();
-    }
-
-    /** A stack would be the same in every dead letter, and larger than its record. */
-    private static final class Refusal extends RuntimeException {
-        Refusal(String message) {
-            super(message, null, false, false);
-        }
+        deadLetters.accept(new DeadLetters.Letter(record, reason, detail));
     }
 
     void logIfDue() {

@@ -17,7 +17,7 @@ class ArrearsTest {
     private static final TopicPartition PARTITION = new TopicPartition("topic", 0);
     private static final Schedule SCHEDULE = new Schedule(false, 1000, 0);
 
-    private final Tally tally = new Tally(Records.settings(PositionsSink.definition(), Map.of()), null);
+    private final Tally tally = new Tally(Records.settings(PositionsSink.definition(), Map.of()), letter -> {});
     private long next;
     private final Arrears arrears = new Arrears((partition, offset) -> next = offset, tally);
 

@@ -20,7 +20,7 @@ class BacklogTest {
     private static final TopicPartition PARTITION = StubWorker.partition(0);
     private static final Duration TICK = Duration.ofSeconds(1);
 
-    private final Tally tally = new Tally(Records.settings(PositionsSink.definition(), Map.of()), null);
+    private final Tally tally = new Tally(Records.settings(PositionsSink.definition(), Map.of()), letter -> {});
     private long next;
     private final Arrears arrears = new Arrears((partition, offset) -> next = offset, tally);
     private final Ends ends = new Ends();

@@ -3,29 +3,27 @@ package io.tailwatch.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.client.TailwatchClient;
-import io.tailwatch.kafka.Shipments.Origin;
 import io.tailwatch.model.Schedule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BrokerOutagesTest {
     /** The broker stands still for 25 s, twice, 7 s apart. The task reads 7,000 records a second, of 1,000 devices. */
     @Test
     @Timeout(120)
-    @ExpectedToFail(value = "journal/bug-kafka-second-broker-outage.md", withExceptions = AssertionError.class)
     void whatAProducerBufferedDoesNotMakeATaskLookSlow() throws Exception {
         try (StubCluster cluster = new StubCluster(1000, 3000)) {
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, null);
+                    Tally tally = new Tally(settings, letter -> {});
                     Ends ends = new Ends()) {
                 TopicPartition partition = StubWorker.partition(0);
                 ends.watch(List.of(partition));
@@ -38,11 +36,17 @@ class BrokerOutagesTest {
                     LongStream.rangeClosed(back, back + 3)
                             .forEach(second -> ends.note(Map.of(partition, 1000 * second), second * tick.toNanos()));
                     cluster.lastClosedTick = millis -> back - 1;
-                    shipAt(cluster.schedule, back + 3, shipments, back - 25, back - 4);
+                    shipAt(cluster.schedule, back + 3, shipments, backlog, back - 25, back - 4);
                     SinkRecord last = new SinkRecord("topic", 0, null, null, null, "{}", 1000 * (back - 4) - 1);
                     backlog.leapIfBehind(last, (back + 3) * tick.toNanos(), tick.multipliedBy(3), tick);
                     for (long second = back + 3; second <= back + 7; second++) {
-                        shipAt(cluster.schedule, second, shipments, second == back + 3 ? back : second - 1, second);
+                        shipAt(
+                                cluster.schedule,
+                                second,
+                                shipments,
+                                backlog,
+                                second == back + 3 ? back : second - 1,
+                                second);
                     }
                 }
                 // Each is one short of the first record of an open tick.
@@ -51,19 +55,23 @@ class BrokerOutagesTest {
         }
     }
 
-    private static void shipAt(Schedule schedule, long second, Shipments shipments, long fromTick, long toTick)
+    private static void shipAt(
+            Schedule schedule, long second, Shipments shipments, Backlog backlog, long fromTick, long toTick)
             throws InterruptedException {
-        SinkRecord record = Records.of("{}");
+        long now = 1000 * second;
         for (long tick = fromTick; tick < toTick; tick++) {
             for (int vehicle = 0; vehicle < 1000; vehicle++) {
-                shipments.add(tick, new Position(record, "", vehicle, 1000 * tick, null, 3, 0), Origin.NEW);
+                SinkRecord record = new SinkRecord("topic", 0, null, null, null, "{}", 1000 * tick + vehicle);
+                shipments.add(
+                        tick,
+                        new Position(record, null, vehicle, 1000 * tick, null, 3, 0),
+                        backlog.originOf(record, TimeUnit.SECONDS.toNanos(second), now - schedule.closeMillis(tick)));
             }
         }
-        long now = 1000 * second;
         while (shipments.unsettled().findAny().isPresent()) {
             shipments.send(schedule, now);
             Thread.sleep(10);
-            shipments.settle(now, schedule.lastClosedAt(now), (position, outcome) -> false);
+            shipments.settle(now, schedule.lastClosedAt(now));
         }
     }
 }

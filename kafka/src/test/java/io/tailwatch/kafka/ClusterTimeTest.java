@@ -22,7 +22,7 @@ class ClusterTimeTest {
             flaw.accept(other);
             owner.majority = false;
             try (ClusterTime time = new ClusterTime(Records.settings(
-                    Settings.definition(), Map.of(Settings.SERVERS, other.url() + "," + owner.url())))) {
+                    Settings.definition(true), Map.of(Settings.SERVERS, other.url() + "," + owner.url())))) {
                 while (other.statuses.get() < 4 && time.latest() == null) {
                     Thread.sleep(5);
                 }
@@ -58,7 +58,7 @@ class ClusterTimeTest {
         try (StubCluster cluster = new StubCluster(1000, 500)) {
             AtomicInteger requests = new AtomicInteger();
             cluster.proxy = method -> requests.incrementAndGet() <= 4 ? 404 : 200;
-            try (ClusterTime time = new ClusterTime(cluster.settings(Settings.definition(), Map.of()))) {
+            try (ClusterTime time = new ClusterTime(cluster.settings(Settings.definition(true), Map.of()))) {
                 assertThat(await(time).schedule()).isEqualTo(cluster.schedule);
             }
         }

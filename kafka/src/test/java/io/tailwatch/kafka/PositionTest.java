@@ -55,6 +55,17 @@ class PositionTest {
                 "'time':1e30",
                 "'lat':'north'",
                 "'lon':null",
+                "'bearing':'Iyg='",
+                "'bearing':'AIxA'",
+                "'bearing':{'scale':1,'value':'A4Q='}",
+                "'bearing':[90]",
+                "'speed':'AA==','bearing':0",
+                "'accuracy':'B9A='",
+                "'accuracy':501",
+                "'accuracy':-1,'edge':3,'offset_m':1",
+                "'horizontalAccuracy':2000",
+                "'valid':false",
+                "'fix_quality':0",
                 "'edge':1.5,'offset_m':1",
                 "'edge':4294967299,'offset_m':1",
                 "'offset_m':-1,'edge':3"
@@ -63,6 +74,44 @@ class PositionTest {
         assertThatThrownBy(() -> read("{'device':1,'time':1800000000,'lat':1,'lon':2," + field + "}", Map.of()))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(field.split("'", -1)[1]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'bearing':'N/A'",
+                "'bearing':'NaN'",
+                "'bearing':'unknown'",
+                "'speed':'AA=='",
+                "'accuracy':500",
+                "'accuracy':'high'",
+                "'valid':true",
+                "'speed_accuracy':-1"
+            })
+    void whatCannotMoveAFixIsIgnored(String field) {
+        assertThat(read("{'device':1,'time':1800000000,'lat':1,'lon':2," + field + "}", Map.of())
+                        .coordinates())
+                .isEqualTo(new CoordinateBatch.Fix(1, 1, 2));
+    }
+
+    @Test
+    void aFixMayDisownItselfBesideItsCoordinatesOrInAFieldThatIsNamed() {
+        String start = "{'device':1,'time':1,'lon':2,";
+        assertThatThrownBy(() -> read(start + "'gps':{'lat':1,'valid':0}}", Map.of("tailwatch.field.lat", "gps.lat")))
+                .hasMessageContaining("not valid");
+        assertThatThrownBy(() -> read(start + "'lat':1,'q':{'ok':false}}", Map.of("tailwatch.field.valid", "q.ok")))
+                .hasMessageContaining("not valid");
+        assertThatThrownBy(() -> read(start + "'lat':1,'radius':900}", Map.of("tailwatch.field.accuracy", "radius")))
+                .hasMessageContaining("500 m");
+    }
+
+    @Test
+    void aTimeNeedsNoZoneIfItsNameSaysUtc() {
+        assertThat(read(
+                                "{'device':1,'lat':1,'lon':2,'time_utc':'2027-01-15T08:00:00'}",
+                                Map.of("tailwatch.field.time", "time_utc"))
+                        .millis())
+                .isEqualTo(1_800_000_000_000L);
     }
 
     @Test
@@ -80,7 +129,7 @@ class PositionTest {
     @Test
     void aNumericIdKeepsItsDigitsAndLosesItsScale() {
         assertThat(read("{'device':18446744073709551623,'time':1,'lat':1,'lon':2}", Map.of())
-                        .device())
+                        .name())
                 .isEqualTo("18446744073709551623");
         assertThat(read(Map.of("device", new BigDecimal("1200.00"), "time", 1, "lat", 1, "lon", 2), Map.of())
                         .vehicle())
@@ -130,7 +179,7 @@ class PositionTest {
                         "gps.y",
                         "tailwatch.field.lon",
                         "gps.x"));
-        assertThat(position.coordinates()).isEqualTo(new CoordinateBatch.Fix(Ids.of("the-key"), 43.5, 7.25));
+        assertThat(position.coordinates()).isEqualTo(new CoordinateBatch.Fix("the-key", 43.5, 7.25));
         assertThat(position.millis()).isEqualTo(5);
     }
 }

@@ -1,16 +1,16 @@
 package io.tailwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailwatch.model.Outcome;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.config.ConfigException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -21,7 +21,6 @@ class PositionsIntakeTest {
     private static final long OLDEST_OPEN = NOW / 1000 - 1;
 
     private final StubCluster cluster = new StubCluster(1000, 500);
-    private final MemoryState state = new MemoryState();
 
     PositionsIntakeTest() throws IOException {
         cluster.clock = () -> NOW;
@@ -34,48 +33,12 @@ class PositionsIntakeTest {
 
     private StubWorker worker(Map<String, String> more) {
         Settings settings = cluster.settings(PositionsSink.definition(), more);
-        return new StubWorker(2, worker -> new PositionsIntake(settings, worker, state.open(), worker::endsOf));
+        return new StubWorker(2, worker -> new PositionsIntake(settings, worker, worker::endsOf));
     }
 
     private static void write(StubWorker worker, Object device, long tick) {
         worker.write(
                 0, NOW, device.toString(), "{'device':'%s','time':%d,'edge':3,'offset_m':1}".formatted(device, tick));
-    }
-
-    @Test
-    void aPositionJustBeforeItsCloseIsNotCarried() throws InterruptedException {
-        try (StubWorker worker = worker(Map.of(PositionsSink.CARRY_MS, "60000"))) {
-            write(worker, 1, OLDEST_OPEN);
-            worker.drain();
-            assertThat(cluster.saved).containsExactly(List.of(1L, OLDEST_OPEN));
-        }
-    }
-
-    /** The cluster answers so for a device that has moved, and for one that has not. */
-    @ParameterizedTest
-    @EnumSource(names = {"CONFLICT", "ACCEPTED"})
-    void aLatePositionIsCarriedThoughAnEarlierOneWasCarriedIntoItsTick(Outcome answer) throws InterruptedException {
-        cluster.clock = System::currentTimeMillis;
-        long first = cluster.schedule.tickAt(System.currentTimeMillis()) - 3;
-        cluster.ofASecondPosition = answer;
-        // So no pause of the test makes a carried position late.
-        cluster.lastClosedTick = millis -> first;
-        try (StubWorker worker = worker(Map.of(PositionsSink.CARRY_MS, "60000"))) {
-            write(worker, 1, first);
-            worker.drain();
-            long filled = cluster.saved.iterator().next().get(1);
-            cluster.lastClosedTick = millis -> filled;
-            cluster.clock = () -> System.currentTimeMillis() + 15_000;
-            // Other devices' ticks show when the task has learned that time.
-            for (long other = 2; cluster.saved.stream().allMatch(one -> one.get(1) < filled + 15); other++) {
-                write(worker, other, filled);
-                worker.drain();
-            }
-            write(worker, 1, filled);
-            worker.drain();
-            assertThat(worker.refusals).doesNotContainKey("1");
-            assertThat(cluster.saved).filteredOn(one -> one.get(0) == 1).hasSize(2);
-        }
     }
 
     @ParameterizedTest
@@ -93,38 +56,7 @@ class PositionsIntakeTest {
     }
 
     @Test
-    void onlyANewDeviceWaitsForTheStateTopic() throws InterruptedException {
-        try (StubWorker worker = worker(Map.of())) {
-            write(worker, "known", OLDEST_OPEN);
-            worker.drain();
-            state.down = true;
-            write(worker, "new", OLDEST_OPEN + 1);
-            write(worker, "known", OLDEST_OPEN + 1);
-            worker.runUntil(() -> cluster.saved.size() > 1);
-            assertThat(cluster.saved).allMatch(position -> position.get(0) == Ids.of("known"));
-            assertThat(worker.committed(0)).isEqualTo(1);
-            state.down = false;
-            worker.drain();
-            assertThat(cluster.saved).hasSize(3);
-        }
-    }
-
-    @Test
-    void aNameThatKafkaHasLostIsWrittenAgain() throws InterruptedException {
-        try (StubWorker worker = worker(Map.of())) {
-            write(worker, "ana", OLDEST_OPEN);
-            worker.drain();
-            state.loseAll();
-            for (int tick = 1; tick <= 2; tick++) {
-                write(worker, "ana", OLDEST_OPEN + tick);
-                worker.drain();
-            }
-            assertThat(state.keys).containsExactly("{\"format\":1,\"device\":\"ana\"}");
-        }
-    }
-
-    @Test
-    void aPartitionThatWasPausedThroughARebalanceIsResumed() throws InterruptedException {
+    void aPartitionThatWasGivenUpInAnOutageIsReadWhenItComesBack() throws InterruptedException {
         cluster.majority = false;
         try (StubWorker worker = worker(Map.of())) {
             worker.step(1);
@@ -140,6 +72,82 @@ class PositionsIntakeTest {
     }
 
     @Test
+    void carryingIsRefusedWithItsCure() {
+        assertThatThrownBy(() -> worker(Map.of(PositionsSink.CARRY_MS, "5000")))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll("--close-delay-ms", "tailwatch.field.time=$timestamp");
+    }
+
+    @Test
+    void aPositionIsSavedInItsOwnTickOrInNone() throws InterruptedException {
+        cluster.lastClosedTick = millis -> OLDEST_OPEN - 1;
+        try (StubWorker worker = worker(Map.of(PositionsSink.CARRY_MS, "0"))) {
+            write(worker, 1, OLDEST_OPEN);
+            write(worker, 2, OLDEST_OPEN - 1);
+            worker.drain();
+            assertThat(cluster.saved).containsExactly(List.of(1L, OLDEST_OPEN));
+            assertThat(worker.refusals).isEqualTo(Map.of("2", "late"));
+        }
+    }
+
+    @Test
+    void aDeviceIsSentWithItsName() throws InterruptedException {
+        try (StubWorker worker = worker(Map.of())) {
+            write(worker, "ana", OLDEST_OPEN);
+            write(worker, 7, OLDEST_OPEN);
+            worker.drain();
+            assertThat(cluster.batches.element().names()).containsExactly("ana", null);
+        }
+    }
+
+    @Test
+    void ofADevicesFixesThatComeTogetherTheNewestIsSentFirst() throws InterruptedException {
+        try (StubWorker worker = worker(Map.of())) {
+            for (int millis : new int[] {100, 900, 500}) {
+                worker.write(
+                        0,
+                        NOW,
+                        "",
+                        "{'device':1,'time':%d,'edge':%d,'offset_m':1}".formatted(1000 * OLDEST_OPEN + millis, millis));
+            }
+            worker.drain();
+            assertThat(cluster.batches.element().edgeIds()).hasSize(3).startsWith(900);
+        }
+    }
+
+    @Test
+    void recordsThatFindNoRoomAreNotCommittedAndComeAgain() throws InterruptedException {
+        cluster.majority = false;
+        try (StubWorker worker = worker(Map.of())) {
+            write(worker, 1, OLDEST_OPEN + 1);
+            write(worker, 2, OLDEST_OPEN + 1);
+            for (int poll = 0; poll < 3; poll++) {
+                worker.step(1);
+                assertThat(worker.committed(0)).isZero();
+            }
+            cluster.lastClosedTick = millis -> OLDEST_OPEN;
+            cluster.majority = true;
+            worker.drain();
+            assertThat(cluster.saved).hasSize(2);
+        }
+    }
+
+    /** So it is after a resume in a quiet topic, until the next flush. */
+    @Test
+    void whatWasTakenIsSavedThoughConnectCallsNoMore() throws InterruptedException {
+        cluster.lastClosedTick = millis -> OLDEST_OPEN;
+        cluster.proxy = method -> method.equals("POST") ? 404 : 200;
+        try (StubWorker worker = worker(Map.of())) {
+            write(worker, 1, OLDEST_OPEN + 1);
+            worker.runUntil(() -> cluster.turnedAway.get() > 0);
+            cluster.proxy = method -> 200;
+            while (cluster.saved.isEmpty()) {
+                Thread.sleep(5);
+            }
+        }
+    }
+
+    @Test
     void aPartitionThatIsGivenUpGetsNoMoreDeadLetters() throws InterruptedException {
         cluster.proxy = method -> method.equals("POST") ? 503 : 200;
         try (StubWorker worker = worker(Map.of())) {
@@ -150,20 +158,6 @@ class PositionsIntakeTest {
             cluster.proxy = method -> 200;
             worker.runUntil(() -> worker.committed(1) == 1);
             assertThat(worker.refusals).isEqualTo(Map.of("2", "late"));
-        }
-    }
-
-    @Test
-    void twoDevicesWithOneHashAreNeverSavedAsOneVehicle() throws InterruptedException {
-        try (StubWorker worker = worker(Map.of())) {
-            write(worker, "car-0bf78e0e51069037", OLDEST_OPEN);
-            worker.drain();
-            worker.restart();
-            write(worker, "car-20d67af0a5be8ee3", OLDEST_OPEN + 1);
-            worker.drain();
-            assertThat(cluster.saved).extracting(position -> position.get(0)).doesNotHaveDuplicates();
-            assertThat(worker.refusals).isEqualTo(Map.of("car-20d67af0a5be8ee3", "invalid"));
-            assertThat(state.keys).hasSize(1);
         }
     }
 }

@@ -1,16 +1,17 @@
 package io.tailwatch.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Result;
+import io.tailwatch.model.ResultNames;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ResultsOutletTest {
@@ -30,7 +31,8 @@ class ResultsOutletTest {
     private static final long DELAY = 3_600_000;
 
     private final StubCluster cluster = new StubCluster(1000, DELAY);
-    private final MemoryState state = new MemoryState();
+    private final MemoryOldState state = new MemoryOldState();
+    private final List<Struct> values = new ArrayList<>();
     private @Nullable Map<String, ?> offset = Map.of("tick", TICK - 100, "query", "1");
     private boolean onlyChanges;
 
@@ -48,8 +50,8 @@ class ResultsOutletTest {
                 cluster.settings(
                         ResultsSource.definition(),
                         Map.of(ResultsSource.TOPIC, "out", ResultsSource.ONLY_CHANGES, "" + onlyChanges)),
-                Bookmark.of(offset),
-                state.open());
+                offset,
+                state);
     }
 
     /** The ticks of the records that it writes, until one is of that tick or later. Their offsets are committed. */
@@ -59,6 +61,7 @@ class ResultsOutletTest {
         while (ticks.isEmpty() || ticks.get(ticks.size() - 1) < tick) {
             for (SourceRecord record : outlet.next()) {
                 ticks.add(((Struct) record.value()).getInt64("tick"));
+                values.add((Struct) record.value());
                 offset = record.sourceOffset();
             }
             assertThat(ticks).hasSizeLessThan(10_000);
@@ -70,20 +73,6 @@ class ResultsOutletTest {
         try (ResultsOutlet outlet = start()) {
             return readThrough(outlet, tick);
         }
-    }
-
-    private void lullOfRelease050(String after, long nextTick) {
-        state.keys.add("""
-                {"format":1,"lull":{"connector":"results","feed":"kafka","after":"%s","next_tick":%d}}""".formatted(after, nextTick));
-    }
-
-    @Test
-    void anOffsetAndALullOfRelease050StillCountUnlessTheLullIsFromAWrongClock() throws Exception {
-        offset = Json.MAPPER.readerForMapOf(Object.class).readValue("{\"tick\":1799999900,\"query\":\"1\"}");
-        lullOfRelease050("1799999900/1", TICK - 50);
-        lullOfRelease050("1799999960/1", TICK - 20);
-        lullOfRelease050("1799999900/1", TICK + 600);
-        assertThat(restartAndReadThrough(TICK - 49)).containsExactly(TICK - 50, TICK - 49);
     }
 
     @ParameterizedTest
@@ -106,30 +95,88 @@ class ResultsOutletTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'tick':1799999900,'query':'1'}",
+                "{'format':2,'tick':1799999900,'query':'1','time_ms':1799999900000,'stale':'{}','stale_before':'{}'}"
+            })
+    void anOffsetOfAnEarlierReleaseStillCounts(String json) throws Exception {
+        offset = Json.MAPPER.readerForMapOf(Object.class).readValue(json.replace('\'', '"'));
+        assertThat(restartAndReadThrough(TICK - 98)).containsExactly(TICK - 99, TICK - 98);
+    }
+
     @Test
-    void afterAResetItBeginsWithThePresent() throws InterruptedException {
-        offset = null;
-        long closed = cluster.schedule.lastClosedAt(NOW);
-        lullOfRelease050("", closed - 500);
-        state.keys.add(new String(Json.write(Entry.of(new Entry.Reset("results"))), UTF_8));
-        assertThat(restartAndReadThrough(closed + 200).get(0)).isGreaterThanOrEqualTo(closed);
+    void namesComeFromTheClusterOrOnceFromTheOldStateTopic() throws InterruptedException {
+        state.add("'device':'old van'");
+        state.add("'ride':{'id':'trip','ends':false,'millis':1,'stated':true,'topic':'t','partition':0,'offset':0}");
+        long[] vehicles = {Names.number("old van"), Names.number("new van"), 7};
+        cluster.results = tick ->
+                List.of(new Result(Names.number("trip"), tick, Status.EXACT, 0, vehicles, new long[3], new int[3])
+                        .named(new ResultNames(null, null, new @Nullable String[] {null, "new van", null})));
+        restartAndReadThrough(TICK - 99);
+        assertThat(values.get(0).get("ride")).isEqualTo("trip");
+        assertThat(values.get(0).<Struct>getArray("matches"))
+                .extracting(match -> match.get("device"))
+                .containsExactly("old van", "new van", "7");
+
+        restartAndReadThrough(TICK - 98);
+        assertThat(state.reads).hasValue(1);
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void withNoOffsetItGoesBackToItsFirstStartOnlyIfConnectNeverHadOne(boolean hadOne) throws InterruptedException {
+    @CsvSource({"false, -50, -50", "true, -50, ", "true, 150, ", "false, -9000, "})
+    void withNoOffsetItBeginsWithThePresentAndWhatTheFeedHasHadIsAGap(
+            boolean hasForgotten, long firstResult, @Nullable Long gapFrom) throws InterruptedException {
         offset = null;
         long closed = cluster.schedule.lastClosedAt(NOW);
-        lullOfRelease050("", closed - 50);
-        try (ResultsOutlet outlet = start()) {
-            readThrough(outlet, closed - 40);
-            if (hadOne) {
-                outlet.noteThatConnectHasAnOffset();
-            }
-            readThrough(outlet, closed - 30);
-        }
+        cluster.partial = tick -> hasForgotten && tick < closed - 90_000;
+        cluster.results = tick -> tick < closed + firstResult ? List.of() : List.of(Result.noPath(1, tick));
+
+        restartAndReadThrough(closed + 200);
+
+        Struct gap = values.get(0);
+        assertThat(List.of(gap.get("reason"), gap.get("from_tick")))
+                .containsExactly("gap", gapFrom == null ? 0 : closed + gapFrom);
+        assertThat(gap.getInt64("tick")).isGreaterThanOrEqualTo(closed - 1);
+        assertThat(values.get(1).getInt64("tick")).isEqualTo(Math.max(gap.getInt64("tick") + 1, closed + firstResult));
+    }
+
+    @Test
+    void aFeedWithNoPastHasNoGap() throws InterruptedException {
         offset = null;
-        assertThat(restartAndReadThrough(closed + 200).get(0) >= closed).isEqualTo(hadOne);
+        long first = cluster.schedule.lastClosedAt(NOW) + 150;
+        cluster.results = tick -> tick < first ? List.of() : List.of(Result.noPath(1, tick));
+
+        assertThat(restartAndReadThrough(first)).containsExactly(first);
+    }
+
+    @Test
+    void aRideThatTheClusterHasForgottenGetsNoRecordButItsTicksAreAGap() throws InterruptedException {
+        cluster.partial = tick -> tick < TICK + 9;
+        cluster.results = tick -> tick < TICK + 9 ? List.of() : List.of(Result.noPath(1, tick));
+
+        assertThat(restartAndReadThrough(TICK + 9)).containsExactly(TICK + 8, TICK + 9);
+        assertThat(values.get(0).get("from_tick")).isEqualTo(TICK - 100);
+    }
+
+    @Test
+    void aRestartIsNoChangeButSaysEachRidesResultAgain() throws InterruptedException {
+        onlyChanges = true;
+        cluster.clock = () -> NOW + DELAY - 90_000;
+        long closed = cluster.schedule.lastClosedAt(cluster.clock.getAsLong());
+        cluster.results =
+                tick -> List.of(tick <= closed ? Result.noPath(1, tick).late() : Result.noPath(1, tick));
+        cluster.publishedTick = closed + 100;
+        try (ResultsOutlet outlet = start()) {
+            List<SourceRecord> records = List.of();
+            while (records.isEmpty()) {
+                records = outlet.next();
+            }
+            Struct first = (Struct) records.get(0).value();
+            assertThat(first.getInt64("tick")).isGreaterThan(closed);
+            assertThat(first.get("resumed")).isEqualTo(true);
+        }
     }
 
     @Test
@@ -143,96 +190,5 @@ class ResultsOutletTest {
             cluster.proxy = method -> 200;
             assertThat(readThrough(outlet, TICK - 88)).containsExactly(TICK - 89, TICK - 88);
         }
-    }
-
-    @Test
-    void aRideThatTheClusterHasForgottenHasARecordForEachOfItsTicks() throws InterruptedException {
-        assertThat(ticksOfAForgottenRide(false)).containsExactly(TICK + 1, TICK + 2, TICK + 3, TICK + 9);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bug-kafka-forgotten-rides.md", withExceptions = AssertionError.class)
-    void andNoneAfterAnEndOverHttpThatNoConnectorSaw() throws InterruptedException {
-        assertThat(ticksOfAForgottenRide(true)).containsExactly(TICK + 1, TICK + 2, TICK + 3, TICK + 9);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aRideThatWasSeenToEndOverHttpGetsNoMoreRecords(boolean restarts) throws InterruptedException {
-        state.keys.add(new String(Json.write(Entry.of(new Entry.Span("kafka", 7, NOW, NOW + DELAY))), UTF_8));
-        cluster.results = tick -> List.of(Result.noPath(tick == TICK ? 7 : 1, tick));
-        try (ResultsOutlet outlet = start()) {
-            readThrough(outlet, TICK + 1);
-            cluster.partial = true;
-            assertThat(restarts ? restartAndReadThrough(TICK + 3) : readThrough(outlet, TICK + 3))
-                    .containsExactly(TICK + 2, TICK + 3);
-        }
-    }
-
-    /** The ride lasts three ticks. The last record is another ride's. */
-    private List<Long> ticksOfAForgottenRide(boolean endedOverHttp) throws InterruptedException {
-        Settings settings = cluster.settings(RidesSink.definition(), Map.of());
-        try (StubWorker rides = new StubWorker(1, context -> new RidesIntake(settings, context, state.open()))) {
-            rides.write(0, NOW, "", "{'ride':7,'event':'start','rider':5}");
-            rides.drain();
-            cluster.clock = () -> NOW + 3000;
-            // An end over HTTP leaves no trace in Kafka, nor in a cluster that has forgotten the ride.
-            if (!endedOverHttp) {
-                rides.write(0, NOW, "", "{'ride':7,'event':'end'}");
-                rides.drain();
-            }
-        }
-        cluster.partial = true;
-        cluster.results = tick -> tick < TICK + 9 ? List.of() : List.of(Result.noPath(1, tick));
-        return restartAndReadThrough(TICK + 9);
-    }
-
-    @Test
-    void resultsWhoseNamesAreKnownDoNotWaitForTheStateTopic() throws InterruptedException {
-        try (ResultsOutlet outlet = start()) {
-            readThrough(outlet, TICK - 90);
-            state.down = true;
-            assertThat(readThrough(outlet, TICK - 89)).containsExactly(TICK - 89);
-        }
-    }
-
-    @Test
-    void aRestartIsNoChange() throws InterruptedException {
-        onlyChanges = true;
-        try (ResultsOutlet outlet = start()) {
-            readThrough(outlet, TICK - 99);
-            cluster.publishedTick = TICK - 95;
-            while (state.keys.stream().noneMatch(key -> key.contains("\"next_tick\":" + (TICK - 94)))) {
-                assertThat(outlet.next()).isEmpty();
-            }
-        }
-        cluster.results = tick -> List.of(
-                tick <= TICK - 95 || tick == TICK - 90 ? Result.noPath(1, tick).late() : Result.noPath(1, tick));
-        assertThat(restartAndReadThrough(TICK - 90)).containsExactly(TICK - 90);
-    }
-
-    @Test
-    void norIsOneAfterATickWithManyStaleResults() throws InterruptedException {
-        assertThat(changesAfterATickThatWasHalfLate(2 * Staleness.MOST_OTHERS)).isZero();
-    }
-
-    @Test
-    void howeverManyTheyWere() throws InterruptedException {
-        assertThat(changesAfterATickThatWasHalfLate(2 * Staleness.MOST_OTHERS + 2))
-                .isZero();
-    }
-
-    /** Counts the records of the first tick after a restart, whose results are those of the tick before. */
-    private long changesAfterATickThatWasHalfLate(int rides) throws InterruptedException {
-        onlyChanges = true;
-        cluster.results = tick -> LongStream.rangeClosed(1, tick < TICK - 99 ? 1 : rides)
-                .mapToObj(ride -> ride % 2 == 0 && tick < TICK - 97
-                        ? Result.noPath(ride, tick).late()
-                        : Result.noPath(ride, tick))
-                .toList();
-        restartAndReadThrough(TICK - 99);
-        return restartAndReadThrough(TICK - 97).stream()
-                .filter(tick -> tick < TICK - 97)
-                .count();
     }
 }

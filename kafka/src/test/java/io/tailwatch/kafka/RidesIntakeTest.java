@@ -3,18 +3,16 @@ package io.tailwatch.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailwatch.model.Measure;
+import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.StandingQuery;
-import io.tailwatch.model.wire.Json;
-import io.tailwatch.model.wire.WireQuery;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -22,14 +20,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class RidesIntakeTest {
+    private static final String ONE = "car-0bf78e0e51069037";
+    private static final String WITH_ITS_HASH = "car-20d67af0a5be8ee3";
+
     private final StubCluster cluster = new StubCluster(1000, 500);
-    private final MemoryState state = new MemoryState();
+    private final MemoryOldState state = new MemoryOldState();
     private final Settings settings = cluster.settings(RidesSink.definition(), Map.of());
-    private final StubWorker worker = new StubWorker(2, context -> new RidesIntake(settings, context, state.open()));
+    private final StubWorker worker = new StubWorker(2, context -> new RidesIntake(settings, context, state));
     private final long now = System.currentTimeMillis();
 
     RidesIntakeTest() throws IOException {}
@@ -85,19 +85,6 @@ class RidesIntakeTest {
             worker.step(0);
         }
         assertThat(cluster.queries.running()).doesNotContainKey((long) refused);
-        assertThat(worker.refusals).containsOnlyKeys("start" + refused);
-    }
-
-    @Test
-    void aProxysRateLimitIsNoLackOfRoom() {
-        cluster.proxy = method -> 429;
-        RideMark mark = new RideMark("1", false, now, true, "topic", 0, 0, now, now, null, null, null);
-        Ride ride = new Ride(mark, 5, 1, Measure.SAME_TICK, List.of());
-        var time = new ClusterTime.Reading(cluster.schedule, 0, 0, now, System.nanoTime());
-        try (RideQueries queries = new RideQueries(settings)) {
-            assertThatThrownBy(queries.make(ride, false, OptionalLong.empty(), 1, time)::get)
-                    .hasMessageContaining("answered 429");
-        }
     }
 
     @Test
@@ -107,7 +94,8 @@ class RidesIntakeTest {
         StandingQuery first = query(1);
         write(1, "start", now - 5000, "");
         worker.drain();
-        assertThat(query(1)).isEqualTo(first);
+        assertThat(query(1).query()).isEqualTo(first.query());
+        assertThat(query(1).addedVersion()).isEqualTo(first.addedVersion());
 
         write(1, "start", now, ",'k':3");
         worker.drain();
@@ -116,48 +104,52 @@ class RidesIntakeTest {
     }
 
     @Test
-    void theMarksThatKafkaHasLostAreWrittenAgain() throws InterruptedException {
+    void aRepeatMayListItsExclusionsInAnotherOrder() throws InterruptedException {
+        write(1, "start", now - 9000, ",'exclude':['cab',7,'van']");
+        worker.drain();
+        long version = query(1).addedVersion();
+        write(1, "start", now, ",'exclude':['van','cab',7]");
+        worker.drain();
+        assertThat(query(1).addedVersion()).isEqualTo(version);
+        assertThat(query(1).query().names().exclude()).containsExactly("cab", "van");
+    }
+
+    @Test
+    void aRideIsSentWithItsNames() throws InterruptedException {
+        worker.write(0, now, "", "{'ride':'trip/1','event':'start','rider':'ana'}");
+        worker.drain();
+        assertThat(query(Names.number("trip/1")).query().names()).isEqualTo(new QueryNames("trip/1", "ana", List.of()));
+    }
+
+    @Test
+    void aRepeatedStartRevivesNoRideThoughTheTaskKnowsNothingOfItsEnd() throws InterruptedException {
+        write(1, "end", now, ",'time':" + now);
+        worker.drain();
+        worker.restart();
+        write(1, "start", now, ",'time':" + (now - 5000));
+        worker.drain();
+        assertThat(cluster.queries.running()).isEmpty();
+    }
+
+    @Test
+    void recordsWithNoTimeGoByTimestampAndThenByOffset() throws InterruptedException {
+        write(1, "start", now, "");
         write(1, "end", now, "");
-        worker.drain();
-        List<String> marks = List.copyOf(state.keys);
-        state.loseAll();
         write(2, "end", now, "");
-        worker.drain();
-        assertThat(marks).isNotEmpty().isSubsetOf(state.keys);
-    }
-
-    @Test
-    void alsoByATaskThatHasHadNoRecordSinceItsStart() throws InterruptedException {
-        write(1, "end", now, ",'time':" + now);
-        worker.drain();
-        worker.restart();
-        int catchUps = state.catchUps;
-        worker.runUntil(() -> state.catchUps > catchUps);
-        state.loseAll();
-        worker.runUntil(() -> !state.keys.isEmpty());
-
-        worker.restart();
-        write(1, "start", now, ",'time':" + (now - 5000));
-        worker.drain();
-        assertThat(cluster.queries.running()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bug-kafka-idle-task-had-no-marks.md", withExceptions = AssertionError.class)
-    void alsoIfTheyWereLostWhileNoTaskRan() throws InterruptedException {
-        write(1, "end", now, ",'time':" + now);
-        worker.drain();
-        worker.restart();
-        state.keys.clear();
-        write(1, "start", now, ",'time':" + (now - 5000));
-        worker.drain();
-        assertThat(cluster.queries.running()).isEmpty();
+        write(2, "start", now, "");
+        write(3, "start", now, "");
+        write(3, "end", now - 1, "");
+        for (int delivery = 0; delivery < 2; delivery++) {
+            worker.drain();
+            assertThat(cluster.queries.running()).containsOnlyKeys(2L, 3L);
+            assertThat(worker.refusals).containsEntry("end3", "superseded").doesNotContainKey("end1");
+            worker.resetOffsets();
+        }
     }
 
     @Test
     void aRideNeitherReplacesNorEndsAnotherFeedsQuery() throws InterruptedException {
-        var unused = cluster.queries.answer(
-                "PUT", 1, Map.of("unchanged_since", 1L), Json.write(WireQuery.stated(Query.of(1, 77, 3))), now / 1000);
+        cluster.queries.addOverHttp(Query.of(1, 77, 3));
         StandingQuery other = query(1);
 
         write(1, "start", now - 1000, "");
@@ -172,7 +164,7 @@ class RidesIntakeTest {
 
     private StubWorker sink(String connector, String feed) {
         Settings own = cluster.settings(RidesSink.definition(), Map.of("name", connector, Settings.FEED, feed));
-        return new StubWorker(2, context -> new RidesIntake(own, context, state.open()));
+        return new StubWorker(2, context -> new RidesIntake(own, context, state));
     }
 
     /** However long a thread stands still, a start is then still within its patience. */
@@ -210,66 +202,10 @@ class RidesIntakeTest {
         assertThat(cluster.queries.running()).isEmpty();
     }
 
-    private void refuseAStartOnce(String more) throws InterruptedException {
-        cluster.queries.setMostK(0);
-        write(1, "start", now, more);
-        worker.drain();
-        cluster.queries.setMostK(Query.MAX_K);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRefusedStartCountsOnlyIfItIsWrittenAgain(boolean stated) throws InterruptedException {
-        String time = stated ? ",'time':" + now : "";
-        refuseAStartOnce(time);
-        worker.resetOffsets();
-        worker.drain();
-        assertThat(cluster.queries.running()).isEmpty();
-
-        write(1, "start", now, time);
-        worker.drain();
-        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
-    }
-
-    @Test
-    void alsoAtTheSameOffsetOfATopicThatIsMadeAnew() throws InterruptedException {
-        refuseAStartOnce(",'time':" + now);
-        worker.logs.values().forEach(List::clear);
-        worker.resetOffsets();
-        write(1, "start", now + 1, ",'time':" + now);
-        worker.drain();
-        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
-    }
-
-    @Test
-    void aDeadLetterWaitsUntilItsRefusalIsStored() throws InterruptedException {
-        cluster.queries.setMostK(0);
-        write(1, "start", now, "");
-        worker.runUntil(() -> !state.keys.isEmpty());
-        state.down = true;
-        worker.runUntil(() -> state.failedWrites > 0 || !worker.refusals.isEmpty());
-        assertThat(worker.refusals).isEmpty();
-        assertThat(worker.committed(0)).isZero();
-
-        state.down = false;
-        worker.drain();
-        assertThat(worker.refusals).containsOnlyKeys("start1");
-    }
-
-    @Test
-    void anEndCountsThoughTheStartThatSupersedesItIsRefused() throws InterruptedException {
-        write(1, "start", now - 80_000, "");
-        worker.drain();
-        cluster.queries.setMostK(0);
-        write(1, "end", now, "");
-        write(1, "start", now, "");
-        worker.drain();
-        assertThat(cluster.queries.running()).isEmpty();
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {-2, 0, 2})
-    void aStartWaitsForTheEndInAnotherFeed(int endsLaterMillis) throws InterruptedException {
+    void aStartWaitsForTheEndInAnotherFeedAndIsADeadLetterIfThatIsLater(int endsLaterMillis)
+            throws InterruptedException {
         stopTheClock();
         write(1, "start", now - 5000, "");
         worker.drain();
@@ -282,23 +218,11 @@ class RidesIntakeTest {
             write(1, "end", now + endsLaterMillis, "");
             worker.drain();
             other.drain();
-            assertThat(other.refusals).isEmpty();
+            assertThat(other.refusals).isEqualTo(endsLaterMillis < 0 ? Map.of() : Map.of("start", "invalid"));
         }
-        assertThat(query(1).query().feed()).isEqualTo("other");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"renamed,first", "rides,renamed"})
-    void aSinkWithANewNameOrFeedRevivesNoRide(String connector, String feed) throws InterruptedException {
-        try (StubWorker before = sink("rides", "first")) {
-            before.write(0, now, "end", "{'ride':1,'event':'end','time':%d}".formatted(now));
-            before.drain();
-        }
-        try (StubWorker after = sink(connector, feed)) {
-            after.write(1, now, "start", "{'ride':1,'event':'start','rider':6,'time':%d}".formatted(now - 5000));
-            after.drain();
-        }
-        assertThat(cluster.queries.running()).isEmpty();
+        assertThat(cluster.queries.running().values())
+                .extracting(running -> running.query().feed())
+                .isEqualTo(endsLaterMillis < 0 ? List.of("other") : List.of());
     }
 
     @Test
@@ -318,7 +242,10 @@ class RidesIntakeTest {
     private void redeliverAStartAfterItsEndOverHttp(boolean remembers) throws InterruptedException {
         write(1, "start", now, "");
         worker.drain();
-        cluster.queries.endOverHttp(1, remembers);
+        cluster.queries.endOverHttp(1);
+        if (!remembers) {
+            cluster.queries.forgetEnded();
+        }
         worker.resetOffsets();
         worker.drain();
     }
@@ -334,9 +261,6 @@ class RidesIntakeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bug-kafka-redelivery-after-an-end-over-http.md",
-            withExceptions = AssertionError.class)
     void alsoOnceTheClusterHasForgottenIt() throws InterruptedException {
         redeliverAStartAfterItsEndOverHttp(false);
         assertThat(cluster.queries.running()).isEmpty();
@@ -461,11 +385,11 @@ class RidesIntakeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {400, 404, 408, 503})
+    @ValueSource(ints = {400, 404, 408, 429, 503})
     void aProxysAnswerEndsNoRideAndNoTask(int status) throws InterruptedException {
         write(1, "start", now, "");
         worker.drain();
-        cluster.proxy = method -> method.equals("DELETE") ? status : 200;
+        cluster.proxy = method -> method.equals("POST") ? status : 200;
         write(1, "end", now, "");
         worker.runUntil(() -> cluster.turnedAway.get() >= 2 || worker.hasCommittedAll());
         assertThat(worker.committed(0)).isEqualTo(1);
@@ -496,38 +420,25 @@ class RidesIntakeTest {
     }
 
     @Test
-    void theMarksOfRelease050StillStopARedeliveredStart() throws InterruptedException {
-        String mark = """
-                {"format":1,"ride":{"id":"1","ends":%s,"millis":%d,"stated":false,"topic":"topic","partition":0,"offset":%d}}""";
-        state.keys.addAll(List.of(mark.formatted(false, now, 0), mark.formatted(true, now - 5000, 1)));
-        write(1, "start", now, "");
-        worker.drain();
-        assertThat(cluster.queries.running()).isEmpty();
-
-        write(1, "end", now - 5000, "");
-        write(1, "start", now - 4000, "");
-        worker.drain();
-        assertThat(cluster.queries.running()).containsOnlyKeys(1L);
-    }
-
-    @Test
     void aRideWithAnothersHashNeitherReplacesNorEndsItsQuery() throws InterruptedException {
-        worker.write(0, now, "first", "{'ride':'%s','event':'start','rider':5}".formatted(NamingTest.ONE));
+        worker.write(0, now, "first", "{'ride':'%s','event':'start','rider':5}".formatted(ONE));
         worker.drain();
         worker.restart();
-        worker.write(0, now, "start", "{'ride':'%s','event':'start','rider':6}".formatted(NamingTest.OTHER));
-        worker.write(0, now, "end", "{'ride':'%s','event':'end'}".formatted(NamingTest.OTHER));
+        worker.write(0, now, "start", "{'ride':'%s','event':'start','rider':6}".formatted(WITH_ITS_HASH));
+        worker.write(0, now, "end", "{'ride':'%s','event':'end'}".formatted(WITH_ITS_HASH));
         worker.drain();
         assertThat(worker.refusals).isEqualTo(Map.of("start", "invalid", "end", "invalid"));
-        assertThat(query(Ids.of(NamingTest.ONE)).query().rider()).isEqualTo(5);
+        assertThat(query(Names.number(ONE)).query().rider()).isEqualTo(5);
     }
 
     private void redeliverAStartWithAnothersHash(boolean holderIsKept) throws InterruptedException {
-        worker.write(1, now, "holder", "{'ride':'%s','event':'end'}".formatted(NamingTest.ONE));
+        worker.write(1, now, "holder", "{'ride':'%s','event':'end'}".formatted(ONE));
         worker.drain();
-        worker.write(0, now, "start", "{'ride':'%s','event':'start','rider':6}".formatted(NamingTest.OTHER));
+        worker.write(0, now, "start", "{'ride':'%s','event':'start','rider':6}".formatted(WITH_ITS_HASH));
         worker.drain();
-        state.keys.removeIf(key -> !holderIsKept && key.contains(NamingTest.ONE));
+        if (!holderIsKept) {
+            cluster.queries.forgetEnded();
+        }
         worker.committed.remove(StubWorker.partition(0));
         worker.restart();
         worker.drain();
@@ -540,25 +451,14 @@ class RidesIntakeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-kafka-hash-refusal-undone.md", withExceptions = AssertionError.class)
-    void alsoOnceTheOtherRidesMarksHaveExpired() throws InterruptedException {
+    void alsoOnceTheOtherRideIsForgotten() throws InterruptedException {
         redeliverAStartWithAnothersHash(false);
         assertThat(cluster.queries.running()).isEmpty();
     }
 
     @Test
-    void aDeviceWithAnothersHashNeitherRidesAsThatOneNorHidesIt() throws InterruptedException {
-        state.keys.add("{\"format\":1,\"device\":\"%s\"}".formatted(NamingTest.ONE));
-        worker.write(0, now, "rides", "{'ride':1,'event':'start','rider':'%s'}".formatted(NamingTest.OTHER));
-        write(2, "start", now, ",'exclude':['%s']".formatted(NamingTest.OTHER));
-        worker.drain();
-        assertThat(worker.refusals).isEqualTo(Map.of("rides", "invalid"));
-        assertThat(query(2).query().exclude()).isEmpty();
-    }
-
-    @Test
     void oneServers401FailsNoTask() throws InterruptedException {
-        cluster.proxy = method -> method.equals("PUT") && cluster.turnedAway.get() == 0 ? 401 : 200;
+        cluster.proxy = method -> method.equals("POST") && cluster.turnedAway.get() == 0 ? 401 : 200;
         write(1, "start", now, "");
         worker.drain();
         assertThat(cluster.queries.running()).containsOnlyKeys(1L);

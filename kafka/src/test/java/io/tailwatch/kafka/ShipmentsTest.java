@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShipmentsTest {
     @Test
@@ -33,7 +32,7 @@ class ShipmentsTest {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             Settings settings = settingsFor(silent.getLocalPort());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, null)) {
+                    Tally tally = new Tally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
                 send(shipments, 8, 9, 10);
                 shipments.setAsideBefore(10);
@@ -54,14 +53,14 @@ class ShipmentsTest {
         HttpServer server = serveAllButOddVehiclesWhile(leaderless);
         Settings settings = settingsFor(server.getAddress().getPort());
         try (TailwatchClient client = settings.newClient();
-                Tally tally = new Tally(settings, null)) {
+                Tally tally = new Tally(settings, letter -> {})) {
             Shipments shipments = new Shipments(client, tally);
             long half = 5000;
             long ticks = Shipments.MOST_SET_ASIDE / half + 1;
             SinkRecord record = Records.of("{}");
             for (long tick = 0; tick < ticks; tick++) {
                 for (int vehicle = 0; vehicle < 2 * half; vehicle++) {
-                    shipments.add(tick, new Position(record, "", vehicle, 1000 * tick, null, 3, 0), Origin.NEW);
+                    shipments.add(tick, new Position(record, null, vehicle, 1000 * tick, null, 3, 0), Origin.NEW);
                 }
             }
             shipments.send(Schedule.WALL, 0);
@@ -93,19 +92,19 @@ class ShipmentsTest {
         HttpServer server = serveAllButOddVehiclesWhile(new AtomicBoolean(true));
         Settings settings = settingsFor(server.getAddress().getPort());
         try (TailwatchClient client = settings.newClient();
-                Tally tally = new Tally(settings, null)) {
+                Tally tally = new Tally(settings, letter -> {})) {
             Shipments shipments = new Shipments(client, tally);
             send(
                     shipments,
                     LongStream.generate(() -> 9)
                             .limit(Shipments.MOST_IN_AN_OUTAGE)
                             .toArray());
-            shipments.settle(0, 8, (position, outcome) -> false);
+            shipments.settle(0, 8);
             assertThat(shipments.isFull()).isFalse();
-            shipments.settle(Shipments.OUTAGE_MILLIS, 9, (position, outcome) -> false);
+            shipments.settle(Shipments.OUTAGE_MILLIS, 9);
             assertThat(shipments.isFull()).isTrue();
 
-            shipments.add(8, new Position(Records.of("{}"), "2", 2, 8000, null, 3, 0), Origin.NEW);
+            shipments.add(8, new Position(Records.of("{}"), null, 2, 8000, null, 3, 0), Origin.NEW);
             shipments.send(Schedule.WALL, 0);
             settleUntil(shipments, () -> tally.of("saved") == 1);
             assertThat(shipments.size()).isZero();
@@ -121,9 +120,9 @@ class ShipmentsTest {
         try (StubCluster cluster = new StubCluster(1000, 500)) {
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, null)) {
+                    Tally tally = new Tally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
-                Position position = new Position(Records.of("{}"), "1", 1, 8000, null, 3, 0);
+                Position position = new Position(Records.of("{}"), null, 1, 8000, null, 3, 0);
                 shipments.add(8, position, Origin.OWED);
                 shipments.add(8, position, Origin.PASSED_OVER);
                 shipments.send(Schedule.WALL, 0);
@@ -142,6 +141,7 @@ class ShipmentsTest {
         "NEW, 9, true, 3000, -1",
         "NEW, 9, false, 0, -1",
         "NEW, 9, false, 3000, 0",
+        "WRITTEN_LATE, 9, true, 0, 0",
         "PASSED_OVER, 9, true, 0, 0",
         "OWED, 9, true, 0, 0"
     })
@@ -151,14 +151,14 @@ class ShipmentsTest {
             cluster.lastClosedTick = millis -> 9;
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, null)) {
+                    Tally tally = new Tally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
                 long sentMillis = cluster.schedule.closeMillis(tick) + (isSentAfterItsClose ? 1 : -1);
-                shipments.add(tick, new Position(Records.of("{}"), "1", 1, 1000 * tick, null, 3, 0), origin);
+                shipments.add(tick, new Position(Records.of("{}"), null, 1, 1000 * tick, null, 3, 0), origin);
                 shipments.send(cluster.schedule, sentMillis);
                 while (shipments.unsettled().findAny().isPresent()) {
                     Thread.sleep(10);
-                    shipments.settle(sentMillis + answerMillis, 9, (position, outcome) -> false);
+                    shipments.settle(sentMillis + answerMillis, 9);
                 }
                 assertThat(tally.of(tick > 9 ? "saved" : "late")).isOne();
                 assertThat(shipments.timelySurplus()).isEqualTo(surplus);
@@ -171,7 +171,7 @@ class ShipmentsTest {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             Settings settings = settingsFor(silent.getLocalPort());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, null)) {
+                    Tally tally = new Tally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
                 Arrears arrears = new Arrears((partition, offset) -> {}, tally);
                 List<SinkRecord> track = LongStream.range(0, 216_000)
@@ -180,7 +180,7 @@ class ShipmentsTest {
                 long now = Schedule.WALL.closeMillis(1_000_000);
                 for (SinkRecord record : track) {
                     arrears.pass(record, now);
-                    shipments.add(record.kafkaOffset(), new Position(record, "1", 1, 0, null, 3, 0), Origin.NEW);
+                    shipments.add(record.kafkaOffset(), new Position(record, null, 1, 0, null, 3, 0), Origin.NEW);
                 }
                 for (int round = 0; round < 20; round++) {
                     shipments.send(Schedule.WALL, now);
@@ -198,26 +198,30 @@ class ShipmentsTest {
         }
     }
 
-    @Test
+    @ParameterizedTest
     @Timeout(120)
-    @ExpectedToFail(value = "journal/bug-kafka-many-wrong-clocks.md", withExceptions = AssertionError.class)
-    void aTaskKeepsUpWithManyDevicesWhoseClocksAreEachWrongInTheirOwnWay() throws Exception {
+    @CsvSource({"0, expired", "9000000000, early"})
+    void aTaskKeepsUpWithManyDevicesWhoseClocksAreEachWrongInTheirOwnWay(long firstTick, String outcome)
+            throws Exception {
         try (StubCluster cluster = new StubCluster(1000, 500)) {
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, null)) {
+                    Tally tally = new Tally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
                 int devices = 100;
                 for (int round = 0; round < 5; round++) {
                     for (int device = 0; device < devices; device++) {
-                        long tick = 1000L * device + round;
+                        long tick = firstTick + 1000L * device + round;
                         shipments.add(
-                                tick, new Position(Records.of("{}"), "", device, 1000 * tick, null, 3, 0), Origin.NEW);
+                                tick,
+                                new Position(Records.of("{}"), null, device, 1000 * tick, null, 3, 0),
+                                Origin.NEW);
                     }
                     shipments.send(cluster.schedule, cluster.clock.getAsLong());
                     settleUntil(shipments, () -> shipments.size() == 0);
                 }
                 assertThat(shipments.unsettled().count()).isLessThanOrEqualTo(devices);
+                assertThat(tally.of(outcome) + shipments.unsettled().count()).isEqualTo(5L * devices);
             }
         }
     }
@@ -248,13 +252,13 @@ class ShipmentsTest {
     private static void settleUntil(Shipments shipments, BooleanSupplier done) throws InterruptedException {
         while (!done.getAsBoolean()) {
             Thread.sleep(10);
-            shipments.settle(Shipments.OUTAGE_MILLIS, 9, (position, outcome) -> false);
+            shipments.settle(Shipments.OUTAGE_MILLIS, 9);
         }
     }
 
     private static void send(Shipments shipments, long... ticks) {
         for (long tick : ticks) {
-            shipments.add(tick, new Position(Records.of("{}"), "1", 1, 1000 * tick, null, 3, 0), Origin.NEW);
+            shipments.add(tick, new Position(Records.of("{}"), null, 1, 1000 * tick, null, 3, 0), Origin.NEW);
         }
         shipments.send(Schedule.WALL, 0);
     }

@@ -2,6 +2,7 @@ package io.tailwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.Names;
 import io.tailwatch.model.StandingQuery;
 import java.io.IOException;
 import java.util.HashMap;
@@ -24,7 +25,6 @@ class SinkSeedsTest {
     private static final long[] CLOCK_ERRORS = {0, 0, 0, -700, -5000, -86_400_000, 1_800_000};
 
     private final StubCluster cluster = new StubCluster(100, 100);
-    private final MemoryState state = new MemoryState();
 
     SinkSeedsTest() throws IOException {}
 
@@ -42,7 +42,7 @@ class SinkSeedsTest {
             case 0, 1 -> cluster.proxy = method -> 404;
             case 2 -> cluster.proxy = method -> 503;
             case 3 -> cluster.proxy = method -> method.equals("GET") ? 200 : 504;
-            case 4, 5 -> state.down = true;
+            case 4, 5 -> cluster.majority = false;
             case 6, 7, 8 -> worker.revoke(random.nextInt(PARTITIONS));
             case 9 -> worker.restart();
             case 10 -> worker.resetOffsets();
@@ -53,7 +53,7 @@ class SinkSeedsTest {
 
     private void heal(StubWorker worker) {
         cluster.proxy = method -> 200;
-        state.down = false;
+        cluster.majority = true;
         worker.assignAll();
     }
 
@@ -64,8 +64,7 @@ class SinkSeedsTest {
         SplittableRandom random = new SplittableRandom(seed);
         Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
         Map<String, List<Long>> written = new HashMap<>();
-        try (StubWorker worker =
-                new StubWorker(PARTITIONS, own -> new PositionsIntake(settings, own, state.open(), own::endsOf))) {
+        try (StubWorker worker = new StubWorker(PARTITIONS, own -> new PositionsIntake(settings, own, own::endsOf))) {
             int[] checked = new int[PARTITIONS];
             for (int step = 0; step < STEPS || !worker.hasCommittedAll(); step++) {
                 if (step < STEPS) {
@@ -73,7 +72,7 @@ class SinkSeedsTest {
                     for (int left = step % 700 == 0 ? 5 * Backlog.LEAST_PASSED : random.nextInt(3); left > 0; left--) {
                         String device = "car-" + written.size();
                         long millis = wrongTime(random);
-                        written.put(device, List.of(Ids.of(device), cluster.schedule.tickAt(millis)));
+                        written.put(device, List.of(Names.number(device), cluster.schedule.tickAt(millis)));
                         worker.write(
                                 partition,
                                 wrongTime(random),
@@ -106,7 +105,7 @@ class SinkSeedsTest {
         return System.currentTimeMillis() + CLOCK_ERRORS[random.nextInt(CLOCK_ERRORS.length)];
     }
 
-    /** Even rides state their times, and are in any partition and order. Odd ones keep to a partition, with any timestamps. */
+    /** Even rides state their times, and are in any partition and order. Odd ones keep to a partition, and many share a timestamp. */
     @ParameterizedTest
     @MethodSource("seeds")
     void everyRideEndsUpAsItsLatestRecordSays(long seed) throws InterruptedException {
@@ -115,7 +114,8 @@ class SinkSeedsTest {
         Settings settings = cluster.settings(RidesSink.definition(), Map.of());
         Map<Long, Said> latest = new HashMap<>();
         long start = System.currentTimeMillis();
-        try (StubWorker worker = new StubWorker(PARTITIONS, own -> new RidesIntake(settings, own, state.open()))) {
+        try (StubWorker worker =
+                new StubWorker(PARTITIONS, own -> new RidesIntake(settings, own, new MemoryOldState()))) {
             for (int step = 1; step <= STEPS; step++) {
                 long ride = random.nextInt(200);
                 boolean states = ride % 2 == 0;
@@ -127,7 +127,7 @@ class SinkSeedsTest {
                         (old, next) -> next.order > old.order || (next.order == old.order && next.ends) ? next : old);
                 worker.write(
                         states ? random.nextInt(PARTITIONS) : (int) (ride % PARTITIONS),
-                        start + random.nextInt(-9000, 9000),
+                        start + (states ? random.nextInt(-9000, 9000) : step / 300),
                         "",
                         "{'ride':%d,'event':'%s','rider':1,'k':%d,'time':%s}"
                                 .formatted(
@@ -148,7 +148,8 @@ class SinkSeedsTest {
                             .isEqualTo(last.ends ? Optional.empty() : Optional.of(last.k)));
                 }
             }
-            assertThat(worker.refusals).isEmpty();
+            // An end that comes after a later start is a dead letter.
+            assertThat(Set.copyOf(worker.refusals.values())).isSubsetOf("superseded");
         }
     }
 }

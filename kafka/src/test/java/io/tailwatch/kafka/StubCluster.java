@@ -18,20 +18,22 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigDef;
-import org.jspecify.annotations.Nullable;
 
 /** Stands in for one server, and for a proxy before it. Thread-safe. */
 final class StubCluster implements AutoCloseable {
@@ -39,6 +41,9 @@ final class StubCluster implements AutoCloseable {
 
     /** Each position that was saved, as its vehicle and tick. */
     final Set<List<Long>> saved = ConcurrentHashMap.newKeySet();
+
+    /** Each batch, as it came. */
+    final Queue<PositionBatch> batches = new ConcurrentLinkedQueue<>();
 
     /** How many requests but for the status the proxy has answered itself. */
     final AtomicInteger turnedAway = new AtomicInteger();
@@ -50,10 +55,7 @@ final class StubCluster implements AutoCloseable {
     volatile LongUnaryOperator lastClosedTick;
     volatile boolean majority = true;
     volatile String role = "owning";
-    volatile boolean partial;
-
-    /** The answer to a batch whose first vehicle has a position in that tick, if not the usual. */
-    volatile @Nullable Outcome ofASecondPosition;
+    volatile LongPredicate partial = tick -> false;
 
     /** Gives the proxy's own status for a request's method, or 200 to pass it on. */
     volatile Function<String, Integer> proxy = method -> 200;
@@ -103,24 +105,23 @@ final class StubCluster implements AutoCloseable {
             }
             switch (path) {
                 case "/v1/status", "/readyz", "/healthz" -> send(exchange, status());
-                case "/v1/positions" -> send(exchange, save(PositionBatchCodec.decode(body)));
-                case "/v1/queries/version" -> send(exchange, queries.version());
+                case "/v1/positions" -> send(exchange, save(decode(exchange, body)));
+                case "/v1/queries" -> send(exchange, queries.list());
+                case "/v1/changes" -> send(exchange, queries.apply(body, schedule.tickAt(clock.getAsLong())));
+                case "/v1/feeds/kafka/floor", "/v1/feeds/other/floor" -> send(exchange, queries.floor(body));
                 case "/v1/feeds/kafka/results" -> stream(exchange, parameters.getOrDefault("from", 0L));
-                default -> {
-                    long id = Long.parseLong(path.substring("/v1/queries/".length()));
-                    send(
-                            exchange,
-                            queries.answer(
-                                    exchange.getRequestMethod(),
-                                    id,
-                                    parameters,
-                                    body,
-                                    schedule.tickAt(clock.getAsLong())));
-                }
+                default -> send(exchange, queries.show(Long.parseLong(path.substring("/v1/queries/".length()))));
             }
         } catch (InterruptedException closed) {
             // The test is over.
         }
+    }
+
+    private static PositionBatch decode(HttpExchange exchange, byte[] body) {
+        return PositionBatchCodec.NAMED_MEDIA_TYPE.equals(
+                        exchange.getRequestHeaders().getFirst("Content-Type"))
+                ? PositionBatchCodec.decodeNamed(body)
+                : PositionBatchCodec.decode(body);
     }
 
     private static void send(HttpExchange exchange, Reply reply) throws IOException {
@@ -143,10 +144,8 @@ final class StubCluster implements AutoCloseable {
 
     private Reply save(PositionBatch batch) {
         Outcome outcome = outcomeOf(batch.tick(), clock.getAsLong());
-        Outcome second = ofASecondPosition;
-        if (second != null && saved.contains(List.of(batch.vehicles()[0], batch.tick()))) {
-            outcome = second;
-        } else if (outcome == Outcome.ACCEPTED) {
+        batches.add(batch);
+        if (outcome == Outcome.ACCEPTED) {
             LongStream.of(batch.vehicles()).forEach(vehicle -> saved.add(List.of(vehicle, batch.tick())));
         }
         return new Reply(200, Map.of("outcomes", Byte.toString(outcome.code()).repeat(batch.size())));
@@ -166,8 +165,8 @@ final class StubCluster implements AutoCloseable {
         OutputStream out = exchange.getResponseBody();
         for (long tick = from; proxy.apply("GET") == 200; out.flush()) {
             if (tick <= publishedTick) {
-                out.write(FeedCodec.frame(
-                        new FeedEvent(tick, schedule.deadlineMillis(tick), results.apply(tick), List.of(), partial)));
+                out.write(FeedCodec.frame(new FeedEvent(
+                        tick, schedule.deadlineMillis(tick), results.apply(tick), List.of(), partial.test(tick))));
                 tick++;
             } else {
                 out.write(FeedCodec.keepAlive());

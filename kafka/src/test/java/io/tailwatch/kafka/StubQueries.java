@@ -1,32 +1,37 @@
 package io.tailwatch.kafka;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tailwatch.model.AsOf;
+import io.tailwatch.model.Change;
+import io.tailwatch.model.ChangeOutcome;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.WireQuery;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The query routes of a {@link StubCluster}. Thread-safe. */
+/** The query routes of a {@link StubCluster}, by the rules of docs/api.md. Thread-safe. */
 final class StubQueries {
     record Reply(int status, Object body) {}
 
+    private record Row(@Nullable String name, long asOf, boolean ended) {}
+
     private final Map<Long, StandingQuery> running = new HashMap<>();
-    private final Map<Long, Long> changedAt = new HashMap<>();
-    private final Map<Long, StandingQuery> remembered = new HashMap<>();
-    private long version = 1;
+    private final Map<Long, Row> rows = new HashMap<>();
+    private long floor = StandingQuery.NO_TIME;
+    private long version;
     private int room = Integer.MAX_VALUE;
-    private int mostK = Query.MAX_K;
     private int ends;
     private int looks;
 
     synchronized void setRoom(int queries) {
         room = queries;
-    }
-
-    synchronized void setMostK(int k) {
-        mostK = k;
     }
 
     synchronized Map<Long, StandingQuery> running() {
@@ -37,58 +42,100 @@ final class StubQueries {
         return ends;
     }
 
-    synchronized void endOverHttp(long id, boolean remembers) {
-        StandingQuery ended = Objects.requireNonNull(running.remove(id));
-        if (remembers) {
-            remembered.put(id, new StandingQuery(ended.query(), ended.firstTick(), ended.firstTick()));
-        }
-    }
-
     synchronized int looks() {
         return looks;
     }
 
-    synchronized Reply version() {
-        return new Reply(200, Map.of("version", version));
+    synchronized void addOverHttp(Query query) {
+        running.put(query.id(), new StandingQuery(query, 0, query.untilTick(), ++version));
     }
 
-    synchronized Reply answer(String method, long id, Map<String, Long> parameters, byte[] body, long tick) {
+    synchronized void endOverHttp(long id) {
+        running.remove(id);
+        rows.computeIfPresent(id, (same, row) -> new Row(row.name, row.asOf, true));
+    }
+
+    /** As an hour later. */
+    synchronized void forgetEnded() {
+        rows.values().stream().filter(Row::ended).forEach(row -> floor = Math.max(floor, row.asOf));
+        rows.values().removeIf(Row::ended);
+    }
+
+    synchronized Reply floor(byte[] body) {
+        if (body.length > 0) {
+            floor = Math.max(
+                    floor,
+                    AsOf.parse(Json.read(body, JsonNode.class).required("as_of").asText()));
+        }
+        return new Reply(200, floor == StandingQuery.NO_TIME ? Map.of() : Map.of("as_of", AsOf.format(floor)));
+    }
+
+    synchronized Reply list() {
+        return new Reply(
+                200,
+                Map.of(
+                        "queries",
+                        running.values().stream().map(WireQuery::listed).toList()));
+    }
+
+    synchronized Reply show(long id) {
+        looks++;
+        StandingQuery query = running.get(id);
+        return query == null
+                ? new Reply(404, Map.of("error", "there is no query " + id))
+                : new Reply(200, WireQuery.shown(query));
+    }
+
+    synchronized Reply apply(byte[] body, long tick) {
+        List<ChangeReceipt> receipts = new ArrayList<>();
+        for (JsonNode json : Json.read(body, JsonNode.class)) {
+            Instant asOf = AsOf.instant(AsOf.parse(json.required("as_of").asText()));
+            Change change = json.has("end")
+                    ? Change.end(
+                            json.required("query").asText(),
+                            json.required("feed").asText(),
+                            asOf)
+                    : Change.start(
+                            Json.MAPPER.convertValue(json, WireQuery.class).toQuery(), asOf);
+            receipts.add(ChangeReceipt.refused(change.id(), apply(change, tick), "the stub says so"));
+        }
+        return new Reply(200, receipts);
+    }
+
+    private ChangeOutcome apply(Change change, long tick) {
+        long id = change.id();
+        Row row = rows.getOrDefault(id, new Row(null, StandingQuery.NO_TIME, true));
         StandingQuery before = running.get(id);
-        Reply shown =
-                before == null ? refusal(404, "there is no query " + id) : new Reply(200, WireQuery.shown(before));
-        if (method.equals("GET")) {
-            looks++;
-            StandingQuery ended = remembered.get(id);
-            return before == null && ended != null ? new Reply(200, WireQuery.shown(ended)) : shown;
+        Query query = change.query();
+        if (row.name != null && change.name() != null && !row.name.equals(change.name())) {
+            rows.put(id, new Row(row.name, row.ended ? Math.max(row.asOf, change.asOf()) : row.asOf, row.ended));
+            return ChangeOutcome.NAME_TAKEN;
         }
-        if (changedAt.getOrDefault(id, 0L) > parameters.getOrDefault("unchanged_since", -1L)) {
-            return refusal(412, "changed");
+        if (before != null && !before.query().feed().equals(change.feed())) {
+            floor = query == null ? floor : Math.max(floor, change.asOf());
+            return ChangeOutcome.OTHER_FEED;
         }
-        if (method.equals("DELETE")) {
-            changedAt.put(id, ++version);
+        boolean isStanding = query != null
+                && before != null
+                && before.query().named(query.names()).equals(query);
+        if (change.asOf() < row.asOf || (change.asOf() == row.asOf && query != null && !isStanding)) {
+            return ChangeOutcome.SUPERSEDED;
+        }
+        if (query == null) {
             ends += running.remove(id) == null ? 0 : 1;
-            return before == null
-                    ? shown
-                    : new Reply(200, WireQuery.shown(new StandingQuery(before.query(), before.firstTick(), tick)));
+        } else if (change.asOf() <= floor && change.asOf() != row.asOf) {
+            return ChangeOutcome.TOO_OLD;
+        } else if (before != null && isStanding) {
+            running.put(
+                    id,
+                    new StandingQuery(
+                            query, before.firstTick(), before.lastTick(), before.addedVersion(), change.asOf()));
+        } else if (running.size() >= room) {
+            return ChangeOutcome.FULL;
+        } else {
+            running.put(id, new StandingQuery(query, tick + 1, query.untilTick(), ++version, change.asOf()));
         }
-        Query query = Json.read(body, WireQuery.class).toQuery();
-        if (query.k() > mostK) {
-            return refusal(400, "k is too large");
-        }
-        if (before == null || !before.query().equals(query)) {
-            if (before != null && before.addedVersion() != parameters.getOrDefault("added_version", -1L)) {
-                return refusal(409, "another query has the id");
-            }
-            if (running.size() >= room) {
-                return refusal(429, "the memory for queries and their results is full");
-            }
-            running.put(id, new StandingQuery(query, tick + 1, query.untilTick(), version));
-        }
-        changedAt.put(id, ++version);
-        return new Reply(200, WireQuery.shown(Objects.requireNonNull(running.get(id))));
-    }
-
-    private static Reply refusal(int status, String why) {
-        return new Reply(status, Map.of("error", why));
+        rows.put(id, new Row(change.name(), change.asOf(), query == null));
+        return ChangeOutcome.APPLIED;
     }
 }

@@ -2,15 +2,16 @@ package io.tailwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -21,26 +22,39 @@ import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.connect.sink.ErrantRecordReporter;
 import org.apache.kafka.connect.sink.SinkRecord;
+import org.apache.kafka.connect.sink.SinkTask;
 import org.apache.kafka.connect.sink.SinkTaskContext;
 
-/** Drives a sink's intake as Connect does, on the test's own thread. So a call that waits for an outage's end hangs the test. */
+/** Drives a sink's task as Connect does, on the test's own thread. So a call that waits for an outage's end hangs the test. */
 final class StubWorker implements SinkTaskContext, AutoCloseable {
     final Map<TopicPartition, List<SinkRecord>> logs = new LinkedHashMap<>();
     final Map<TopicPartition, Long> committed = new HashMap<>();
 
     /** Each dead letter's reason, by its record's key. */
-    final Map<String, String> refusals = new HashMap<>();
+    final Map<String, String> refusals = new ConcurrentHashMap<>();
 
-    private final Map<TopicPartition, Long> next = new HashMap<>();
-    private final Set<TopicPartition> paused = new HashSet<>();
+    private final Map<TopicPartition, Long> next = new ConcurrentHashMap<>();
+    private final Map<TopicPartition, Long> seeks = new HashMap<>();
     private final Function<StubWorker, Intake> newIntake;
-    private Intake intake;
+    private SinkTask task;
 
     StubWorker(int partitions, Function<StubWorker, Intake> newIntake) {
         this.newIntake = newIntake;
         IntStream.range(0, partitions).forEach(number -> logs.put(partition(number), new ArrayList<>()));
-        intake = newIntake.apply(this);
+        task = startTask();
         assignAll();
+    }
+
+    private SinkTask startTask() {
+        SinkTask started = new IntakeTask(Duration.ofMillis(5)) {
+            @Override
+            Intake newIntake(Map<String, String> given) {
+                return newIntake.apply(StubWorker.this);
+            }
+        };
+        started.initialize(this);
+        started.start(Map.of());
+        return started;
     }
 
     static TopicPartition partition(int number) {
@@ -69,19 +83,20 @@ final class StubWorker implements SinkTaskContext, AutoCloseable {
         return partitions.stream().collect(Collectors.toMap(one -> one, one -> (long) log(one).size()));
     }
 
-    /** One poll of up to so many records of each partition, and a commit. */
+    /** One poll of up to so many records of each partition, and a commit. As in Connect, a seek waits for the next poll. */
     void step(int most) throws InterruptedException {
+        seeks.forEach(next::replace);
+        seeks.clear();
         List<SinkRecord> records = new ArrayList<>();
         next.replaceAll((partition, from) -> {
-            long to =
-                    paused.contains(partition) ? from : Math.min(log(partition).size(), from + most);
+            long to = Math.min(log(partition).size(), from + most);
             records.addAll(log(partition).subList(from.intValue(), (int) to));
             return to;
         });
-        intake.take(records);
+        task.put(records);
         Map<TopicPartition, OffsetAndMetadata> read = new HashMap<>();
         next.forEach((partition, offset) -> read.put(partition, new OffsetAndMetadata(offset)));
-        intake.settledOf(read).forEach((partition, offset) -> committed.put(partition, offset.offset()));
+        task.preCommit(read).forEach((partition, offset) -> committed.put(partition, offset.offset()));
         if (records.isEmpty()) {
             Thread.sleep(1);
         }
@@ -106,21 +121,21 @@ final class StubWorker implements SinkTaskContext, AutoCloseable {
     }
 
     void revoke(int partition) {
-        if (next.remove(partition(partition)) != null) {
-            intake.forget(List.of(partition(partition)));
-        }
+        task.close(List.of(partition(partition)));
+        next.remove(partition(partition));
+        seeks.remove(partition(partition));
     }
 
     void assignAll() {
         logs.keySet().forEach(partition -> next.putIfAbsent(partition, committed.getOrDefault(partition, 0L)));
-        intake.open(logs.keySet());
+        task.open(logs.keySet());
     }
 
     void restart() {
-        intake.close();
+        task.stop();
         next.clear();
-        paused.clear();
-        intake = newIntake.apply(this);
+        seeks.clear();
+        task = startTask();
         assignAll();
     }
 
@@ -141,7 +156,8 @@ final class StubWorker implements SinkTaskContext, AutoCloseable {
 
     @Override
     public void offset(TopicPartition partition, long offset) {
-        assertThat(next.put(partition, offset)).isNotNull();
+        assertThat(next).containsKey(partition);
+        seeks.put(partition, offset);
     }
 
     @Override
@@ -152,15 +168,15 @@ final class StubWorker implements SinkTaskContext, AutoCloseable {
         return next.keySet();
     }
 
+    /** Connect may then not call the task for a minute. */
     @Override
     public void pause(TopicPartition... partitions) {
-        paused.addAll(List.of(partitions));
+        throw new UnsupportedOperationException();
     }
 
     @Override
     public void resume(TopicPartition... partitions) {
-        assertThat(assignment()).containsAll(List.of(partitions));
-        List.of(partitions).forEach(paused::remove);
+        throw new UnsupportedOperationException();
     }
 
     @Override
@@ -184,6 +200,6 @@ final class StubWorker implements SinkTaskContext, AutoCloseable {
 
     @Override
     public void close() {
-        intake.close();
+        task.stop();
     }
 }

@@ -1,0 +1,56 @@
+# Kafka connectors without state
+
+**Problem.** The connectors kept names and the order of rides in a topic beside the cluster. Six open wrong answers came from that topic, and two rounds of fixes had each added a special case. The cluster now has names, and orders a query's changes by `as_of`. What was left to decide is how each connector does without a memory.
+
+Only the chosen options were built, unless a row says otherwise.
+
+## A record's time
+
+Every delivery of a record must have the same `as_of`. A stated `time` is used to the nanosecond. A record with none has Kafka's timestamp, and a producer often writes a start and its end in one millisecond.
+
+| Tie-break | Against it |
+| --- | --- |
+| None | The end wins, so an id's next ride in that millisecond is lost |
+| Add the offset as nanoseconds | A city's topic grows by 3.5 billion offsets a year, which is 3.5 s of error against stated times and other partitions |
+| **The offset's last six digits, as nanoseconds** | Two records of a ride in one millisecond change places if a multiple of a million lies between their offsets |
+
+An end that loses in that way is a dead letter, as is any end that leaves its ride running. The old sink ordered such records by offset alone, whatever their timestamps. That needs a memory, so it is gone.
+
+"Over an hour ahead" is judged against Kafka's timestamp, so that it stays true at a later delivery. If that timestamp is itself so far ahead, only the cluster refuses the record, and a delivery an hour later can count. Brokers refuse such timestamps by default.
+
+## A repeated start
+
+A ride's last tick is its start's time plus `ride.max.hours`, and is part of the query. So a start that a producer repeats a second later would replace the query, and end its phone's token.
+Rounding the last tick to the hour needs no request, but still replaces one repeat in 720 that comes after 5 s. So the sink first reads the query, and a repeat takes its last tick. That is a request for each start, 16 at once, as before. The order of changes does not depend on it.
+
+The same read lets a start wait for another feed's end, as before. An id has one order in all feeds, so a start that is older than that end is now refused.
+
+A start that is given up for lack of room is sent as an end at its own time, so that it stays refused.
+
+## The source
+
+Connect keeps an offset only with a record, and the state topic had noted the ticks that passed without one.
+
+| Case | Options | Choice |
+| --- | --- | --- |
+| The cluster may have forgotten a ride | Invent `incomplete` records, as before, or say so once | One gap record at the end of those ticks. Its first tick travels in the offsets, so a restart does not shorten it. |
+| No offset | A new source looks like one that died before its first record. Always call the past a gap, or first look for results in it. | The first was built, as it takes three lines. A script that counts the topic's keys then found one too many on a new cluster, as any consumer of 0.6.0 would. So the source looks first. |
+| `only.changes` after a restart | Heartbeat records in a topic of their own, or skip to the present, or read again | Read again from the offset, and compare only the lists, since those ticks now read as late. Then write each ride once, with `resumed`. |
+
+`Staleness`, which packed each result's status into the offsets, is gone with that.
+
+A test with a real restore found that a ride which had started after the backup just vanished from the records. A restored cluster's feed did not say `partial` of the ticks before its first. It now does.
+
+## The upgrade
+
+The first plan was a command that copies the running rides' names, and sets the floor to the present. Reading showed two faults. Whoever forgets the command gets results under numbers. And every record written while the connectors were stopped lies below that floor, so its start is refused and its end is superseded.
+
+So the rides sink does it by itself, while its feed has no floor and the old topic exists. It gives each running ride its names and the time of its own latest record, repeats the last hour's ends, and sets the floor an hour before the newest old record.
+The source reads the old names if its offset is an old one, because the ticks from before the upgrade have none in the cluster.
+
+This was run with the real plugin and three servers of 0.6.0, and a worker in exactly-once mode. Rides were running, ended, ended over HTTP, and started and ended during the stop. Afterwards the old topic was deleted and the sink's offsets were reset.
+The right three rides ran, the two old ones with their versions. The watched ride had a record for every tick, and no record had a number for a name.
+
+## What it costs
+
+The plugin shrank from 5,176 lines to 4,190, and needs one library less.

@@ -1,0 +1,163 @@
+package io.tailwatch.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Names;
+import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.StandingQuery;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster has the queries of an earlier release's sink, and the state topic its marks. */
+@Timeout(60)
+class RidesUpgradeTest {
+    private static final long TRIP = Names.number("trip");
+
+    private final StubCluster cluster = new StubCluster(1000, 500);
+    private final MemoryOldState state = new MemoryOldState();
+    private final long now = System.currentTimeMillis();
+    private final List<String> topic = new ArrayList<>();
+
+    RidesUpgradeTest() throws IOException {}
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    private void write(String event, String more) {
+        topic.add("{'ride':'trip','event':'%s','rider':'ana'%s}".formatted(event, more));
+    }
+
+    /** Of the last record, as 0.5.0 wrote it if there is no more. */
+    private void mark(boolean ends, long millis, boolean stated, String more) {
+        state.add("'ride':{'id':'trip','ends':%s,'millis':%d,'stated':%s,'topic':'topic','partition':0,'offset':%d%s}"
+                .formatted(ends, millis, stated, topic.size() - 1, more));
+    }
+
+    private void span() {
+        state.add("'span':{'feed':'kafka','query':%d,'first_millis':1,'last_millis':2}".formatted(TRIP));
+    }
+
+    private void run(long startMillis) {
+        cluster.queries.addOverHttp(new Query(
+                TRIP, Names.number("ana"), 10, "kafka", List.of(), Query.AT_ONCE, startMillis / 1000 + 86_400));
+    }
+
+    /** A new sink reads the whole topic. Returns the ride's query. */
+    private @Nullable StandingQuery upgrade() throws InterruptedException {
+        Settings settings = cluster.settings(RidesSink.definition(), Map.of());
+        try (StubWorker worker = new StubWorker(1, context -> new RidesIntake(settings, context, state))) {
+            topic.forEach(json -> worker.write(0, now, "", json));
+            worker.write(0, now, "", "{'ride':1,'event':'end'}");
+            worker.drain();
+        }
+        return cluster.queries.running().get(TRIP);
+    }
+
+    @Test
+    void aRunningRideGetsItsNamesOnceAndKeepsItsQuery() throws InterruptedException {
+        state.add("'device':'ana'");
+        state.add("'lull':{'connector':'results','feed':'kafka','after':'','next_tick':1}");
+        write("start", "");
+        mark(false, now - 7_200_000, false, ",'sink':{'connector':'rides','feed':'kafka'}");
+        span();
+        run(now - 7_200_000);
+        topic.clear();
+
+        StandingQuery running = Objects.requireNonNull(upgrade());
+
+        assertThat(running.query().names()).isEqualTo(new QueryNames("trip", "ana", List.of()));
+        assertThat(running.addedVersion()).isOne();
+        assertThat(upgrade()).isEqualTo(running);
+        assertThat(state.reads).hasValue(1);
+    }
+
+    @Test
+    void whatWasWrittenWhileNoSinkRanStillCounts() throws InterruptedException {
+        write("start", ",'time':" + (now - 9_000_000));
+        mark(false, now - 9_000_000, true, "");
+        run(now - 9_000_000);
+        write("end", ",'time':" + (now - 8_000_000));
+        topic.add("{'ride':2,'event':'start','rider':5,'time':%d}".formatted(now - 9_001_000));
+
+        assertThat(upgrade()).isNull();
+        assertThat(cluster.queries.running()).containsOnlyKeys(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5000, 7_200_000})
+    void aRepeatedStartRevivesNoRideThatHadEnded(long agoMillis) throws InterruptedException {
+        write("end", ",'time':" + (now - agoMillis));
+        mark(true, now - agoMillis, true, "");
+        state.add("'ride':{'id':'2','ends':true,'millis':%d,'stated':true,'topic':'topic','partition':1,'offset':0}"
+                .formatted(now));
+        topic.clear();
+        write("start", ",'time':" + (now - agoMillis - 1000));
+
+        assertThat(upgrade()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStartWithoutAQueryRunsOnlyIfTheOldSinkHadNotMadeIt(boolean wasMade) throws InterruptedException {
+        write("start", "");
+        mark(false, now, false, "");
+        if (wasMade) {
+            span();
+        }
+
+        assertThat(upgrade() == null).isEqualTo(wasMade);
+    }
+
+    @Test
+    void aStartThatWasRefusedStaysSo() throws InterruptedException {
+        write("start", "");
+        mark(false, now, false, "");
+        mark(false, 0, false, ",'refused_millis':" + now);
+
+        assertThat(upgrade()).isNull();
+    }
+
+    @Test
+    void aStartThatWasMarkedButNotMadeReplacesTheQuery() throws InterruptedException {
+        run(now);
+        write("start", ",'k':3");
+        mark(false, now, false, "");
+
+        assertThat(Objects.requireNonNull(upgrade()).query().k()).isEqualTo(3);
+    }
+
+    @Test
+    void aRedeliveryEndsNoRideThatBeganInTheMillisecondOfTheEndBeforeIt() throws InterruptedException {
+        write("start", ",'time':" + (now - 500));
+        write("end", ",'time':" + (1000 * now + 100));
+        write("start", ",'time':" + (1000 * now + 400));
+        mark(false, now, true, "");
+        run(now);
+
+        assertThat(upgrade()).isNotNull();
+    }
+
+    @Test
+    void norOneThatTheOldOrderPutAfterAnEndWithALaterTime() throws InterruptedException {
+        write("end", ",'time':" + (now + 5000));
+        mark(true, now + 5000, true, ",'rank':" + (now + 5000));
+        write("start", "");
+        mark(false, now, false, ",'rank':" + (now + 5001));
+        span();
+        run(now);
+
+        assertThat(Objects.requireNonNull(upgrade()).addedVersion()).isOne();
+    }
+}
