@@ -19,7 +19,7 @@ Browsers and proxies rewrite dots before the server sees them, and some refuse `
 | Move `/v1/queries/version` | Every client of 0.6.0 asks there before each change |
 | Send only the number | A name that lost a clash would end the other name's ride |
 | Route without normalising the path | `//v1/queries`, from a base URL with a slash at its end, works today |
-| Put names in a phone's token | It goes in a URL. Two names of 1,024 bytes take 2.7 kB of a first line of 4 kB, of which the path may need 3 kB. Its version already binds it to one query. |
+| Put names in a phone's token | It goes in a URL. Two names of 1,024 bytes would add 2.7 kB to a path that may need 3 kB. Its version already binds it to one query. |
 
 **Cost.** In a URL or a JSON string, `007`, `+7` and `7.0` were the number 7, and are now names. `after=-1` was refused, and is now a name too.
 

@@ -546,7 +546,7 @@ paths:
       responses:
         '200':
           description: Each id as a little-endian uint32, in no order.
-          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+          content: {application/octet-stream: {}}
         default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
