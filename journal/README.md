@@ -114,6 +114,12 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [best-effort](best-effort.md) | What should a rider get while a shard is absent? | The known vehicles, marked `incomplete`; nothing if its own shard is the one | Yes |
 | [healing-cuts](healing-cuts.md) | When may a gateway say that a result does not exist? | After waiting from the majority's replies, or when the others have lost the rest too | Yes |
 | [results-in-parts](results-in-parts.md) | What does a result cost outside the engine, and when does it leave? | One pass, packed once, sent in parts: 2.5 µs from 4.2. Single streams still cost 34. | Partly |
+| [first-query](first-query.md) | What may a change with no version reach? | Only its id's first query. Each id has a packed row for an hour. | Yes |
+| [ordered-changes](ordered-changes.md) | How does no redelivery revive a ride? | The id's row keeps the newest `as_of`, and a floor covers what is forgotten | Yes |
+| [streams-without-a-version](streams-without-a-version.md) | Which query does a stream mean if it names no version? | Its id's first. A restored cluster refuses an older resume, and marks every query as started. | Yes |
+| [names-in-urls](names-in-urls.md) | How does any name pass through a URL? | Strict UTF-8 in the path, or the number with `query_name` | Yes |
+| [names-in-results](names-in-results.md) | Where does a result get its names? | At the gateway, from a cache over the shards. A flag from the regions spares numeric fleets every lookup. | Yes |
+| [room-for-streams](room-for-streams.md) | Where do a lost server's subscribers go? | The cluster admits only as many new streams as would fit after a loss | Yes |
 
 ## Faults, starts and memory
 
@@ -163,6 +169,11 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [a-hole-shows](a-hole-shows.md) | How does a subscriber see that positions have stopped? | Each shard tells every region its tick's count, which rides in the parts' labels | Yes |
 | [an-order-that-founds-once](an-order-that-founds-once.md) | How can a job that restarts order a founding safely? | The order names a time, and only processes that were running then obey | Yes |
 | [kafka-arrears](kafka-arrears.md) | What does the Kafka sink do with positions that have no outcome yet? | It keeps their offsets as bits, holds the commit back, and reads them again later | Yes |
+| [no-force](no-force.md) | How does a deployment survive a lost site without losing acknowledged positions? | One cluster over three sites. Force is deleted, and its old entries only replay. | Yes |
+| [archive-names](archive-names.md) | Where does the archive keep names? | In a fifth column of a tick's frame, whole within each file | Yes |
+| [kafka-without-state](kafka-without-state.md) | How do the Kafka connectors do without a topic of their own? | Each record has one time, the source writes gap records, and the upgrade runs by itself | Yes |
+| [kafka-sink-thread](kafka-sink-thread.md) | How does a Kafka sink keep going when Connect does not call it? | It pauses no partition, and has a thread and a producer of its own | Yes |
+| [host-names](host-names.md) | How do servers and the client call a host that Java's URLs and TLS refuse? | Call its address, and check the name in the trust manager | Yes |
 
 ## Maps and files
 
@@ -175,6 +186,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [starts](starts.md) | Why does a small replay take seconds? | Each JVM loads and compiles the same classes | In part. A trained cache has replaced the archive of classes: see [quick-start](quick-start.md). |
 | [replay](replay.md) | Why is a large replay slow? | Small Raft entries and collector pauses | Yes |
 | [map-one-record-a-rider](map-one-record-a-rider.md) | How does the map avoid showing one moment's path under another's time? | One record for each rider, with a tick for each piece | Yes |
+| [names-coming-in](names-coming-in.md) | Which text in a request or a file is a name? | Any string but plain digits. In a CSV cell, what programs write for a number stays one. | Yes |
 
 ## Testing and measuring
 
@@ -194,6 +206,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [scorecard](scorecard.md) | How are builds compared on machines that change speed? | Only in turn, minutes apart | Yes |
 | [country-traffic](country-traffic.md) | How does the simulator drive a country? | Each city that the graph holds gets a city's traffic, and the motorways their own | Yes |
 | [cost-of-leases-and-a-standby](cost-of-leases-and-a-standby.md) | What do leases, generations and a standby cost the everyday city? | Nothing that three runs can show; a standby is 210 ms behind, and two switches lost nothing | A record |
+| [test-lanes](test-lanes.md) | How do an hour's tests run in minutes, with none made late by another? | A JVM for each class, queued on lanes that have their own cores and loopback | Yes |
 
 ## Records of runs
 
@@ -710,3 +723,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [kafka-second-broker-outage](bug-kafka-second-broker-outage.md) | After a second outage of the broker, a fast Kafka task passes over open ticks | No |
 | [way-back-took-unlike-copies-for-alike](bug-way-back-took-unlike-copies-for-alike.md) | After the way back, a cluster takes its old copies of another window for alike | No |
 | [old-folder-passes-at-a-survivor](bug-old-folder-passes-at-a-survivor.md) | An old folder changes a restored cluster if one old server still runs | No |
+| [map-false-figures](bug-map-false-figures.md) | The map's ages, routes and loads were false in six ways | Yes |
+| [kafka-unreadable-bearing](bug-kafka-unreadable-bearing.md) | The Kafka sink dropped a bearing that it could not read | Yes |
+| [wrong-fix-saved](bug-wrong-fix-saved.md) | An older fix, or one that disowned itself, was saved | Yes |
+| [csv-columns-misread](bug-csv-columns-misread.md) | Row names and joined files shifted a CSV file's columns, and a pipe hung its reader | Yes |
+| [ordinary-clients-refused](bug-ordinary-clients-refused.md) | Half-closed checks, large cookies and other collectors were refused | Yes |
