@@ -546,7 +546,7 @@ paths:
       responses:
         '200':
           description: Each id as a little-endian uint32, in no order.
-          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+          content: {application/octet-stream: {}}
         default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
@@ -879,7 +879,7 @@ components:
           type: [integer, 'null']
           minimum: 0
           description: How many saved positions the tick had in the whole cluster. Null if the feed has no query, or no region had the tick from every shard.
-        partial: {type: boolean, description: The feed may have had more queries in this tick. They ended long ago and are forgotten.}
+        partial: {type: boolean, description: The feed may have had more queries in this tick. They are forgotten or were lost in a restore.}
         results: {type: array, items: {$ref: '#/components/schemas/Result'}}
     Frames:
       description: Chosen by Accept. The layout is in docs/api.md.

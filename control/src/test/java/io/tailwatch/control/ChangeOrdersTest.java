@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.model.Change;
 import io.tailwatch.model.ChangeOutcome;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
@@ -149,6 +150,10 @@ class ChangeOrdersTest {
                     log.pass(START + 3 * HOURS, START + 3 * HOURS + 5);
 
                     log.change(-1, first, second, third);
+
+                    assertThat(log.change(-1, Rides.start("read later", "1", START - 4)))
+                            .extracting(ChangeReceipt::outcome)
+                            .containsExactly(ChangeOutcome.APPLIED);
 
                     assertThat(Rides.standing(log, NUMBER)
                                     .map(StandingQuery::query)
