@@ -237,7 +237,11 @@ final class NameLookups {
         /** Otherwise a shard that is slow to fill an empty cache would be asked for all of it again at every tick. */
         private void keepForLater(Question question, CompletableFuture<HeldNames> reply) {
             parts.loop().after(LAST_ANSWER, () -> reply.cancel(false));
-            Futures.ifSucceeds(reply, held -> parts.platform().workers(Priority.LIVE).execute(() -> cache.put(entriesOf(question, held))));
+            Futures.ifSucceeds(
+                    reply,
+                    held -> parts.platform()
+                            .workers(Priority.LIVE)
+                            .execute(() -> cache.put(entriesOf(question, held))));
         }
     }
 }

@@ -27,8 +27,10 @@ class MapNamesBrowserTest extends MapInBrowser {
     private static final String QUERY = "ride/1?a=b&c #<i>%2F";
     private static final String RIDER = "<b>Zoë</b> \"query\":5";
     private static final String TAXI = "京A·12345 <img src=x>";
-    private static final String[] FLEET = {RIDER, TAXI, "007", "__proto__", "x".repeat(Names.MAX_CHARS), "evil\u202Eeno"};
-    private static final long[] NUMBERS = Stream.of(FLEET).mapToLong(Names::number).toArray();
+    private static final String[] FLEET = {RIDER, TAXI, "007", "__proto__", "x".repeat(Names.MAX_CHARS), "evil\u202Eeno"
+    };
+    private static final long[] NUMBERS =
+            Stream.of(FLEET).mapToLong(Names::number).toArray();
 
     private void prepare(Measure measure) {
         api = new TestGateway(Schedule.WALL);
@@ -37,8 +39,12 @@ class MapNamesBrowserTest extends MapInBrowser {
         api.cluster.publish(tick);
         for (int back = 1; back >= 0; back--) {
             int edge = 1 - back;
-            long[] points = LongStream.range(0, NUMBERS.length).map(i -> Point.of(edge, 100 * (int) i)).toArray();
-            api.cluster.save(0, tick - back, NUMBERS, points, VehicleNames.of(FLEET)).join();
+            long[] points = LongStream.range(0, NUMBERS.length)
+                    .map(i -> Point.of(edge, 100 * (int) i))
+                    .toArray();
+            api.cluster
+                    .save(0, tick - back, NUMBERS, points, VehicleNames.of(FLEET))
+                    .join();
         }
     }
 
@@ -51,7 +57,8 @@ class MapNamesBrowserTest extends MapInBrowser {
 
     @AfterEach
     void nothingBecameMarkup() {
-        assertThat(browser.findElements(By.cssSelector("aside b, #banner b, #matches img, h2 i"))).isEmpty();
+        assertThat(browser.findElements(By.cssSelector("aside b, #banner b, #matches img, h2 i")))
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -67,8 +74,12 @@ class MapNamesBrowserTest extends MapInBrowser {
         assertThat(browser.findElements(By.cssSelector("#matches a")))
                 .map(link -> link.getText())
                 .containsExactly(TAXI, "007", "__proto__", FLEET[4], "evil\uFFFDeno", "8");
-        await("the paths are drawn", () -> !browser.findElements(By.cssSelector("#map [title='Vehicle 007']")).isEmpty());
-        assertThat(browser.executeScript("const aside = document.querySelector('aside'); return aside.scrollWidth - aside.clientWidth"))
+        await(
+                "the paths are drawn",
+                () -> !browser.findElements(By.cssSelector("#map [title='Vehicle 007']"))
+                        .isEmpty());
+        assertThat(browser.executeScript(
+                        "const aside = document.querySelector('aside'); return aside.scrollWidth - aside.clientWidth"))
                 .isEqualTo(0L);
         screenshot("names");
 

@@ -98,8 +98,18 @@ class StreamRoomTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-, 1, 0, 1", "--, 1, 0, 2", "---, 1, 1, 2", "-----, 1, 1, 4", "aabbcc, 1, 2, 4", "aaab, 1, 1, 3", "-----, 2, 2, 3", "---, 2, 1, 2"})
-    void theSubscribersOfALostServerOrZoneAllFindRoomAheadOfACrowd(String zones, int survived, int lost, int serversWorth) {
+    @CsvSource({
+        "-, 1, 0, 1",
+        "--, 1, 0, 2",
+        "---, 1, 1, 2",
+        "-----, 1, 1, 4",
+        "aabbcc, 1, 2, 4",
+        "aaab, 1, 1, 3",
+        "-----, 2, 2, 3",
+        "---, 2, 1, 2"
+    })
+    void theSubscribersOfALostServerOrZoneAllFindRoomAheadOfACrowd(
+            String zones, int survived, int lost, int serversWorth) {
         start(zones, survived);
         IntStream.range(0, 20).forEach(_ -> crowd(0));
         int admitted = open();

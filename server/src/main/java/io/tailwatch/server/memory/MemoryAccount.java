@@ -145,7 +145,10 @@ public final class MemoryAccount {
             }
         }
         Footprint footprint = Footprint.of(counted.isEmpty() ? config.members().subList(0, 1) : counted, config, edges);
-        long allNameBytes = roomOfNames * config.shards() * footprint.bytesPerVehicle() * footprint.servers().size();
+        long allNameBytes = roomOfNames
+                * config.shards()
+                * footprint.bytesPerVehicle()
+                * footprint.servers().size();
         double pool = Math.max(0, pool(heap, footprint) - (double) Streams.mostNameBytes(heap, allNameBytes));
         long vehicles = fullestShard * config.shards();
         long withNames = vehicles + roomOfNames * config.shards();
