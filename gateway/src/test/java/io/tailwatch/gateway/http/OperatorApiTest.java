@@ -42,7 +42,7 @@ class OperatorApiTest {
     void everyErrorIsJson() {
         api.get("/v2/nothing").assertRefused(404, "/v2/nothing");
         api.send("DELETE", "/v1/positions", "").assertRefused(405, "DELETE /v1/positions");
-        api.get("/" + "x".repeat(5000)).assertRefused(400, "malformed");
+        api.get("/" + "x".repeat(17_000)).assertRefused(400, "malformed");
         api.send("POST", "/v1/ticks/3/close", "").assertRefused(400, "manual");
     }
 

@@ -13,6 +13,7 @@ import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +80,8 @@ record CheckedPositions(
             long number = hasher.numberOfAscii(sent.array(), sent.start(i), sent.length(i));
             if (number >= 0 && number == vehicles[i]) {
                 kept.set(i, sent, i);
-            } else if (sent.name(i) instanceof String name) {
+            } else if (sent.has(i)) {
+                String name = Objects.requireNonNull(sent.name(i));
                 String fault = whyNotNamed(vehicles[i], name);
                 if (fault == null) {
                     kept.set(i, Names.nameOf(name));
