@@ -1,7 +1,5 @@
 package io.tailwatch.gateway.http.connections;
 
-import java.net.InetAddress;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +13,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -74,7 +73,8 @@ class UnusualClientsTest {
         vertx.close().await();
         try (var secure = new TestGateway(Schedule.WALL, TestGateway.TWO_ROADS, keys, null, HttpClient.newBuilder())) {
             for (int i = 0; i < 20; i++) {
-                try (Socket tcp = new Socket(InetAddress.getLoopbackAddress(), secure.uri("").getPort());
+                try (Socket tcp = new Socket(
+                                InetAddress.getLoopbackAddress(), secure.uri("").getPort());
                         Socket socket =
                                 trusting.getSocketFactory().createSocket(tcp, "127.0.0.1", tcp.getPort(), false)) {
                     InputStream reply = socket.getInputStream();
