@@ -118,7 +118,7 @@ public final class Bench {
             Future<?> load = start(
                     threads,
                     () -> new PositionLoad(
-                                    sender,
+                                    workload.names() ? inParallel(sender, threads) : sender,
                                     schedule,
                                     clock,
                                     workload.batchSize(),
@@ -156,6 +156,12 @@ public final class Bench {
             threads.shutdownNow();
             bookkeeper.shutdownNow();
         }
+    }
+
+    /** Writing a city's names takes more than a core, since each is a cache miss. */
+    private static PositionLoad.Sender inParallel(PositionLoad.Sender sender, Executor threads) {
+        return batch ->
+                CompletableFuture.supplyAsync(() -> sender.send(batch), threads).thenCompose(sent -> sent);
     }
 
     private static Future<?> start(ExecutorService threads, Job job) {
