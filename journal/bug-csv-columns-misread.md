@@ -20,8 +20,8 @@ A graph with trailing commas and a last column of numbers, such as `oneway`, is 
 
 ## Joined files
 
-A second header counted as one bad row, and its rows were read by the first. Now a row with no number and one of the header's names is a header. So is an overlong row with two, which `cat` makes of a file that lacks its last line end.
-The same header is skipped, and any other refuses the file. Reading on by the new header was rejected, since its columns may be in other units or missing. A header that shares no name with the first looks like any bad row.
+A second header counted as one bad row, and its rows were read by the first. Now a row with no number is a header if it has one of the header's names, or a different word for each column. So is an overlong row with two, which `cat` makes of a file that lacks its last line end.
+The same header is skipped, and any other refuses the file. Reading on by the new header was rejected, since its columns may be in other units or missing.
 
 ## Pipes
 

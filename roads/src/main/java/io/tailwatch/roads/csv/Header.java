@@ -52,10 +52,14 @@ final class Header {
         if (hasNumber && (fields.size() <= names.size() || fields.getLast().isBlank())) {
             return false;
         }
-        long shared = namesIn(fields.stream().flatMap(SEPARATOR::splitAsStream).toList()).stream()
-                .filter(name -> !name.isEmpty() && names.contains(name))
+        List<String> words = namesIn(
+                        fields.stream().flatMap(SEPARATOR::splitAsStream).toList())
+                .stream()
+                .filter(name -> !name.isEmpty())
                 .distinct()
-                .count();
-        return shared >= (hasNumber ? 2 : 1);
+                .toList();
+        long shared = words.stream().filter(names::contains).count();
+        // One in another language shares no name. A footer or a row of blanks has fewer words.
+        return hasNumber ? shared >= 2 : shared >= 1 || words.size() >= names.size();
     }
 }

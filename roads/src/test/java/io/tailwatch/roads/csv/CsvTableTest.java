@@ -102,6 +102,7 @@ class CsvTableTest {
                 "id,lat,length_m,note/1,48,1,x/2,48,1,\"open/3,48,1,x | line 3: cannot be read as CSV",
                 "id,lat,length_m/1,48,1/lat,id,length_m/2,48,1 | line 3: a second header",
                 "id,lat,length_m/1,48,1/key,lat,metres/2,48,1 | line 3: a second header",
+                "id,lat,length_m/1,48,1/Breite,Nr,Meter/48,2,1 | line 3: a second header",
                 "id,lat,length_m/1,48,1/id;lat;length_m/2;48;1 | line 3: a second header",
                 "id,lat,length_m/1,48,1lat,id,length_m/2,48,1 | line 2: a second header",
                 "id,lat,length_m,note/1,7,48,1,/2,8,48,1, | line 2: every row from here has one field more",
