@@ -14,7 +14,7 @@ Every delivery of a record must have the same `as_of`. A stated `time` is used t
 | Add the offset as nanoseconds | A city's topic grows by 3.5 billion offsets a year, which is 3.5 s of error against stated times and other partitions |
 | **The offset's last six digits, as nanoseconds** | Two records of a ride in one millisecond change places if a multiple of a million lies between their offsets |
 
-An end that loses in that way is a dead letter, as is any end that leaves its ride running. The old sink ordered such records by offset alone, whatever their timestamps. That needs a memory, so it is gone.
+No function of one record avoids that, since a millisecond has a million nanoseconds and offsets have no bound. An end that loses in that way is a dead letter, as is any end that leaves its ride running. A start that loses is only counted as `superseded`. The old sink ordered such records by offset alone, whatever their timestamps. That needs a memory, so it is gone.
 
 "Over an hour ahead" is judged against Kafka's timestamp, so that it stays true at a later delivery. If that timestamp is itself so far ahead, only the cluster refuses the record, and a delivery an hour later can count. Brokers refuse such timestamps by default.
 

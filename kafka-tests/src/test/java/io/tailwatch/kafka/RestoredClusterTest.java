@@ -8,6 +8,7 @@ import io.tailwatch.control.QueryFile;
 import io.tailwatch.control.QueryFileReader;
 import io.tailwatch.model.Names;
 import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.ServerProcess;
 import io.tailwatch.tools.backup.Backup;
 import io.tailwatch.tools.backup.Restore;
 import java.io.InputStream;
@@ -45,7 +46,7 @@ final class RestoredClusterTest {
             pipeline.endRide("ended after", "");
             pipeline.startRide("started after", "");
             pipeline.awaitPresent("started after", 3);
-            lost.close();
+            lost.servers().forEach(ServerProcess::kill);
 
             try (LocalCluster restored = LocalCluster.start(
                             Pipeline.GRAPH,
