@@ -52,6 +52,13 @@ final class ClusterCommand implements Callable<Integer> {
     @Option(names = "--clock", paramLabel = "wall|manual", description = "What closes ticks (default: wall).")
     private @Nullable String clock;
 
+    @Option(
+            names = "--replicas",
+            paramLabel = "3|5",
+            description =
+                    "Of each shard (default: 3). Five survive the loss of any two servers, and need five or more.")
+    private @Nullable Integer replicas;
+
     @Mixin
     private RestoreOption restore;
 
@@ -70,7 +77,7 @@ final class ClusterCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterSettings settings =
-                matching.settings(servers, port, clock, ticks).withZones(zones);
+                matching.settings(servers, port, clock, ticks).withZones(zones).withReplicas(replicas);
         ClusterFolder folder = new ClusterFolder(data);
         requireNoUnlistedData(folder);
         if (port == null && !folder.exists()) {

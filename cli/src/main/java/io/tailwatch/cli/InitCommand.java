@@ -64,6 +64,13 @@ final class InitCommand implements Callable<Integer> {
                             + " a zone. Leave all of them time to start.")
     private @Nullable String foundAt;
 
+    @Option(
+            names = "--replicas",
+            paramLabel = "3|5",
+            description =
+                    "Of each shard (default: 3). Five survive the loss of any two servers, and need five or more.")
+    private @Nullable Integer replicas;
+
     @Mixin
     private RestoreOption restore;
 
@@ -95,7 +102,8 @@ final class InitCommand implements Callable<Integer> {
         if (zones != null) {
             members = SetZonesCommand.inZones(members, zones);
         }
-        ClusterSettings settings = matching.settings(members.size(), null, clock, ticks);
+        ClusterSettings settings =
+                matching.settings(members.size(), null, clock, ticks).withReplicas(replicas);
         if (!folder.exists()) {
             create(folder, settings, members, predecessor);
         } else if (predecessor != null && folder.config().members().equals(members)) {

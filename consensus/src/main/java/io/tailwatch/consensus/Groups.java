@@ -1,5 +1,6 @@
 package io.tailwatch.consensus;
 
+import io.tailwatch.transport.ClusterConfig;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -76,6 +77,11 @@ public interface Groups {
 
     /** The best guess at the servers with a caught-up replica of the group, known on every server. */
     List<Integer> replicas(int group);
+
+    /** How many a shard should have, if there are so many servers. */
+    default int wantedReplicas() {
+        return ClusterConfig.USUAL_REPLICAS;
+    }
 
     /** Whether more than half of the group's voters are up or stand aside, as far as this server knows. */
     boolean hasQuorum(int group);

@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
 import java.util.Comparator;
 import java.util.List;
@@ -100,6 +101,20 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         return zoned.equals(members) ? this : new Membership(version + 1, zoned, retiring, retired);
     }
 
+    /** Fails if a cluster whose shards have so many replicas cannot do without that server. */
+    public void requireMayRetire(int id, int replicas) {
+        // A server that was never heard holds nothing, but one that is retiring may be counting on it.
+        boolean isSpare = members.stream()
+                .filter(member -> member.id() == id || retiring.contains(member.id()))
+                .allMatch(Member::joining);
+        if (has(id) && !retiring.contains(id) && !isSpare && members.size() - retiring.size() <= replicas) {
+            throw new QueryBook.ChangeException(
+                    QueryBook.ChangeException.Kind.CONFLICT,
+                    "retiring server %d would leave fewer than %s replicas; add a server first"
+                            .formatted(id, replicas == ClusterConfig.USUAL_REPLICAS ? "three" : "five"));
+        }
+    }
+
     Membership startingToRetire(int id) {
         if (retired.contains(id) || retiring.contains(id)) {
             return this;
@@ -107,15 +122,7 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         if (!has(id)) {
             throw new QueryBook.ChangeException(QueryBook.ChangeException.Kind.NOT_FOUND, "there is no server " + id);
         }
-        // A server that was never heard holds nothing, but one that is retiring may be counting on it.
-        boolean isSpare = members.stream()
-                .filter(member -> member.id() == id || retiring.contains(member.id()))
-                .allMatch(Member::joining);
-        if (!isSpare && members.size() - retiring.size() <= 3) {
-            throw new QueryBook.ChangeException(
-                    QueryBook.ChangeException.Kind.CONFLICT,
-                    "retiring server " + id + " would leave fewer than three replicas; add a server first");
-        }
+        requireMayRetire(id, ClusterConfig.USUAL_REPLICAS);
         return new Membership(version, members, plus(retiring, id), retired);
     }
 

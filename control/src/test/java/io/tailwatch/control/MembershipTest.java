@@ -48,6 +48,7 @@ class MembershipTest {
 
         assertThat(grown.startingToRetire(1).retiring()).containsExactly(1);
         assertThatThrownBy(() -> grown.startingToRetire(0)).hasMessageContaining("fewer than three");
+        assertThatThrownBy(() -> grown.requireMayRetire(0, 5)).hasMessageContaining("fewer than five");
     }
 
     @Test

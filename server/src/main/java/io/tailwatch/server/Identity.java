@@ -27,7 +27,7 @@ record Identity(
         ClusterConfig config = read(configFile, ClusterConfig.class);
         if (!config.hasKnownFormat()) {
             throw new BadInputException(configFile + " has format " + config.format() + "; this release reads 1 to "
-                    + ClusterConfig.FORMAT);
+                    + ClusterConfig.NEWEST_FORMAT);
         }
         Path caCert = configFile.resolveSibling("ca.pem");
         Path tokens = tokensFile(configFile);

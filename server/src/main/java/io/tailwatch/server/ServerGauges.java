@@ -43,7 +43,12 @@ final class ServerGauges {
     }
 
     static void register(
-            MeterRegistry registry, Supplier<ServerStatus> status, Core core, Liveness liveness, int self) {
+            MeterRegistry registry,
+            Supplier<ServerStatus> status,
+            Core core,
+            Liveness liveness,
+            int self,
+            int replicas) {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         Gauge.builder("tailwatch.build.info", () -> 1)
@@ -81,7 +86,7 @@ final class ServerGauges {
                 "Shards with a replica that is missing or behind",
                 now -> now.shards().stream()
                         .filter(shard -> shard.replicas().size()
-                                < Math.min(3, now.servers().size()))
+                                < Math.min(replicas, now.servers().size()))
                         .count());
         gauges.add(
                 "vehicles",

@@ -187,6 +187,11 @@ final class SimulatedGroups implements HostedGroups {
     }
 
     @Override
+    public int wantedReplicas() {
+        return placement.replicas();
+    }
+
+    @Override
     public boolean hasQuorum(int group) {
         return directory.hasQuorum(group);
     }

@@ -15,7 +15,19 @@ import java.util.stream.IntStream;
 
 /** The cluster and the fleet of one run, and what is done to them. The seed decides all else. */
 record Scenario(
-        long seed, int servers, int shards, int window, boolean manual, int vehicles, int zones, Script script) {
+        long seed,
+        int servers,
+        int shards,
+        int window,
+        boolean manual,
+        int vehicles,
+        int zones,
+        int replicas,
+        Script script) {
+    Scenario(long seed, int servers, int shards, int window, boolean manual, int vehicles, int zones, Script script) {
+        this(seed, servers, shards, window, manual, vehicles, zones, ClusterConfig.USUAL_REPLICAS, script);
+    }
+
     Scenario(long seed, int servers, int shards, int window, boolean manual, int vehicles, Script script) {
         this(seed, servers, shards, window, manual, vehicles, 0, script);
     }
@@ -119,16 +131,23 @@ record Scenario(
                 new RandomFaults(kinds, random.nextInt(6, 20), random.nextInt(15, 40)));
     }
 
+    /** With two more servers, if it has too few. */
+    Scenario withFiveReplicas() {
+        return new Scenario(
+                seed, servers < 5 ? servers + 2 : servers, shards, window, manual, vehicles, zones, 5, script);
+    }
+
     ClusterConfig config() {
         return new ClusterConfig(
-                ClusterConfig.FORMAT,
-                "seed-" + seed,
-                IntStream.range(0, servers)
-                        .mapToObj(id -> SimulatedCluster.member(id, zones))
-                        .toList(),
-                shards,
-                window,
-                manual ? Schedule.MANUAL : Schedule.WALL,
-                "cost");
+                        ClusterConfig.FORMAT,
+                        "seed-" + seed,
+                        IntStream.range(0, servers)
+                                .mapToObj(id -> SimulatedCluster.member(id, zones))
+                                .toList(),
+                        shards,
+                        window,
+                        manual ? Schedule.MANUAL : Schedule.WALL,
+                        "cost")
+                .withReplicas(replicas);
     }
 }

@@ -34,6 +34,15 @@ class SeedsTest {
     }
 
     @Test
+    void fiveReplicasBreakNoPromise() {
+        assertThat(sweep(
+                        System.getProperty("seeds", "0-39"),
+                        seed -> (seed % 4 == 0 ? Scenario.ofDisks(seed) : Scenario.of(seed)).withFiveReplicas()))
+                .as("failed seeds")
+                .isEmpty();
+    }
+
+    @Test
     void noStreamIsHeldUpInSeed90209() {
         assertThat(Simulation.run(Scenario.of(90_209)).broken()).isEmpty();
     }

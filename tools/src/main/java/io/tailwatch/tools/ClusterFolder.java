@@ -73,7 +73,7 @@ public record ClusterFolder(Path path) {
         ClusterConfig config = readJson(configFile(), ClusterConfig.class);
         if (!config.hasKnownFormat()) {
             throw new BadInputException("%s has format %d, but this release reads 1 to %d"
-                    .formatted(configFile(), config.format(), ClusterConfig.FORMAT));
+                    .formatted(configFile(), config.format(), ClusterConfig.NEWEST_FORMAT));
         }
         return config;
     }

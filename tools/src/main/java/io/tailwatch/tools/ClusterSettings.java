@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param clock {@code wall} or {@code manual}
  * @param partition {@code cost} or {@code count}
  * @param zones how many zones a cluster on this machine pretends to have
+ * @param replicas of each shard
  */
 public record ClusterSettings(
         @Nullable Integer servers,
@@ -31,7 +32,8 @@ public record ClusterSettings(
         @Nullable Long tickMillis,
         @Nullable Long closeDelayMillis,
         @Nullable String partition,
-        @Nullable Integer zones) {
+        @Nullable Integer zones,
+        @Nullable Integer replicas) {
     public static final int DEFAULT_SERVERS = 3;
     public static final int DEFAULT_WINDOW = 60;
     public static final int MAX_WINDOW = 3600;
@@ -40,7 +42,7 @@ public record ClusterSettings(
     private static final int LEAST_DEFAULT_SHARDS = 5;
 
     private static final int MOST_SERVERS_THAT_ALL_LEAD = 24;
-    private static final int LEAST_REPLICAS_OF_A_LARGE_CLUSTER = 36;
+    private static final int LEAST_SHARDS_OF_A_LARGE_CLUSTER = 12;
     private static final int MAX_SERVERS = 1000;
 
     /** Servers look at the clock and at each other every 20 to 50 ms, so a shorter tick is over before its work begins. */
@@ -56,6 +58,20 @@ public record ClusterSettings(
         requireOneOf("--clock", clock, "wall", "manual");
         requireOneOf("--partition", partition, "cost", "count");
         requireRange("--zones", zones, 1, Objects.requireNonNullElse(servers, MAX_SERVERS));
+        requireOneOf("--replicas", replicas == null ? null : replicas.toString(), "3", "5");
+    }
+
+    public ClusterSettings(
+            @Nullable Integer servers,
+            @Nullable Integer port,
+            @Nullable String clock,
+            @Nullable Integer shards,
+            @Nullable Integer window,
+            @Nullable Long tickMillis,
+            @Nullable Long closeDelayMillis,
+            @Nullable String partition,
+            @Nullable Integer zones) {
+        this(servers, port, clock, shards, window, tickMillis, closeDelayMillis, partition, zones, null);
     }
 
     /** This many servers, and otherwise the defaults. */
@@ -65,12 +81,17 @@ public record ClusterSettings(
 
     public ClusterSettings withPort(int newPort) {
         return new ClusterSettings(
-                servers, newPort, clock, shards, window, tickMillis, closeDelayMillis, partition, zones);
+                servers, newPort, clock, shards, window, tickMillis, closeDelayMillis, partition, zones, replicas);
     }
 
     public ClusterSettings withZones(@Nullable Integer count) {
         return new ClusterSettings(
-                servers, port, clock, shards, window, tickMillis, closeDelayMillis, partition, count);
+                servers, port, clock, shards, window, tickMillis, closeDelayMillis, partition, count, replicas);
+    }
+
+    public ClusterSettings withReplicas(@Nullable Integer count) {
+        return new ClusterSettings(
+                servers, port, clock, shards, window, tickMillis, closeDelayMillis, partition, zones, count);
     }
 
     /** The zone of a server of a cluster on this machine. */
@@ -81,17 +102,22 @@ public record ClusterSettings(
     /** With no more shards than this, unless a number was named. */
     public ClusterSettings withShardsAtMost(long most) {
         int few = Objects.requireNonNullElse(shards, (int) Math.min(most, defaultShards(serverCount())));
-        return new ClusterSettings(servers, port, clock, few, window, tickMillis, closeDelayMillis, partition, zones);
+        return new ClusterSettings(
+                servers, port, clock, few, window, tickMillis, closeDelayMillis, partition, zones, replicas);
     }
 
     /**
      * Each shard costs syncs, and a call from every server in every round and tick. So there are only enough to give
      * each server an equal share: of the leaders too, or in a large cluster of the replicas alone.
      */
-    private static int defaultShards(int servers) {
+    private int defaultShards(int servers) {
         return servers <= MOST_SERVERS_THAT_ALL_LEAD
                 ? servers * Math.ceilDiv(LEAST_DEFAULT_SHARDS, servers)
-                : servers * Math.ceilDiv(LEAST_REPLICAS_OF_A_LARGE_CLUSTER, servers) / 3;
+                : servers * Math.ceilDiv(LEAST_SHARDS_OF_A_LARGE_CLUSTER * replicaCount(), servers) / replicaCount();
+    }
+
+    private int replicaCount() {
+        return Objects.requireNonNullElse(replicas, ClusterConfig.USUAL_REPLICAS);
     }
 
     public static void requireRange(String option, @Nullable Number value, long min, long max) {
@@ -121,7 +147,8 @@ public record ClusterSettings(
                 Objects.requireNonNullElse(tickMillis, theirs.tickMs()),
                 Objects.requireNonNullElse(closeDelayMillis, theirs.closeDelayMs()),
                 Objects.requireNonNullElse(partition, theirs.partition()),
-                zones);
+                zones,
+                replicas);
     }
 
     public ClusterConfig newConfig(List<Member> members) {
@@ -129,19 +156,24 @@ public record ClusterSettings(
     }
 
     ClusterConfig newConfig(List<Member> members, @Nullable Origin origin) {
+        if (replicaCount() > Math.max(ClusterConfig.USUAL_REPLICAS, members.size())) {
+            throw new BadInputException(
+                    "--replicas %d needs that many servers, not %d".formatted(replicas, members.size()));
+        }
         Schedule schedule = new Schedule(
                 "manual".equals(clock),
                 Objects.requireNonNullElse(tickMillis, Schedule.WALL.tickMillis()),
                 Objects.requireNonNullElse(closeDelayMillis, Schedule.WALL.closeDelayMillis()));
         return new ClusterConfig(
-                ClusterConfig.FORMAT,
-                UUID.randomUUID().toString(),
-                members,
-                Objects.requireNonNullElse(shards, defaultShards(members.size())),
-                Objects.requireNonNullElse(window, DEFAULT_WINDOW),
-                schedule,
-                Objects.requireNonNullElse(partition, "cost"),
-                origin);
+                        ClusterConfig.FORMAT,
+                        UUID.randomUUID().toString(),
+                        members,
+                        Objects.requireNonNullElse(shards, defaultShards(members.size())),
+                        Objects.requireNonNullElse(window, DEFAULT_WINDOW),
+                        schedule,
+                        Objects.requireNonNullElse(partition, "cost"),
+                        origin)
+                .withReplicas(replicaCount());
     }
 
     /** Refuses a setting that differs from the one an existing cluster was created with. */
@@ -151,6 +183,7 @@ public record ClusterSettings(
         requireSame(folder, "--port", port, stored.members().getFirst().httpPort());
         requireSame(folder, "--clock", clock, schedule.manual() ? "manual" : "wall");
         requireSame(folder, "--shards", shards, stored.shards());
+        requireSame(folder, "--replicas", replicas, stored.shardReplicas());
         requireSame(folder, "--window", window, stored.window());
         requireSame(folder, "--tick-ms", tickMillis, schedule.tickMillis());
         requireSame(folder, "--close-delay-ms", closeDelayMillis, schedule.closeDelayMillis());

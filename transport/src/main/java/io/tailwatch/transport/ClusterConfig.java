@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What all servers of a cluster agree on. Written once, as JSON, when the cluster is created.
  *
- * @param format the version of this file's format; 1 has no origin
+ * @param format the version of this file's format; 1 has no origin, and 3 has replicas
  * @param clusterId keeps servers and disks of different clusters apart
  * @param members the founding members
  * @param partition {@code cost} or {@code count}: what regions are cut by
  * @param origin null unless it was founded by a restore or as a standby
  * @param foundAt ISO 8601: the founders that are running then found the cluster, and none does before. Null for no such order
+ * @param replicas of each shard; null for three
  */
 public record ClusterConfig(
         int format,
@@ -28,8 +29,20 @@ public record ClusterConfig(
         Schedule schedule,
         String partition,
         @Nullable Origin origin,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String foundAt) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String foundAt,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer replicas) {
+    /** Release 0.6.0 reads this one too, so it is written unless the cluster needs more. */
     public static final int FORMAT = 2;
+
+    public static final int NEWEST_FORMAT = 3;
+    public static final int USUAL_REPLICAS = 3;
+    public static final int MOST_REPLICAS = 5;
+
+    public ClusterConfig {
+        if (replicas != null && replicas != USUAL_REPLICAS && replicas != MOST_REPLICAS) {
+            throw new BadInputException("a shard has 3 or 5 replicas, not " + replicas);
+        }
+    }
 
     public ClusterConfig(
             int format,
@@ -40,7 +53,7 @@ public record ClusterConfig(
             Schedule schedule,
             String partition,
             @Nullable Origin origin) {
-        this(format, clusterId, members, shards, window, schedule, partition, origin, null);
+        this(format, clusterId, members, shards, window, schedule, partition, origin, null, null);
     }
 
     public ClusterConfig(
@@ -56,7 +69,27 @@ public record ClusterConfig(
 
     public ClusterConfig withFoundingTime(Instant time) {
         return new ClusterConfig(
-                format, clusterId, members, shards, window, schedule, partition, origin, time.toString());
+                format, clusterId, members, shards, window, schedule, partition, origin, time.toString(), replicas);
+    }
+
+    public ClusterConfig withReplicas(int count) {
+        boolean usual = count == USUAL_REPLICAS;
+        return new ClusterConfig(
+                usual ? format : NEWEST_FORMAT,
+                clusterId,
+                members,
+                shards,
+                window,
+                schedule,
+                partition,
+                origin,
+                foundAt,
+                usual ? null : count);
+    }
+
+    /** A shard has fewer only if the cluster has fewer servers. */
+    public int shardReplicas() {
+        return replicas == null ? USUAL_REPLICAS : replicas;
     }
 
     public Optional<Instant> foundingTime() {
@@ -68,7 +101,7 @@ public record ClusterConfig(
     }
 
     public boolean hasKnownFormat() {
-        return format >= 1 && format <= FORMAT;
+        return format >= 1 && format <= NEWEST_FORMAT;
     }
 
     /** The same in all clusters that succeed each other. */

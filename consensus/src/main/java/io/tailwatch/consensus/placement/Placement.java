@@ -2,6 +2,7 @@ package io.tailwatch.consensus.placement;
 
 import io.tailwatch.transport.Zones;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,7 +24,6 @@ import java.util.stream.Stream;
  * evenness: a group's replicas are in as many zones as there are.
  */
 public final class Placement {
-    public static final int SHARD_REPLICAS = 3;
     private static final int CONTROL_VOTERS = 5;
 
     /** Of the unused ids below a server's, only so many are replayed, or a large id would take minutes. */
@@ -54,9 +55,9 @@ public final class Placement {
      * @param up the servers that should hold replicas, in order of id
      * @param down servers that hold replicas only where there are too few others
      */
-    public static List<List<Integer>> of(int shards, List<Integer> up, List<Integer> down, Zones zones) {
+    public static List<List<Integer>> of(int shards, int replicas, List<Integer> up, List<Integer> down, Zones zones) {
         List<Integer> all = Stream.concat(up.stream(), down.stream()).toList();
-        int copies = Math.min(SHARD_REPLICAS, all.size());
+        int copies = Math.min(replicas, all.size());
         List<Integer> used = all.subList(0, Math.max(copies, up.size()));
         int highest = Collections.max(all);
         Placement placement = new Placement(shards, copies, highest, zones);
@@ -113,8 +114,7 @@ public final class Placement {
         int[] load = new int[Collections.max(servers) + 1];
         shards.forEach(holders -> holders.forEach(server -> load[server]++));
         Comparator<Integer> byLoad = Comparator.comparingInt(server -> load[server]);
-        int mostInZone = Math.ceilDiv(copies, (int)
-                servers.stream().map(server -> zoneOf[server]).distinct().count());
+        int mostInZone = mostInZone();
         for (List<Integer> holders : shards) {
             // A new zone lowers the most that one may hold.
             for (Integer holder : holders.stream().sorted(byLoad.reversed()).toList()) {
@@ -137,6 +137,19 @@ public final class Placement {
             moved = moveToEmptier(load, mostInZone);
         }
         evenLeaders(servers);
+    }
+
+    /** The fewest replicas of a shard that one zone must be allowed. A small zone cannot take an even share of five. */
+    private int mostInZone() {
+        Collection<Long> sizes = servers.stream()
+                .collect(Collectors.groupingBy(server -> zoneOf[server], Collectors.counting()))
+                .values();
+        return IntStream.rangeClosed(Math.ceilDiv(copies, sizes.size()), copies)
+                .filter(most ->
+                        sizes.stream().mapToLong(size -> Math.min(size, most)).sum()
+                                >= Math.min(copies, servers.size()))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Moves one replica to a server that has at least two fewer, if the zones allow any such move. */

@@ -32,6 +32,7 @@ public final class TargetPlacement {
     private static final int RETURNING_MILLIS = 60_000;
 
     private final int shards;
+    private final int replicas;
     private final Liveness liveness;
     private final Duration replaceAfter;
     private final Map<Integer, Long> upAt = new HashMap<>();
@@ -54,12 +55,14 @@ public final class TargetPlacement {
         this.liveness = liveness;
         this.replaceAfter = replaceAfter;
         shards = config.shards();
+        replicas = config.shardReplicas();
         groups = founding(config);
     }
 
     public static List<List<Integer>> founding(ClusterConfig config) {
         return Placement.of(
                 config.shards(),
+                config.shardReplicas(),
                 config.members().stream().map(Member::id).sorted().toList(),
                 List.of(),
                 Zones.of(config.members()));
@@ -78,6 +81,11 @@ public final class TargetPlacement {
         return !withoutRegion.contains(to) && leads > Collections.max(wanted.values());
     }
 
+    /** See {@link Groups#wantedReplicas}. */
+    public int replicas() {
+        return replicas;
+    }
+
     /** The servers that should hold the group, with its leader first. All generations of a shard have the same. */
     public List<Integer> of(int group) {
         return groups.get(group == Groups.CONTROL ? 0 : 1 + Groups.shardOf(group));
@@ -93,18 +101,19 @@ public final class TargetPlacement {
         Collections.rotate(able, -shard);
         Zones zones = Zones.of(liveness.members());
         List<Run> founders = new ArrayList<>();
-        while (founders.size() < Placement.SHARD_REPLICAS && !able.isEmpty()) {
-            Set<String> taken =
-                    founders.stream().map(run -> zones.nameOf(run.server())).collect(Collectors.toSet());
+        while (founders.size() < replicas && !able.isEmpty()) {
             Run next = Collections.min(
                     able,
                     Comparator.<Run, Boolean>comparing(run -> !wanted.contains(run.server()))
                             .thenComparing(run -> !countsOn(run.server()))
-                            .thenComparing(run -> taken.contains(zones.nameOf(run.server()))));
+                            .thenComparing(run -> founders.stream()
+                                    .filter(other -> zones.same(other.server(), run.server()))
+                                    .count()));
             able.remove(next);
             founders.add(next);
         }
-        return List.copyOf(founders);
+        // A majority of fewer would put a position on fewer disks than promised.
+        return founders.size() < Math.min(replicas - 1, liveness.members().size()) ? List.of() : List.copyOf(founders);
     }
 
     /** Whether the placement takes the server for available, as it does for a while after it has gone down. */
@@ -168,7 +177,7 @@ public final class TargetPlacement {
         dead.forEach(server -> deadAt.put(server, nowMillis));
         deadAt.values().removeIf(at -> nowMillis - at >= RETURNING_MILLIS);
         // Where each server is in every group, a seat can be nobody else's, though this one has not seen it lost.
-        returning = Set.copyOf(members.size() <= Placement.SHARD_REPLICAS ? members : deadAt.keySet());
+        returning = Set.copyOf(members.size() <= replicas ? members : deadAt.keySet());
 
         List<Integer> staying =
                 members.stream().filter(server -> !retiring.contains(server)).toList();
@@ -180,10 +189,12 @@ public final class TargetPlacement {
         Zones zones = Zones.of(liveness.members());
         List<Object> placeFor = List.of(forShards, forControl, zones);
         if (!forControl.up().isEmpty() && !placedFor.equals(placeFor)) {
-            List<List<Integer>> placed = new ArrayList<>(Placement.of(shards, forShards.up(), forShards.down(), zones));
+            List<List<Integer>> placed =
+                    new ArrayList<>(Placement.of(shards, replicas, forShards.up(), forShards.down(), zones));
             placed.set(
                     Groups.CONTROL,
-                    Placement.of(0, forControl.up(), forControl.down(), zones).getFirst());
+                    Placement.of(0, replicas, forControl.up(), forControl.down(), zones)
+                            .getFirst());
             groups = placed;
             countedOn = Set.copyOf(forShards.up());
             placedFor = placeFor;
@@ -224,7 +235,7 @@ public final class TargetPlacement {
                                 server -> server.getValue().cause() == Drain.Cause.NONE)
                         .thenComparing(Map.Entry::getKey))
                 .map(Map.Entry::getKey)
-                .limit(Math.max(0, up.size() - Placement.SHARD_REPLICAS))
+                .limit(Math.max(0, up.size() - replicas))
                 .toList();
     }
 }

@@ -311,6 +311,11 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     @Override
+    public int wantedReplicas() {
+        return placement.replicas();
+    }
+
+    @Override
     public boolean hasQuorum(int group) {
         return directory.hasQuorum(group);
     }

@@ -3,7 +3,6 @@ package io.tailwatch.consensus.repair;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.HandoverTime;
 import io.tailwatch.consensus.placement.LeaderDirectory;
-import io.tailwatch.consensus.placement.Placement;
 import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.DiskRoom;
@@ -274,7 +273,7 @@ public final class Moves {
     private Optional<Swap> swap(
             List<Integer> missing, List<Integer> wanted, List<Integer> voters, List<Integer> ready) {
         // Ratis swaps no voter of two, which survive no loss anyway.
-        if (missing.isEmpty() || voters.size() < Placement.SHARD_REPLICAS) {
+        if (missing.isEmpty() || voters.size() <= 2) {
             return Optional.empty();
         }
         Zones zones = Zones.of(liveness.members());
@@ -389,7 +388,7 @@ public final class Moves {
         long attainable = wanted.stream()
                 .filter(server -> voters.contains(server) || liveness.isUp(server))
                 .count();
-        if (voters.size() <= Math.max(attainable, Math.min(wanted.size(), Placement.SHARD_REPLICAS))) {
+        if (voters.size() <= Math.max(attainable, Math.min(wanted.size(), placement.replicas()))) {
             return Stream.empty();
         }
         return voters.stream()

@@ -316,7 +316,7 @@ class ReplicationTest {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             awaitPlacement(cluster, List.of(0, 1, 2), List.of());
-            int first = Placement.of(1, List.of(0, 1, 2), List.of(), Zones.NONE)
+            int first = Placement.of(1, 3, List.of(0, 1, 2), List.of(), Zones.NONE)
                     .get(SHARD)
                     .getFirst();
             cluster.stop(first);
@@ -372,7 +372,7 @@ class ReplicationTest {
             // Only Ratis's timer begins with those, and on a busy machine it may elect either heir.
             cluster.refuse((_, request) -> isPreVote(request));
             int leader = cluster.leader(SHARD);
-            List<Integer> heirs = Placement.of(1, List.of(0, 1, 2), List.of(), Zones.NONE).get(SHARD).stream()
+            List<Integer> heirs = Placement.of(1, 3, List.of(0, 1, 2), List.of(), Zones.NONE).get(SHARD).stream()
                     .filter(server -> server != leader)
                     .toList();
             cluster.tally(heirs.getFirst(), SHARD).stallUntil(released);
@@ -506,7 +506,7 @@ class ReplicationTest {
 
     /** Commits to every group until each has just the replicas, that it should, and no server leads more shards than it must. */
     private static void awaitPlacement(TestCluster cluster, List<Integer> up, List<Integer> down) {
-        List<List<Integer>> placement = Placement.of(cluster.config.shards(), up, down, Zones.NONE);
+        List<List<Integer>> placement = Placement.of(cluster.config.shards(), 3, up, down, Zones.NONE);
         long mostLeads = Math.ceilDiv(cluster.config.shards(), up.size());
         await(
                 "the placement " + placement,

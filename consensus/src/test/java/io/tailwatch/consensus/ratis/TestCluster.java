@@ -79,13 +79,18 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(Path folder, int servers, int shards, Tuning tuning, Schedule schedule) {
+        this(folder, servers, shards, tuning, schedule, ClusterConfig.USUAL_REPLICAS);
+    }
+
+    TestCluster(Path folder, int servers, int shards, Tuning tuning, Schedule schedule, int replicas) {
         this.folder = folder;
         networks = new LocalNetworks(folder);
         members = new ArrayList<>(
                 IntStream.range(0, servers).mapToObj(LocalNetworks::member).toList());
         // Ratis names its JMX beans after the group, so clusters that share this process need ids of their own.
         config = new ClusterConfig(
-                ClusterConfig.FORMAT, folder.toString(), List.copyOf(members), shards, 60, schedule, "cost");
+                        ClusterConfig.FORMAT, folder.toString(), List.copyOf(members), shards, 60, schedule, "cost")
+                .withReplicas(replicas);
         this.tuning = tuning;
     }
 

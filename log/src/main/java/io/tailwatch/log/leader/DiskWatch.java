@@ -1,6 +1,5 @@
 package io.tailwatch.log.leader;
 
-import io.tailwatch.consensus.placement.Placement;
 import io.tailwatch.log.shards.Shards;
 import io.tailwatch.transport.DiskRoom;
 import io.tailwatch.transport.Liveness;
@@ -79,7 +78,7 @@ public final class DiskWatch {
     boolean mustRefuse(int group) {
         List<Integer> replicas = shards.replicas(group);
         long shortDisks = replicas.stream().filter(this::saysItIsShort).count();
-        return shortDisks > 0 && replicas.size() - shortDisks <= Placement.SHARD_REPLICAS / 2;
+        return shortDisks > 0 && replicas.size() - shortDisks <= shards.groups().wantedReplicas() / 2;
     }
 
     private boolean saysItIsShort(int server) {

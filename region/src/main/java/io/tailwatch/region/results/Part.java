@@ -70,8 +70,13 @@ final class Part {
     PackedResults results;
     long storedNanos;
 
-    /** The name of the other store that was last known to hold it. */
-    long twin;
+    /** The names of the other stores that were last known to hold it, the next to be replaced first. */
+    final List<Long> twins = new ArrayList<>(1);
+
+    /** Whether this store sees to it that there are enough copies. One that was sent a copy does once its sender is gone. */
+    boolean isTended;
+
+    boolean wasCopied;
 
     /** The servers that have been sent a copy and have not answered, in the order of sending. */
     final List<Integer> sentTo = new ArrayList<>(0);
@@ -79,11 +84,15 @@ final class Part {
     Part(Label label, PackedResults results, long twin) {
         this.label = label;
         this.results = results;
-        this.twin = twin;
+        isTended = twin == NO_TWIN;
+        if (!isTended) {
+            twins.add(twin);
+            wasCopied = true;
+        }
     }
 
-    /** No gateway gets it before, so whatever a subscriber has had outlives any one server. */
+    /** No gateway gets it before, so whatever a subscriber has had outlives as many servers as a shard does. */
     boolean wasCopied() {
-        return twin != NO_TWIN;
+        return wasCopied;
     }
 }

@@ -77,12 +77,17 @@ public final class ResultStore {
     private long expectedTick = NO_TICK;
 
     public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space) {
+        this(platform, peers, liveness, space, 1);
+    }
+
+    /** Its results survive the loss of so many servers, since each goes to as many others. */
+    public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space, int twins) {
         this.platform = platform;
         this.liveness = liveness;
         self = peers.self();
         loop = platform.newLoop("results");
         archive = new Archive(platform, loop, space);
-        copies = new ResultCopies(platform, loop, peers, liveness, archive, this::answerWaiters);
+        copies = new ResultCopies(platform, loop, peers, liveness, archive, twins, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
             var reply = new CompletableFuture<byte[]>();
             ResultRequest decoded = ResultRequest.decode(request);

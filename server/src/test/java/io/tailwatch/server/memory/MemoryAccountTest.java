@@ -61,6 +61,20 @@ class MemoryAccountTest {
         assertThat(headroom.roomForQueries()).isPositive();
     }
 
+    @Test
+    void fiveReplicasLeaveRoomForTheLossOfTwoServers() {
+        List<Member> nine = IntStream.range(0, 9)
+                .mapToObj(id -> new Member(id, "server-" + id, 1, 2))
+                .toList();
+        var three = new ClusterConfig(ClusterConfig.FORMAT, "c", nine, 56, 60, Schedule.WALL, "cost");
+        Footprint usual = Footprint.of(nine, three, 0);
+        Footprint safer = Footprint.of(nine, three.withReplicas(5), 0);
+
+        assertThat(usual.regionShare()).isEqualTo(1.25 / 8);
+        assertThat(safer.regionShare()).isEqualTo(1.25 / 7);
+        assertThat(safer.logBytesPerVehicle()).isGreaterThan(usual.logBytesPerVehicle() * 5 / 3);
+    }
+
     /** Five machines of 16 GiB, of which the kernel keeps a little. */
     private MemoryAccount country(long inTheLog, long live, long queries) {
         var config = new ClusterConfig(ClusterConfig.FORMAT, "c", network.members, 5, 60, Schedule.WALL, "cost");

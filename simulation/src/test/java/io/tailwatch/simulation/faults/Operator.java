@@ -39,7 +39,7 @@ final class Operator {
     }
 
     void retire(int id) {
-        if (!busy && cluster.ids().size() > 3) {
+        if (!busy && cluster.ids().size() > cluster.config.shardReplicas()) {
             witness.disturbance("retiring", id);
             ask(server -> server.core().retireMember(id), () -> stopWhenRemoved(id));
         }

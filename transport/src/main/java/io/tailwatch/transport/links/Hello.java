@@ -27,7 +27,8 @@ record Hello(
     static final long TIMEOUT_MILLIS = 1000;
 
     static Hello of(ClusterConfig config, String graph, int server) {
-        String settings = config.shards() + " shards, window " + config.window() + ", " + config.schedule();
+        String settings = config.shards() + " shards of " + config.shardReplicas() + " replicas, window "
+                + config.window() + ", " + config.schedule();
         return new Hello(PROTOCOL, config.clusterId(), graph, settings, server, Incarnations.draw(), false, null, null);
     }
 

@@ -158,6 +158,13 @@ class PeersTest {
     }
 
     @Test
+    void refusesAnotherNumberOfReplicas() {
+        start(0, "graph", null);
+        echo(networks.start(config.withReplicas(5), config.members().get(1)));
+        assertStrangers();
+    }
+
+    @Test
     void refusesAnotherCluster() {
         start(0, "graph", null);
         var other = new ClusterConfig(1, "other", config.members(), 1, 6, Schedule.WALL, "cost");

@@ -1,0 +1,105 @@
+package io.tailwatch.region.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.model.Result;
+import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Status;
+import io.tailwatch.paths.map.RegionMap;
+import io.tailwatch.paths.map.RegionView;
+import io.tailwatch.testkit.SimulatedTime;
+import io.tailwatch.transport.Topic;
+import io.tailwatch.transport.detector.SteppedNetwork;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Each result goes to two other servers, as with five replicas. Server 0 finds it. */
+class ThirdCopyTest {
+    private static final long TICK = 1000;
+
+    private static final class Stores {
+        final SimulatedTime time = new SimulatedTime(1, Instant.ofEpochMilli(Schedule.WALL.closeMillis(TICK)));
+        final SteppedNetwork network;
+        final List<ResultStore> stores;
+
+        Stores(int servers) {
+            network = new SteppedNetwork(time, servers);
+            stores = network.ends.stream()
+                    .map(end -> new ResultStore(time, end, end, ResultSpace.HEAP_ONLY, 2))
+                    .toList();
+        }
+
+        void search() {
+            var found = new Result(7, TICK, Status.EXACT, 0, new long[] {1}, new long[] {10}, new int[] {0});
+            stores.getFirst()
+                    .add(new RegionView(TICK, 0, RegionMap.even(1, new int[] {0})), List.of(found), true, true);
+        }
+
+        /** Returns in the millisecond in which the result is final. */
+        Status collect() {
+            SteppedNetwork.End end = network.ends.reversed().stream()
+                    .filter(one -> one.isUp(one.self()))
+                    .findFirst()
+                    .orElseThrow();
+            var wanted = new WantedQueries(1);
+            wanted.add(7);
+            var results = new TickResults(TICK, wanted);
+            new ResultCollector(time.newLoop("streams"), Schedule.WALL, end, end, () -> -1, _ -> {})
+                    .collect(List.of(results), () -> {});
+            int[] places = {0};
+            for (int millis = 0; millis < 5_000 && !results.areFinal(places); millis++) {
+                time.advance(Duration.ofMillis(1));
+            }
+            return results.pack(places, 0, List.of())
+                    .decoded()
+                    .results()
+                    .getFirst()
+                    .status();
+        }
+    }
+
+    @Test
+    void aResultThatWasDeliveredOutlivesAnyTwoServersAlsoIfItsFirstCopyWasLost() {
+        for (int silent = 1; silent < 4; silent++) {
+            for (int first = 0; first < 5; first++) {
+                for (int second = 0; second < first; second++) {
+                    var cluster = new Stores(5);
+                    cluster.network.silent.add(silent);
+                    cluster.search();
+                    assertThat(cluster.collect()).isEqualTo(Status.EXACT);
+
+                    cluster.network.silent.clear();
+                    cluster.network.down.addAll(List.of(first, second));
+                    assertThat(cluster.collect())
+                            .as("%d, then %d and %d", silent, first, second)
+                            .isEqualTo(Status.EXACT);
+                }
+            }
+        }
+    }
+
+    @Test
+    void itIsSentTwiceAndNoMore() {
+        var cluster = new Stores(5);
+        cluster.search();
+        cluster.time.advance(Duration.ofSeconds(10));
+
+        assertThat(cluster.network.calls).containsEntry(Topic.RESULT_COPY, 2);
+    }
+
+    @Test
+    void lostCopiesAreMadeAgainSoThatTwoMoreServersMayBeLost() {
+        for (int lost = 0; lost < 9 * 9 * 9 * 9; lost += 7) {
+            var cluster = new Stores(9);
+            cluster.search();
+            for (int pair : new int[] {lost / 81, lost % 81}) {
+                cluster.time.advance(Duration.ofSeconds(1));
+                IntStream.of(pair / 9, pair % 9).forEach(cluster.network.down::add);
+            }
+            assertThat(cluster.collect()).as("without %s", cluster.network.down).isEqualTo(Status.EXACT);
+        }
+    }
+}
