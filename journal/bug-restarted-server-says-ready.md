@@ -11,4 +11,4 @@ It says that it is ready meanwhile, and its streams get ticks up to 3.7 s late: 
 
 **Fix.** The control group always counts, until the server's replica of it is vouched for. Both changes stay.
 
-**Tests.** `SeedsTest.noStreamIsHeldUpInSeed840163`, and `LeaderDirectoryTest.aClaimThatIsAboutTheProcessBeforeItMakesNoServerReady`.
+**Tests.** `LeaderDirectoryTest.aControlGroupWithTooFewVotersUpExcusesNoReplicaThatIsNotVouchedFor` and `aClaimThatIsAboutTheProcessBeforeItMakesNoServerReady`. The seed showed it only while the simulation drew the same random numbers.

@@ -2,6 +2,8 @@ package io.tailwatch.consensus.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.consensus.SetLiveness;
+import io.tailwatch.consensus.Groups;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;
@@ -90,6 +92,18 @@ class LeaderDirectoryTest {
         assertThat(isReadyAmong(config, own, 2, all, all)).isFalse();
         isVouchedFor = true;
         assertThat(isReadyAmong(config, own, 2, all, all)).isTrue();
+    }
+
+    /** A server stays ready once it has been, so a moment in which the others seem down must not be enough. */
+    @Test
+    void aControlGroupWithTooFewVotersUpExcusesNoReplicaThatIsNotVouchedFor() {
+        var liveness = new SetLiveness(config.members());
+        liveness.down.addAll(List.of(0, 1));
+        var own = new LeaderDirectory(config, liveness);
+        var placement = new TargetPlacement(config, liveness, Duration.ofHours(1));
+
+        assertThat(own.isReady(2, placement, _ -> false)).isFalse();
+        assertThat(own.isReady(2, placement, group -> group == Groups.CONTROL)).isTrue();
     }
 
     private boolean isReadyAmong(
