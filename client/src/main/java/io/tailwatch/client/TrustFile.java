@@ -1,6 +1,7 @@
 package io.tailwatch.client;
 
 import io.tailwatch.model.BadInputException;
+import io.tailwatch.model.InputFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +25,7 @@ final class TrustFile {
     TrustFile(Path file) {
         this.file = file;
         try {
-            pem = Files.readAllBytes(file);
+            pem = Files.readAllBytes(InputFiles.requireRegular(file));
             trust = parse(pem);
         } catch (IOException | GeneralSecurityException e) {
             throw new BadInputException("cannot read a PEM certificate from " + file, e);

@@ -1,15 +1,27 @@
 package io.tailwatch.control;
 
 import io.tailwatch.log.lease.Tenure;
+import io.tailwatch.model.Change;
+import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The standing queries. Reads are local and may lag the latest change briefly. Thread-safe. */
 public interface QueryBook {
+    /**
+     * As {@code unchangedSince}: the sender names no version. Unless the change names an added version, it then reaches
+     * only its id's first query, and otherwise fails with {@code NEEDS_VERSION}.
+     */
+    long PLAIN = -1;
+
+    /** As the feed of an ordered end: whichever the id's query is in. */
+    String ANY_FEED = "";
+
     /** A change that did not, or may not, take effect. */
     final class ChangeException extends RuntimeException {
         /** Nothing changed, unless the kind is {@code UNKNOWN}. */
@@ -23,6 +35,8 @@ public interface QueryBook {
             /** It names no version, and could be a delayed copy or mean another query. */
             NEEDS_VERSION,
             TOO_MANY,
+            /** It does not fit one entry of the control log. */
+            TOO_LARGE,
             UNAVAILABLE,
             /** The cluster has not taken over, or has handed over. */
             NOT_OWNER,
@@ -49,6 +63,11 @@ public interface QueryBook {
                                 .formatted(addedVersion.getAsLong()));
     }
 
+    /** It does not reveal the other name. */
+    static String nameTaken(long id) {
+        return "another name has the number %d, which is this name's hash too; use another id".formatted(id);
+    }
+
     /** How many of a feed's queries were ended, and a tick after which none of them has a result. */
     record EndedFeed(long ended, long lastTick) {}
 
@@ -66,9 +85,6 @@ public interface QueryBook {
      */
     CompletableFuture<Long> version();
 
-    /** Present just after this process has stood still: the version that it knew before. */
-    OptionalLong versionBeforePause();
-
     /** Adds all of the queries or none. One that already stands with the same body is returned as it is. */
     CompletableFuture<List<StandingQuery>> add(List<Query> queries, long unchangedSince);
 
@@ -76,18 +92,42 @@ public interface QueryBook {
     CompletableFuture<List<StandingQuery>> replace(long addedVersion, Query next, long unchangedSince);
 
     /**
-     * Fails with {@code NEEDS_VERSION} unless these queries may be added for a sender that names no version. The
-     * change must then name one that was read before this call.
+     * Ends the query with that added version, or else the newest. It stays known while its results can be resumed.
+     *
+     * @param name the id's, if it was given by name. It is a {@code CONFLICT} if another name holds the id.
      */
-    CompletableFuture<?> admitPlainAddition(List<Query> queries);
+    CompletableFuture<StandingQuery> end(
+            long id, @Nullable String name, OptionalLong addedVersion, long unchangedSince);
 
-    /** The same for the end of whichever query has the id. */
-    CompletableFuture<?> admitPlainEnd(long id);
+    /** Applies the changes in order, each by itself, and gives a receipt for each. All of them have a time. */
+    CompletableFuture<List<ChangeReceipt>> apply(List<Change> changes);
 
-    CompletableFuture<?> admitPlainEnd(String feed);
+    /**
+     * Applies all of the starts or none. Those whose time is {@link StandingQuery#NO_TIME} are {@link #add added} under
+     * the version. One that is superseded or too old fails with {@code OVERTAKEN}, and one whose time is over an hour ahead with a {@code BadInputException}.
+     */
+    CompletableFuture<List<StandingQuery>> startAll(List<Change> starts, long unchangedSince);
 
-    /** Ends the query with that added version, or else the newest. It stays known while its results can be resumed. */
-    CompletableFuture<StandingQuery> end(long id, OptionalLong addedVersion, long unchangedSince);
+    /**
+     * Raises a feed's floor to that time, or to the present if that is earlier, and gives the time to the feed's
+     * queries that have none. It completes with the floor, which may have been higher already.
+     */
+    CompletableFuture<Long> raiseFloor(String feed, long asOf);
+
+    /** No start of the feed at or below this time applies. */
+    OptionalLong floor(String feed);
+
+    /** The only query that a request with no version can mean. Empty once that has been forgotten. */
+    Optional<StandingQuery> firstQuery(long id);
+
+    /** Manual clock: false while the first close could still bring the current tick forward to an earlier date. */
+    boolean isDateSettled();
+
+    /** Whether the id belongs to another name with the same number. */
+    boolean hasOtherName(long id, String name);
+
+    /** The first tick after the latest restore, or 0. It stays through a switch. */
+    long restoredAt();
 
     /** Ends a feed's queries, but for those that have been added since that version. */
     CompletableFuture<EndedFeed> endFeed(String feed, long unchangedSince);

@@ -2,8 +2,8 @@ package io.tailwatch.consensus.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailwatch.consensus.SetLiveness;
 import io.tailwatch.consensus.Groups;
+import io.tailwatch.consensus.SetLiveness;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Liveness;

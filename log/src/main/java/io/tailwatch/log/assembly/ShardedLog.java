@@ -15,6 +15,7 @@ import io.tailwatch.log.leader.AwaitedGateways;
 import io.tailwatch.log.leader.BytesInFlight;
 import io.tailwatch.log.leader.DiskWatch;
 import io.tailwatch.log.leader.ShardLeader;
+import io.tailwatch.log.lease.Generation;
 import io.tailwatch.log.lease.Generations;
 import io.tailwatch.log.lease.TickClock;
 import io.tailwatch.log.read.Absence;
@@ -34,6 +35,7 @@ import io.tailwatch.log.shards.ByGroup;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Rounds;
 import io.tailwatch.log.shards.Shards;
+import io.tailwatch.model.VehicleNames;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.handoff.Census;
 import io.tailwatch.paths.store.Scratch;
@@ -226,8 +228,8 @@ public final class ShardedLog implements PositionLog {
     }
 
     @Override
-    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points) {
-        var save = new Save(tick, vehicles, points);
+    public CompletableFuture<byte[]> save(long sender, long tick, long[] vehicles, long[] points, VehicleNames names) {
+        var save = new Save(tick, vehicles, points, names);
         if (save.count() > PackedPositions.MAX_COUNT) {
             throw new IllegalArgumentException(save.count() + " positions in one request");
         }
@@ -261,8 +263,23 @@ public final class ShardedLog implements PositionLog {
     }
 
     @Override
-    public CompletableFuture<List<Saved>> recent(long vehicle) {
-        return vehicleReads.recent(vehicle);
+    public CompletableFuture<List<Saved>> recent(long vehicle, @Nullable String name) {
+        return vehicleReads.recent(vehicle, name);
+    }
+
+    @Override
+    public CompletableFuture<HeldNames> names(int shard, long tick, long[] vehicles) {
+        PathQuestion question = PathQuestion.names(shard, tick, vehicles);
+        return ask(question, reader::read, body -> question.namesIn(body, generationStart(shard, tick)));
+    }
+
+    @Override
+    public long generationStart(int shard, long tick) {
+        return shards.generations()
+                .of(shard)
+                .at(tick)
+                .map(Generation::firstTick)
+                .orElse(-1L);
     }
 
     @Override
@@ -281,16 +298,22 @@ public final class ShardedLog implements PositionLog {
     }
 
     @Override
-    public CompletableFuture<TickPositions> readTick(int shard, long tick) {
-        return ask(PathQuestion.positions(shard, tick), reader::read, PathQuestion::positionsIn);
+    public CompletableFuture<TickPositions> readTick(int shard, long tick, long namedSince) {
+        return ask(
+                PathQuestion.positions(shard, tick, PathQuestion.Kind.POSITIONS, namedSince),
+                reader::read,
+                PathQuestion::positionsIn);
     }
 
     @Override
-    public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick) {
-        PathQuestion question = priorityOfReading(tick) == Priority.LIVE
-                ? PathQuestion.newestPositions(shard, tick)
-                : PathQuestion.positions(shard, tick);
-        return ask(question, reader::readUnlessAway, PathQuestion::positionsIn);
+    public CompletableFuture<TickPositions> readTickUnlessAway(int shard, long tick, long namedSince) {
+        PathQuestion.Kind kind = priorityOfReading(tick) == Priority.LIVE
+                ? PathQuestion.Kind.NEWEST_POSITIONS
+                : PathQuestion.Kind.POSITIONS;
+        return ask(
+                PathQuestion.positions(shard, tick, kind, namedSince),
+                reader::readUnlessAway,
+                PathQuestion::positionsIn);
     }
 
     @Override
@@ -360,6 +383,14 @@ public final class ShardedLog implements PositionLog {
     public int liveliestShard() {
         return replicas.open().stream()
                 .mapToInt(machine -> machine.table().liveCount())
+                .max()
+                .orElse(0);
+    }
+
+    /** The most vehicles whose room a replica's names take here. */
+    public long roomOfNames() {
+        return replicas.open().stream()
+                .mapToLong(machine -> VehicleRoom.ofNames(machine.table().nameBytes()))
                 .max()
                 .orElse(0);
     }

@@ -100,9 +100,9 @@ public final class Bench {
         long startMillis = workload.part().startMillis(clock.millis(), setUpMillis);
         plan = new QueryPlan(workload, traffic, schedule.tickAt(startMillis) + 1);
         tallies = Stream.generate(Tally::new).limit(workload.allTicks()).toList();
-        ledger = new ResultLedger(plan, faults);
         // Positions from before this run are not in the oracle. One can fill a path for two windows.
         firstKnowableTick = plan.firstTick() + (costs.hasSeenPaths() ? 2L * window : 0);
+        ledger = new ResultLedger(plan, faults, firstKnowableTick);
         samples = new Samples(plan, workload.samples(), workload.seed());
         surge = new Surge(plan);
         cityShares = new CityShares(plan, graph, traffic.cities());
@@ -165,11 +165,14 @@ public final class Bench {
         });
     }
 
-    /** Once a tick while the load runs: starts the queries that are due, gathers costs and shows progress. */
+    /** Once for each tick: starts the queries that are due, gathers costs and shows progress. */
     private void accompany(Future<?> load, NavigableMap<Long, List<Query>> unstarted, Executor threads)
             throws InterruptedException {
         try (Progress progress = new Progress("Tick", workload.allTicks())) {
-            for (long tick = plan.firstTick() - QUERY_LEAD_TICKS; tick <= plan.lastTick() && !load.isDone(); tick++) {
+            // It may be ticks behind when the load ends, and a query that was never added must not count as unanswered.
+            for (long tick = plan.firstTick() - QUERY_LEAD_TICKS;
+                    tick <= plan.lastTick() && load.state() != Future.State.FAILED;
+                    tick++) {
                 Thread.sleep(Math.max(0, tick * schedule.tickMillis() - clock.millis()));
                 start(unstarted.headMap(tick + QUERY_LEAD_TICKS, true));
                 if (tick % COST_POLL_TICKS == 0) {

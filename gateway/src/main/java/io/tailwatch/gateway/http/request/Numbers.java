@@ -2,7 +2,9 @@ package io.tailwatch.gateway.http.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.model.WholeNumbers;
+import io.vertx.ext.web.RoutingContext;
 import java.util.Locale;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Whole numbers in paths, parameters and JSON, where they may be numbers or strings. */
@@ -16,6 +18,11 @@ public final class Numbers {
 
     public static long id(String name, @Nullable String text) {
         return whole(name, text, 0, Long.MAX_VALUE);
+    }
+
+    public static OptionalLong optionalId(RoutingContext request, String parameter) {
+        String text = request.request().getParam(parameter);
+        return text == null ? OptionalLong.empty() : OptionalLong.of(id(parameter, text));
     }
 
     public static long tick(String name, @Nullable String text) {
@@ -57,7 +64,11 @@ public final class Numbers {
 
     /** A client's text, cut short for a message. */
     public static String quote(String text) {
-        return "'" + (text.length() > MAX_QUOTED_CHARS ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text) + "'";
+        if (text.length() <= MAX_QUOTED_CHARS) {
+            return "'" + text + "'";
+        }
+        boolean splitsPair = Character.isHighSurrogate(text.charAt(MAX_QUOTED_CHARS - 1));
+        return "'" + text.substring(0, MAX_QUOTED_CHARS - (splitsPair ? 1 : 0)) + "...'";
     }
 
     static Refusal outOfRange(String name, String text, long min, long max) {
