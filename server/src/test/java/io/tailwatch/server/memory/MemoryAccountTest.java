@@ -74,6 +74,9 @@ class MemoryAccountTest {
         assertThat(usual.regionShare()).isEqualTo(1.25 / 8);
         assertThat(safer.regionShare()).isEqualTo(1.25 / 7);
         assertThat(safer.logBytesPerVehicle()).isGreaterThan(usual.logBytesPerVehicle() * 5 / 3);
+    }
+
+    @Test
     void namesTakeRoomFromVehiclesAndQueriesOnEveryServerButAreNotCountedAsVehicles() {
         MemoryAccount holder = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES);
         Headroom numeric = holder.headroom();
