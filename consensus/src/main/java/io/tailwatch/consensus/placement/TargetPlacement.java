@@ -106,7 +106,7 @@ public final class TargetPlacement {
                     able,
                     Comparator.<Run, Boolean>comparing(run -> !wanted.contains(run.server()))
                             .thenComparing(run -> !countsOn(run.server()))
-                            .thenComparing(run -> founders.stream()
+                            .thenComparingLong(run -> founders.stream()
                                     .filter(other -> zones.same(other.server(), run.server()))
                                     .count()));
             able.remove(next);
