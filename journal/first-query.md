@@ -33,10 +33,10 @@ We measured a thousand ends a second for 70 minutes, on one thread of a machine 
 | An object each, in the tree that holds the queries | 61, before an index by age | Encoded one by one |
 | Encoded, up to 32 in a block (chosen) | 32, or about 4 for consecutive numbers with no name or time | Copied as they are |
 
-The whole checkpoint was 124 MB, and took 0.3 s to write and 0.7 s to read. There is no index by age: each second a sweep passes over a 300th of the blocks, in 3.6 ms, so a row may stay five minutes longer.
-The price is that a change encodes its block again. In a shorter run, rows took a little under half of the 36 µs of a named change. A plain numeric change took 16 µs in all.
+The whole checkpoint was 124 MB, and took 0.3 s to write and 0.9 s to read. There is no index by age: each second a sweep passes over a 300th of the blocks, in 4 ms, so a row may stay five minutes longer.
+The price is that a change encodes its block again. A named change took 45 µs in all, so that load is a tenth of a core. In a profile of a shorter run, rows were a little under half of it, and a plain numeric change took 16 µs.
 
-**A wrong guess.** Backups first had a readable line for each row. That made the file 774 MB, and it took 21 s to write. A line now packs the rows of 128 ids.
+**A wrong guess.** Backups first had a readable line for each row. That made the file 774 MB, and it took 21 s to write. A line now packs the rows of 128 ids, which gives 192 MB in 12 s. We did not time a restore or a first copy of that size.
 
 ## Earlier releases
 

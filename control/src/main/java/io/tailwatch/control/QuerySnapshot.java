@@ -36,11 +36,6 @@ public final class QuerySnapshot {
         return state.version();
     }
 
-    /** No query has been changed after this version. */
-    public long lastChange() {
-        return Math.max(state.changes().forgotten(), state.changes().newestListed());
-    }
-
     public long fixedThrough() {
         return state.clusterState().fixedThrough();
     }

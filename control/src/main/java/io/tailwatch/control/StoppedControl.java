@@ -92,19 +92,7 @@ public final class StoppedControl {
             case Command.Copied ticks -> ticks.source();
             default -> null;
         };
-        return source == null
-                ? state
-                : new ControlState(
-                        state.manual(),
-                        state.version(),
-                        state.lead(),
-                        state.clusterState().with(Tenure.standbyOf(source, List.of())),
-                        state.endedKeptTicks(),
-                        state.recentlyFixed(),
-                        state.changes(),
-                        state.queries(),
-                        state.rows(),
-                        state.copied());
+        return source == null ? state : state.with(state.clusterState().with(Tenure.standbyOf(source, List.of())));
     }
 
     private void apply(byte[] command) {
