@@ -97,7 +97,9 @@ public final class Gateway implements AutoCloseable {
         Gateway gateway = new Gateway(parts, eventLoops, limit, audit, routes);
         // Streams stop short of the limit, so that there are connections left to refuse them on, and for positions.
         int maxStreams = maxConnections - maxConnections / 5;
-        parts.streams().room().begin(parts.self().id(), maxStreams, 1);
+        parts.streams()
+                .room()
+                .begin(parts.self().id(), maxStreams, parts.config().shardReplicas() / 2);
         Supplier<Deployable> listener = () -> context -> gateway.listen(context, memory, idle, maxStreams);
         try {
             eventLoops
