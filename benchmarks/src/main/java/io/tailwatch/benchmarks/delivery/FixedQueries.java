@@ -26,9 +26,12 @@ final class FixedQueries {
                 all.stream().collect(Collectors.groupingBy(one -> one.query().feed()));
         return stub(QueryBook.class, (book, method, arguments) -> switch (method.getName()) {
             case "lives" -> byId.getOrDefault((Long) arguments[0], List.of());
+            case "firstQuery" ->
+                byId.getOrDefault((Long) arguments[0], List.of()).stream().findFirst();
             case "ofFeed" -> byFeed.getOrDefault((String) arguments[0], List.of());
             case "fixedThrough" -> DeliveryBenchmark.SCHEDULE.tickAt(System.currentTimeMillis());
             case "forgottenThrough" -> -1L;
+            case "restoredAt" -> 0L;
             case "sync" -> CompletableFuture.completedFuture(null);
             default -> InvocationHandler.invokeDefault(book, method, arguments);
         });
