@@ -43,7 +43,8 @@ With names, each vehicle of a million and each query has a UUID, and a tenth of 
 Numbers cost what they did, within the noise, but for about 0.6 ms a second on each server's streams loop, which came with [the room for streams](room-for-streams.md).
 Names add about 0.4 µs a match, or 40 ms of CPU a tick on each of five servers, and make a binary feed five times as large.
 
-The first named run fell behind while its code and caches were cold, and was still catching up at its end, so 60 of 3,000 events had not come. In an earlier cold run one server's ten streams gave no events, which was not traced. Five servers that start together on three cores are the likely cause.
+The first named run fell behind while its code and caches were cold, and was still catching up at its end, so 60 of 3,000 events had not come. Three later runs took 248, 276 and 159 ms of CPU, but in the last 20 of the 50 streams ended at the start.
+In the one such run that was traced, servers had lost their majority: five that start cold with names overload three cores, and the benchmark's readers do not reconnect. With only 8 ticks of warm-up, five of seven runs had not caught up or still failed the check.
 
 **The roofline** is three cache misses a match, which overlap, and three copies of 45 bytes: perhaps 60 ns. In a profile, finding entries took a fifth of the workers' time, and so did the queries' own names, which are four objects away from a result. The rest was spread thinly.
 
