@@ -101,7 +101,7 @@ public record ClientOptions(
 
     /** A plain HTTP client that trusts the cluster's CA, for callers that want no retries. */
     public HttpClient newHttpClient() {
-        return Http.newClient(this, new Targets());
+        return new Targets().newHttpClient(this);
     }
 
     @Override

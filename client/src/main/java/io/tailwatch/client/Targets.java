@@ -5,15 +5,16 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.net.http.HttpClient;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Gives Java's HTTP clients a URL that they take. A host that is not {@link Hosts#isStandard standard} is called at its
- * address, and {@link ServerTrust} checks the certificate against the name. Thread-safe.
+ * address, and its certificate is checked against the name. Thread-safe.
  */
-final class Targets {
+public final class Targets {
     private static final int HTTPS_PORT = 443;
 
     private final Map<Hosts.Address, String> namesCalled = new ConcurrentHashMap<>();
@@ -22,8 +23,13 @@ final class Targets {
         return url.getHost() == null;
     }
 
+    /** As {@link ClientOptions#newHttpClient}, for the URLs that {@link #of} gives. */
+    public HttpClient newHttpClient(ClientOptions options) {
+        return Http.newClient(options, this);
+    }
+
     /** May wait for a name server. */
-    URI of(URI url) throws ConnectException {
+    public URI of(URI url) throws ConnectException {
         if (!needsLookup(url) && !url.getHost().endsWith(".")) {
             return url;
         }

@@ -1,8 +1,10 @@
 package io.tailwatch.faults.load;
 
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.Targets;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.model.wire.Json;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,25 +22,24 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Single HTTP requests to numbered servers. */
 public final class Wire implements AutoCloseable {
     private static final long SHUN_MS = 2000;
 
+    private final Targets targets = new Targets();
     private final HttpClient client;
     private final @Nullable String token;
-    private final List<URI> urls;
+    private final List<URI> urls = new CopyOnWriteArrayList<>();
     private final List<Integer> members = new CopyOnWriteArrayList<>();
     private final Map<Integer, Long> failedAtMs = new ConcurrentHashMap<>();
 
     /** Servers are numbered in the order of their URLs. */
     public Wire(ClientOptions options) {
-        client = options.newHttpClient();
+        client = targets.newHttpClient(options);
         token = options.token();
-        urls = new CopyOnWriteArrayList<>(options.servers());
-        IntStream.range(0, urls.size()).forEach(members::add);
+        options.servers().forEach(this::add);
     }
 
     public List<Integer> servers() {
@@ -47,7 +48,11 @@ public final class Wire implements AutoCloseable {
 
     /** Gives a new server the next number. */
     public void add(URI url) {
-        urls.add(url);
+        try {
+            urls.add(targets.of(url));
+        } catch (ConnectException e) {
+            throw new UncheckedIOException(e);
+        }
         members.add(urls.size() - 1);
     }
 

@@ -1,6 +1,7 @@
 package io.tailwatch.faults.stress;
 
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.Targets;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
@@ -28,6 +29,7 @@ public final class Caller implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     private final ClientOptions options;
+    private final Targets targets = new Targets();
     private final HttpClient http;
     private final Supplier<List<URI>> servers;
 
@@ -43,7 +45,7 @@ public final class Caller implements AutoCloseable {
     Caller(ClientOptions options, Supplier<List<URI>> servers) {
         this.servers = servers;
         this.options = options;
-        http = options.newHttpClient();
+        http = targets.newHttpClient(options);
     }
 
     /** The reply's body if its status is 200. */
@@ -115,7 +117,7 @@ public final class Caller implements AutoCloseable {
         if (choice.isEmpty()) {
             throw new ConnectException("no server is ready");
         }
-        return choice.get(Math.floorMod(turn.getAndIncrement(), choice.size()));
+        return targets.of(choice.get(Math.floorMod(turn.getAndIncrement(), choice.size())));
     }
 
     private HttpRequest.Builder request(String path) throws ConnectException {

@@ -1,6 +1,8 @@
 package io.tailwatch.faults.stress;
 
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.client.Targets;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,13 +21,14 @@ final class ReadyServers implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private final List<URI> servers;
+    private final Targets targets = new Targets();
     private final HttpClient http;
     private final Set<URI> unready = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
     ReadyServers(ClientOptions options) {
         servers = options.servers();
-        http = options.newHttpClient();
+        http = targets.newHttpClient(options);
         var _ = timer.scheduleAtFixedRate(
                 () -> servers.forEach(this::check), 0, PAUSE.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -35,9 +38,15 @@ final class ReadyServers implements AutoCloseable {
     }
 
     private void check(URI server) {
-        HttpRequest request = HttpRequest.newBuilder(server.resolve("/readyz"))
-                .timeout(TIMEOUT)
-                .build();
+        HttpRequest request;
+        try {
+            request = HttpRequest.newBuilder(targets.of(server.resolve("/readyz")))
+                    .timeout(TIMEOUT)
+                    .build();
+        } catch (ConnectException unresolved) {
+            unready.add(server);
+            return;
+        }
         var _ = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
                 .handle((reply, failure) ->
                         (failure == null && reply.statusCode() == 200) ? unready.remove(server) : unready.add(server));

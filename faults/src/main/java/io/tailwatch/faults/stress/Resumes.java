@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
+import io.tailwatch.model.Hosts;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.simulator.Traffic;
+import io.tailwatch.transport.tls.CertificateAuthority;
 import io.tailwatch.transport.tls.Keys;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -99,8 +101,15 @@ public record Resumes(int count, int ticksBack) {
 
         Future<Void> read(NetClient sockets, StandingQuery query) {
             List<URI> servers = caller.options().servers();
-            URI server = servers.get(Math.floorMod(query.query().id(), servers.size()));
-            return sockets.connect(server.getPort(), server.getHost())
+            Hosts.Address server = Hosts.of(
+                            servers.get(Math.floorMod(query.query().id(), servers.size())))
+                    .orElseThrow();
+            String name = Hosts.isStandard(server.host())
+                    ? Hosts.withoutLastDot(server.host())
+                    : CertificateAuthority.SHARED_NAME;
+            return (name.equals(server.host())
+                            ? sockets.connect(server.port(), name)
+                            : sockets.connect(server.port(), server.host(), name))
                     .compose(socket -> Future.future(ended -> {
                         socket.handler(RecordParser.newDelimited("\n", line -> read(line.toString(ISO_8859_1))))
                                 .exceptionHandler(ended::tryFail)
