@@ -21,6 +21,9 @@ Browsers and proxies rewrite dots before the server sees them, and some refuse `
 | Route without normalising the path | `//v1/queries`, from a base URL with a slash at its end, works today |
 | Put names in a phone's token | It goes in a URL. Two names of 1,024 bytes would add 2.7 kB to a path that may need 3 kB. Its version already binds it to one query. |
 
+**What we missed.** On a real server, a listing of 10,000 queries with the longest names was 63 MB, and was broken off each time for passing the memory for requests. An archive could never have got past it.
+A page now ends after four million characters of names. A feed's listing has no pages, so it is refused.
+
 **Cost.** In a URL or a JSON string, `007`, `+7` and `7.0` were the number 7, and are now names. `after=-1` was refused, and is now a name too.
 
 **Tests.** `QueryNamesTest` in the gateway, and `RidesTest`.

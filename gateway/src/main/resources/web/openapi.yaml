@@ -123,7 +123,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
       responses:
         '200':
-          description: One page. The last has no next_after.
+          description: One page, which long names may shorten. The last has no next_after.
           content:
             application/json:
               schema:
@@ -163,7 +163,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
       responses:
         '200':
-          description: One page. The last has no next_after.
+          description: One page, which long names may shorten. The last has no next_after.
           content:
             application/json:
               schema:

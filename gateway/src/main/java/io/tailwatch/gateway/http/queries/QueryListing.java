@@ -8,19 +8,26 @@ import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Source;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.LargeIds;
 import io.tailwatch.model.wire.WireQuery;
 import io.tailwatch.runtime.Priority;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the cluster's queries by pages. */
 public final class QueryListing {
     private static final int DEFAULT_LIMIT = 1000;
+
+    /** JSON may take six bytes for each, and a reply that is larger than the memory for requests is broken off. */
+    private static final int MOST_NAME_CHARS = 4 << 20;
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record StandingPage(
@@ -56,7 +63,7 @@ public final class QueryListing {
         return named(request, queries.sync())
                 .thenApplyAsync(
                         _ -> {
-                            QueryBook.Page page = book.standing(after, limit);
+                            QueryBook.Page page = fitting(book.standing(after, limit));
                             return Json.write(new StandingPage(
                                     page.queries().stream()
                                             .map(WireQuery::listed)
@@ -84,7 +91,7 @@ public final class QueryListing {
         return named(request, synced)
                 .thenApplyAsync(
                         source -> {
-                            QueryBook.Page page = book.begunOrEndedSince(from, after, limit);
+                            QueryBook.Page page = fitting(book.begunOrEndedSince(from, after, limit));
                             return Json.write(new HistoryPage(
                                     page.queries().stream()
                                             .map(WireQuery::shown)
@@ -97,6 +104,34 @@ public final class QueryListing {
                                     source.history()));
                         },
                         encoder);
+    }
+
+    /** How many of the first fit one reply. Those with one id stay together. */
+    static int countThatFits(List<StandingQuery> queries) {
+        long chars = 0;
+        for (int i = 0; i < queries.size(); i++) {
+            Query query = queries.get(i).query();
+            if (chars > MOST_NAME_CHARS
+                    && query.id() != queries.get(i - 1).query().id()) {
+                return i;
+            }
+            QueryNames names = query.names();
+            chars += Stream.concat(Stream.of(names.query(), names.rider()), names.exclude().stream())
+                    .mapToInt(name -> name == null ? 0 : name.length())
+                    .sum();
+        }
+        return queries.size();
+    }
+
+    private static QueryBook.Page fitting(QueryBook.Page page) {
+        List<StandingQuery> first = page.queries().subList(0, countThatFits(page.queries()));
+        return first.size() == page.queries().size()
+                ? page
+                : new QueryBook.Page(
+                        first,
+                        OptionalLong.of(first.getLast().query().id()),
+                        page.fixedThrough(),
+                        page.forgottenThrough());
     }
 
     private CompletableFuture<Source> named(RoutingContext request, CompletableFuture<Void> synced) {

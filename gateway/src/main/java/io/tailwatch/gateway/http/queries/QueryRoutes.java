@@ -118,11 +118,19 @@ public final class QueryRoutes {
         String feed = QueryJson.feedName(request.pathParam("feed"));
         String limitText = request.request().getParam("limit", Integer.toString(DEFAULT_LISTED));
         int limit = (int) Numbers.whole("limit", limitText, 1, Query.MAX_PER_REQUEST);
-        return sync().thenApplyAsync(
-                        _ -> Json.write(book.standingIn(feed, limit).stream()
-                                .map(WireQuery::shown)
-                                .toList()),
-                        bodies.executor(true));
+        return sync().thenApplyAsync(_ -> listed(book.standingIn(feed, limit)), bodies.executor(true));
+    }
+
+    /** This listing has no pages, so a part of it would pass for all. */
+    private static byte[] listed(List<StandingQuery> queries) {
+        int count = QueryListing.countThatFits(queries);
+        if (count < queries.size()) {
+            throw new Refusal(
+                    413,
+                    "only %d of these queries fit one reply, as their names are long; lower limit, or use GET /v1/queries"
+                            .formatted(count));
+        }
+        return Json.write(queries.stream().map(WireQuery::shown).toList());
     }
 
     /** Completes when this server knows of every change that any server has acknowledged. */

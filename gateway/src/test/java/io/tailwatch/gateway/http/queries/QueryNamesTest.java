@@ -20,6 +20,7 @@ import java.net.URLDecoder;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,24 @@ class QueryNamesTest {
         names.forEach(name -> api.send("PUT", "/v1/queries/" + name, "{'rider':5}"));
         assertThat(api.get("/v1/queries?after=" + names.getFirst()).json().findValuesAsText("query_name"))
                 .isEqualTo(names.subList(1, 3));
+    }
+
+    @Test
+    void longNamesShortenAPage() {
+        String stem = "x".repeat(Names.MAX_CHARS - 4);
+        api.cluster.book.addNow(IntStream.range(0, Query.MAX_PER_REQUEST)
+                .mapToObj(i -> Query.of(stem + i, stem, 1))
+                .toList());
+        api.cluster.book.close(0).join();
+
+        for (String listing : List.of("/v1/queries?limit=10000", "/v1/queries/history?limit=10000")) {
+            JsonNode page = api.get(listing).json();
+            JsonNode rest =
+                    api.get(listing + "&after=" + page.required("next_after")).json();
+            assertThat(page.get("queries").size() + rest.get("queries").size()).isEqualTo(Query.MAX_PER_REQUEST);
+            assertThat(rest.has("next_after")).isFalse();
+        }
+        api.get("/v1/feeds/default/queries?limit=10000").assertRefused(413, "lower limit");
     }
 
     @Test
