@@ -12,6 +12,7 @@
 The column has the vehicles whose name differs from that of their last position in the file. A frame without news has no column, so numeric fleets write the bytes that they did, and the frames of earlier formats need no other reader.
 
 `incident` names a match by its latest position. Two names with one number are two features in `paths.geojson`. A stranger with the number of the rider's name is not the rider, and one with the number of an excluded name makes the result `incomplete`, as in the cluster.
+So does a number that passes to another name within a window, which a shard's renewal allows.
 
 **A trap.** `CheckedJson` asked for a checksum only in the newest format. Raising the format to 6 would have let a damaged file of format 5 pass as one from before checksums.
 

@@ -27,7 +27,10 @@ final class NamingScorer implements Scorer {
 
     private Long2ObjectMap<@Nullable String> earlier = new Long2ObjectOpenHashMap<>();
 
-    /** Until then a stranger with an excluded name's number is live, and is left out wrongly. */
+    /**
+     * Until then a stranger with an excluded name's number is live, and is left out wrongly. Or one path has the positions
+     * of two names, as it can just after a shard's renewal.
+     */
     private long inDoubtThrough = -1;
 
     NamingScorer(Scorer numbers, int window, Query query) {
@@ -48,16 +51,21 @@ final class NamingScorer implements Scorer {
         for (int i = 0; hasNames && i < batch.size(); i++) {
             long vehicle = batch.vehicles()[i];
             String name = batch.name(i);
-            if (name != null || earlier.containsKey(vehicle) || recent.containsKey(vehicle)) {
+            String before = latestNameOf(vehicle);
+            if (name != null || before != null) {
                 recent.put(vehicle, name);
             }
-            if (vehicle == query.rider() && differ(name, query.names().rider())) {
-                stranger = i;
-            } else if (!excluded.isEmpty() && differ(name, excluded.get(vehicle))) {
+            if (vehicle == query.rider() && query.names().rider() != null) {
+                stranger = differ(name, query.names().rider()) ? i : stranger;
+            } else if (differ(name, before) || (!excluded.isEmpty() && differ(name, excluded.get(vehicle)))) {
                 inDoubtThrough = batch.tick() + window - 1;
             }
         }
         numbers.add(stranger < 0 ? batch : without(batch, stranger));
+    }
+
+    private @Nullable String latestNameOf(long vehicle) {
+        return (recent.containsKey(vehicle) ? recent : earlier).get(vehicle);
     }
 
     /** An id that has only its number is the vehicle of either. */
@@ -75,8 +83,7 @@ final class NamingScorer implements Scorer {
         Result result = numbers.result();
         @Nullable String[] names = new String[result.vehicles().length];
         for (int i = 0; i < names.length; i++) {
-            long vehicle = result.vehicles()[i];
-            names[i] = (recent.containsKey(vehicle) ? recent : earlier).get(vehicle);
+            names[i] = latestNameOf(result.vehicles()[i]);
         }
         Result named = result.named(new ResultNames(
                 query.names().query(),

@@ -2,6 +2,7 @@ package io.tailwatch.tools.archive;
 
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.LogReader;
+import io.tailwatch.model.InputFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +22,8 @@ record Way(ClientOptions options, String authority, LogReader template) {
     /** Refuses a CA file that is missing or half written. A known way that is the same saves opening a reader. */
     static Way of(ClientOptions options, List<Way> known) throws IOException {
         Path file = options.caCert();
-        String authority = file == null ? "" : Files.readString(file, StandardCharsets.ISO_8859_1);
+        String authority =
+                file == null ? "" : Files.readString(InputFiles.requireRegular(file), StandardCharsets.ISO_8859_1);
         for (Way way : known) {
             if (way.is(options, authority)) {
                 return way;

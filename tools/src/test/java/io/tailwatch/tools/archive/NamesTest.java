@@ -172,6 +172,23 @@ class NamesTest extends ArchiverFixture {
     }
 
     @Test
+    void norInOneExactPathIfTheNumberPassesOnAtOnce() throws Exception {
+        first.positions = tick -> {
+            var batch = new PositionBatch.Builder(tick);
+            batch.add("rider", 0, 100);
+            batch.add(tick < 20 ? ONE : OTHER, 0, tick < 20 ? 110 : 900);
+            return batch.build();
+        };
+        archiveThrough(40);
+
+        assertThat(supposing(Query.of("0", "rider", 3), 0, 40).results())
+                .filteredOn(result -> result.status() != Status.EXACT)
+                .extracting(Result::tick)
+                .containsExactlyElementsOf(
+                        LongStream.range(20, 20 + WINDOW).boxed().toList());
+    }
+
+    @Test
     void norAsOneQuery() throws Exception {
         first.queries = List.of(standing(Query.of(ONE, "5", 3), 10, 19), standing(Query.of(OTHER, "2", 3), 50, 60));
         archiveThrough(70);
