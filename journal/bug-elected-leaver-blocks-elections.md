@@ -22,4 +22,7 @@ A leaver that is opened again is woken by a made-up append from the next candida
 That loses nothing. From that entry on, only the final voters make a majority, so no commit has counted this replica. A candidate with the joint list still needs a majority of them.
 A voter that has restarted meanwhile may have the longer log as its fence. It asks again, as any replica does that cannot reach its fence.
 
-**Tests.** `UnfinishedSwapTest.aLeaverThatCannotBeHeardForAWhileKeepsItsFilesAndThenWins`, and `aGroupGoesOnIfOnlyTheLeaverHasTheFinalVoters`, also with a restart of all. Both forms of the second fail without the truncation.
+A replica that is being fed is in no list either, and truncates too if it restarts before it has caught up. No commit has counted it: it becomes a voter only in a later entry, and once it holds that one it no longer truncates.
+Until that entry is committed, a majority of the old voters is needed as well. Its leader finds the shorter log at the next append, lowers its match index as for a lost disk, and feeds it again.
+
+**Tests.** `UnfinishedSwapTest.aLeaverThatCannotBeHeardForAWhileKeepsItsFilesAndThenWins`, and `aGroupGoesOnIfOnlyTheLeaverHasTheFinalVoters`, also with a restart of all. Both forms of the second fail without the truncation. `aJoinerThatTruncatesItsLogIsFedAgainByTheSameLeader`.

@@ -147,6 +147,48 @@ class UnfinishedSwapTest {
         }
     }
 
+    /** After a restart it does not know that the list without it is committed, and so gives up entries that it has acknowledged. */
+    @Test
+    void aJoinerThatTruncatesItsLogIsFedAgainByTheSameLeader() {
+        try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
+            cluster.startAll();
+            cluster.commit(SHARD, 30, 100_000);
+            cluster.awaitWhole(SHARD, 0, 1, LEAVER);
+            var isHeld = new AtomicBoolean();
+            cluster.lose((to, request) -> {
+                AppendEntriesRequestProto append = appendIn(request);
+                if (to == JOINER
+                        && append.getEntriesCount() > 0
+                        && append.getPreviousLog().getIndex() > 0) {
+                    isHeld.compareAndSet(false, lastIndexAt(cluster, JOINER) > 0);
+                }
+                return to == JOINER && append.hasServerRequest() && isHeld.get();
+            });
+            cluster.all().forEach(server -> server.place(Set.of(LEAVER), Set.of()));
+            await("an acknowledged batch", isHeld::get);
+            long acknowledged = lastIndexAt(cluster, JOINER);
+            long term = cluster.get(0).replica(SHARD).info().getCurrentTerm();
+
+            cluster.stop(JOINER);
+            cluster.start(JOINER);
+            cluster.get(JOINER).place(Set.of(LEAVER), Set.of());
+            await("the truncation", () -> {
+                long last = lastIndexAt(cluster, JOINER);
+                return last >= 0 && last < acknowledged;
+            });
+            cluster.lose((_, _) -> false);
+
+            cluster.awaitWhole(SHARD, 0, 1, JOINER);
+            assertThat(cluster.tally(JOINER, SHARD).count()).isEqualTo(30);
+            assertThat(cluster.get(JOINER).replica(SHARD).last().getTerm()).isEqualTo(term);
+        }
+    }
+
+    private static long lastIndexAt(TestCluster cluster, int server) {
+        Replica replica = cluster.get(server).replica(SHARD);
+        return replica == null ? -1 : replica.last().getIndex();
+    }
+
     /** Or a crash of all would leave the group one witness short, as if a disk had been lost. */
     @Test
     void aJoinerGetsItsVoteOnlyOnceItsLedgerSaysThatItHasCaughtUp() throws IOException {

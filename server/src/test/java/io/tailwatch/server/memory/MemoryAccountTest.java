@@ -63,6 +63,20 @@ class MemoryAccountTest {
     }
 
     @Test
+    void fiveReplicasLeaveRoomForTheLossOfTwoServers() {
+        List<Member> nine = IntStream.range(0, 9)
+                .mapToObj(id -> new Member(id, "server-" + id, 1, 2))
+                .toList();
+        var three = new ClusterConfig(ClusterConfig.FORMAT, "c", nine, 56, 60, Schedule.WALL, "cost");
+        Footprint usual = Footprint.of(nine, three, 0);
+        Footprint safer = Footprint.of(nine, three.withReplicas(5), 0);
+
+        assertThat(usual.regionShare()).isEqualTo(1.25 / 8);
+        assertThat(safer.regionShare()).isEqualTo(1.25 / 7);
+        assertThat(safer.logBytesPerVehicle()).isGreaterThan(usual.logBytesPerVehicle() * 5 / 3);
+    }
+
+    @Test
     void namesTakeRoomFromVehiclesAndQueriesOnEveryServerButAreNotCountedAsVehicles() {
         MemoryAccount holder = account(0, SMALL_MACHINE, 2_000_000, CITY_QUERIES);
         Headroom numeric = holder.headroom();
@@ -76,6 +90,18 @@ class MemoryAccountTest {
             assertThat(named.roomForVehicles()).isBetween(1L, numeric.roomForVehicles() - 360_000);
             assertThat(named.roomForQueries()).isLessThan(numeric.roomForQueries() * 9 / 10);
         }
+    }
+
+    @Test
+    void theCacheOfNamesTakesRoomOnlyAsFarAsThereAreNames() {
+        MemoryAccount account = account(0, SMALL_MACHINE, 1_000_000, CITY_QUERIES);
+        long numeric = account.shardVehicles();
+
+        account.update(1_000_000 / SHARDS, 1_000_000 / SHARDS, 1, CITY_QUERIES, Set.of());
+        assertThat(account.shardVehicles()).isBetween(numeric * 98 / 100, numeric - 1);
+
+        account.update(1_000_000 / SHARDS, 1_000_000 / SHARDS, 180_000 / SHARDS, CITY_QUERIES, Set.of());
+        assertThat(account.shardVehicles()).isBetween(numeric * 90 / 100, numeric * 96 / 100);
     }
 
     /** Five machines of 16 GiB, of which the kernel keeps a little. */
