@@ -1,5 +1,7 @@
 # A standby, and one log that decides the switch
 
+**Since overturned in part:** [force is deleted](no-force.md).
+
 ## The problem
 
 A new map, release or site took [writing to two clusters](dual-writing-deleted.md): two logs decided each change, and every sender had to settle their differences.

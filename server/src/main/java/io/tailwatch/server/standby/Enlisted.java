@@ -68,6 +68,13 @@ record Enlisted(Follower.Parts parts) {
     /** Only the operator can know that a silent standby has not been forced, and never will be. */
     CompletableFuture<Report> release(Lookout lookout, Waits waits) {
         Enlistment held = held().orElse(null);
+        if (held == null
+                && parts.tenure().role() == Tenure.Role.FOLLOWING
+                && parts.tenure().enlistment() != null) {
+            throw new BadInputException(
+                    "this standby can no longer be forced, nor release its owner. If that has stopped,"
+                            + " upgrade it too, and run switch --release with its folder");
+        }
         if (held == null) {
             return CompletableFuture.completedFuture(report(Stage.RELEASED, "This cluster depends on no standby."));
         }

@@ -78,6 +78,7 @@ class EnlistedStandbyTest {
         assertThat(Sites.book(owner).fixedThrough()).isEqualTo(bound);
         assertThat(Sites.problems(owner)).allMatch(problem -> problem.contains("switch --release"));
         assertRefused(Sites.order(owner, Wish.SWITCH), "switch --release");
+        assertRefused(Sites.order(standby, Wish.RELEASE), "with its folder");
 
         sites.carryOut(owner, Wish.RELEASE, Stage.RELEASED);
         sites.world.run(5000);
