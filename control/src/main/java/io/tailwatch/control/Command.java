@@ -223,7 +223,12 @@ public sealed interface Command {
     /** A server that was added has been heard from, and now counts towards the majority. */
     record CountMember(int id) implements Command {}
 
-    record RetireMember(int id) implements Command {}
+    /** A server for each of a shard's replicas must stay. The entries of releases up to 0.6.0 name none, and mean three. */
+    record RetireMember(int id, @Nullable Integer replicas) implements Command {
+        public RetireMember(int id) {
+            this(id, null);
+        }
+    }
 
     /**
      * Only in the logs of release 0.4.0, which chose between lists of members after a restore.

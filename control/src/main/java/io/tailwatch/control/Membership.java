@@ -101,28 +101,23 @@ public record Membership(long version, List<Member> members, Set<Integer> retiri
         return zoned.equals(members) ? this : new Membership(version + 1, zoned, retiring, retired);
     }
 
-    /** Fails if a cluster whose shards have so many replicas cannot do without that server. */
-    public void requireMayRetire(int id, int replicas) {
-        // A server that was never heard holds nothing, but one that is retiring may be counting on it.
-        boolean isSpare = members.stream()
-                .filter(member -> member.id() == id || retiring.contains(member.id()))
-                .allMatch(Member::joining);
-        if (has(id) && !retiring.contains(id) && !isSpare && members.size() - retiring.size() <= replicas) {
-            throw new QueryBook.ChangeException(
-                    QueryBook.ChangeException.Kind.CONFLICT,
-                    "retiring server %d would leave fewer than %s replicas; add a server first"
-                            .formatted(id, replicas == ClusterConfig.USUAL_REPLICAS ? "three" : "five"));
-        }
-    }
-
-    Membership startingToRetire(int id) {
+    Membership startingToRetire(int id, int replicas) {
         if (retired.contains(id) || retiring.contains(id)) {
             return this;
         }
         if (!has(id)) {
             throw new QueryBook.ChangeException(QueryBook.ChangeException.Kind.NOT_FOUND, "there is no server " + id);
         }
-        requireMayRetire(id, ClusterConfig.USUAL_REPLICAS);
+        // A server that was never heard holds nothing, but one that is retiring may be counting on it.
+        boolean isSpare = members.stream()
+                .filter(member -> member.id() == id || retiring.contains(member.id()))
+                .allMatch(Member::joining);
+        if (!isSpare && members.size() - retiring.size() <= replicas) {
+            throw new QueryBook.ChangeException(
+                    QueryBook.ChangeException.Kind.CONFLICT,
+                    "retiring server %d would leave fewer than %s replicas; add a server first"
+                            .formatted(id, replicas == ClusterConfig.USUAL_REPLICAS ? "three" : "five"));
+        }
         return new Membership(version, members, plus(retiring, id), retired);
     }
 

@@ -4,7 +4,9 @@ import io.tailwatch.control.QueryBook.ChangeException;
 import io.tailwatch.log.lease.ShardLine;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.wire.Json;
+import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Member;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 
 /**
@@ -92,7 +94,9 @@ final class Transition {
             case Command.AddMember(Member member) -> change(members().adding(member));
             case Command.CountMember(int id) -> change(members().counting(id));
             case Command.ReconcileMembers newest -> change(members().reconciled(newest));
-            case Command.RetireMember(int id) -> change(members().startingToRetire(id));
+            case Command.RetireMember(int id, var replicas) ->
+                change(members()
+                        .startingToRetire(id, Objects.requireNonNullElse(replicas, ClusterConfig.USUAL_REPLICAS)));
             case Command.SetZones(var zones) -> change(members().inZones(zones));
             case Command.RemoveMember(int id) -> change(members().removing(id));
         }

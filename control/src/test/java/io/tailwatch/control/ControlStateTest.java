@@ -188,6 +188,17 @@ class ControlStateTest {
     }
 
     @Test
+    void twoRetirementsInARowCannotLeaveFourServersForFiveReplicas() {
+        AppliedLog log = new AppliedLog(Schedule.WALL);
+        for (int id = 4; id < 6; id++) {
+            log.apply(new Command.AddMember(new Member(id, "host-" + id, 7400, 7401)));
+        }
+
+        assertThat(log.apply(new Command.RetireMember(0, 5)).refusal()).isNull();
+        assertThat(log.apply(new Command.RetireMember(1, 5)).refusal()).isEqualTo(Kind.CONFLICT);
+    }
+
+    @Test
     void aRetiredIdIsNotUsedAgainAndThreeServersRemain() {
         AppliedLog log = new AppliedLog(Schedule.WALL);
         log.apply(new Command.RetireMember(3));

@@ -39,25 +39,25 @@ class MembershipTest {
         Membership four = founders(4);
         Member last = four.members().getLast();
         assertThat(four.objectionTo(last)).isEmpty();
-        assertThat(four.startingToRetire(3).objectionTo(last).orElse("")).contains("is retiring");
+        assertThat(four.startingToRetire(3, 3).objectionTo(last).orElse("")).contains("is retiring");
     }
 
     @Test
     void aServerThatWasNeverHeardRetiresFromAClusterOfAnySize() {
         Membership grown = founders(1).adding(founders(2).members().getLast().withJoining(true));
 
-        assertThat(grown.startingToRetire(1).retiring()).containsExactly(1);
-        assertThatThrownBy(() -> grown.startingToRetire(0)).hasMessageContaining("fewer than three");
-        assertThatThrownBy(() -> grown.requireMayRetire(0, 5)).hasMessageContaining("fewer than five");
+        assertThat(grown.startingToRetire(1, 3).retiring()).containsExactly(1);
+        assertThatThrownBy(() -> grown.startingToRetire(0, 3)).hasMessageContaining("fewer than three");
+        assertThatThrownBy(() -> grown.startingToRetire(0, 5)).hasMessageContaining("fewer than five");
     }
 
     @Test
     void butNotWhileItIsToReplaceOneOfThree() {
         Membership replacing = founders(3)
                 .adding(founders(4).members().getLast().withJoining(true))
-                .startingToRetire(0);
+                .startingToRetire(0, 3);
 
-        assertThatThrownBy(() -> replacing.startingToRetire(3)).hasMessageContaining("fewer than three");
+        assertThatThrownBy(() -> replacing.startingToRetire(3, 3)).hasMessageContaining("fewer than three");
     }
 
     private static Membership founders(int count) {
