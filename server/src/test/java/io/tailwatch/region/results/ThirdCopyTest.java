@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each result goes to two other servers, as with five replicas. Server 0 finds it. */
 class ThirdCopyTest {
@@ -78,6 +79,24 @@ class ThirdCopyTest {
                             .isEqualTo(Status.EXACT);
                 }
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/five-replicas.md", withExceptions = AssertionError.class)
+    void aResultThatWasDeliveredFromItsOnlyCopyOutlivesThatCopy() {
+        for (int receiver = 1; receiver < 4; receiver++) {
+            var cluster = new Stores(5);
+            IntStream.range(1, 5).forEach(cluster.network.silent::add);
+            cluster.network.silent.remove(receiver);
+            cluster.search();
+            cluster.time.advance(Duration.ofMillis(200));
+            cluster.network.down.add(0);
+            cluster.network.silent.clear();
+            Status delivered = cluster.collect();
+
+            cluster.network.down.add(receiver);
+            assertThat(cluster.collect()).as("without %d", receiver).isEqualTo(delivered);
         }
     }
 
