@@ -47,10 +47,11 @@ public record VehicleReads(LogParts parts, ByGroup<ShardLeader> leaders, int win
         machine.table()
                 .positions(vehicle, machine.table().sealed() - window + 1)
                 .forEach((tick, point) -> out.unsigned(tick).unsigned(point));
+        boolean isAnothers = machine.table().isHeldByAnother(vehicle, name);
         if (machine.isClosed()) {
             throw new IllegalStateException("the replica is gone");
         }
-        return machine.table().isHeldByAnother(vehicle, name) ? new byte[0] : out.toArray();
+        return isAnothers ? new byte[0] : out.toArray();
     }
 
     private CompletableFuture<List<PositionLog.Saved>> ask(long vehicle, String name, long giveUpAt) {
