@@ -11,4 +11,4 @@ They ran side by side on one busy virtual machine of 32 cores.
 | The same on four cores | 2204a65b, and e4a273fd beside it | Both failed with `HELD_UP` and `TOO_COSTLY`, and needed about 50 s to become well before any fault |
 | `all`, the zone faults, and `majority-down,long-outage` with seed 31, on four cores | 1c505ca9 | All failed. The first two never became well, and so injected no fault. The third could not read the status after its outage. Servers stood still for up to a second again and again. |
 
-The starved run of `all` also reported `WRONG_QUERIES`. In the ten lines shown, a `DELETE` of a reused id had timed out and the query's results ended just then. The checker seems not to allow for an end that is never settled.
+The starved run of `all` also reported `WRONG_QUERIES`. In the ten lines shown, a `DELETE` of a reused id had timed out and the query's results ended just then. The checker did not allow for an end that is never settled, [and now does](names-in-the-log.md#two-faults-that-were-the-harnesses).

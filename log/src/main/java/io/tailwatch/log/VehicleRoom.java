@@ -20,7 +20,7 @@ public record VehicleRoom(LongSupplier perShard, LongPredicate isRider, Runnable
     /** A leader has room for one sender's ration of conflicts for each vehicle, of this size. */
     public static final int RATION_BYTES = 80;
 
-    /** So many bytes of names on each replica take one vehicle's room. No cluster charges a vehicle less for each replica. */
+    /** So many bytes of names on each replica take one vehicle's room. That is about the least that the account charges a vehicle for each replica. */
     public static final int NAME_BYTES = 400;
 
     public static final VehicleRoom UNLIMITED = new VehicleRoom(() -> Long.MAX_VALUE / 2, _ -> false, () -> {});

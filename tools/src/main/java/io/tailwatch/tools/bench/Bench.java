@@ -160,8 +160,7 @@ public final class Bench {
 
     /** Writing a city's names takes more than a core, since each is a cache miss. */
     private static PositionLoad.Sender inParallel(PositionLoad.Sender sender, Executor threads) {
-        return batch ->
-                CompletableFuture.supplyAsync(() -> sender.send(batch), threads).thenCompose(sent -> sent);
+        return batch -> CompletableFuture.completedFuture(batch).thenComposeAsync(sender::send, threads);
     }
 
     private static Future<?> start(ExecutorService threads, Job job) {
