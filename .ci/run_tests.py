@@ -17,9 +17,9 @@ import lanes
 
 ROOT = Path(__file__).resolve().parent.parent
 REPORTS = ROOT / "target" / "tests"
-# It only orders the queue, so it need not be current.
+# It only orders the queue, so it need not be current, and leaves out the quick classes.
 DURATIONS = ROOT / ".ci" / "durations.tsv"
-UNKNOWN_SECONDS = 20
+QUICK_SECONDS = 10
 LOG_LINES_SHOWN = 150
 HAS_TESTS = re.compile(r"^\s*@(Test|ParameterizedTest|RepeatedTest|TestFactory|CartesianTest)\b", re.MULTILINE)
 
@@ -69,7 +69,7 @@ def counts(name: str) -> tuple[int, int]:
 
 def longest_first(jobs: list[lanes.Job]) -> list[lanes.Job]:
     known = {name: int(seconds) for seconds, name in map(str.split, DURATIONS.read_text().splitlines())}
-    return sorted(jobs, key=lambda job: -known.get(job.name, UNKNOWN_SECONDS))
+    return sorted(jobs, key=lambda job: -known.get(job.name, 0))
 
 
 def fault_of(outcome: lanes.Outcome, is_test: bool) -> str | None:
@@ -116,7 +116,7 @@ def main() -> int:
         print(f"{'FAILED' if fault else 'passed'} {outcome.seconds:4.0f} s  {outcome.job.name}", flush=True)
         if fault:
             faults[outcome.job] = fault
-    slowest = sorted(outcomes, key=lambda each: -each.seconds)
+    slowest = sorted((each for each in outcomes if each.seconds >= QUICK_SECONDS), key=lambda each: -each.seconds)
     (REPORTS / DURATIONS.name).write_text("".join(f"{each.seconds:.0f}\t{each.job.name}\n" for each in slowest))
 
     for job, fault in faults.items():
