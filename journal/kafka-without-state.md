@@ -12,9 +12,10 @@ Every delivery of a record must have the same `as_of`. A stated `time` is used t
 | --- | --- |
 | None | The end wins, so an id's next ride in that millisecond is lost |
 | Add the offset as nanoseconds | A city's topic grows by 3.5 billion offsets a year, which is 3.5 s of error against stated times and other partitions |
-| **The offset's last six digits, as nanoseconds** | Two records of a ride in one millisecond change places if a multiple of a million lies between their offsets |
+| The offset's last six digits, as nanoseconds | Built first. Two records of a ride in one millisecond changed places if a multiple of a million lay between their offsets. |
+| **The whole offset, as nanoseconds** | A partition's records never change places. Their times run ahead by a second for each billion records, which matters only between partitions, where producers' clocks differ by more. |
 
-No function of one record avoids that, since a millisecond has a million nanoseconds and offsets have no bound. An end that loses in that way is a dead letter, as is any end that leaves its ride running. A start that loses is only counted as `superseded`. The old sink ordered such records by offset alone, whatever their timestamps. That needs a memory, so it is gone.
+The wrong guess was that the time must stay within its millisecond, which has only a million nanoseconds. An end that leaves its ride running is a dead letter. The old sink ordered such records by offset alone, whatever their timestamps. That needs a memory, so it is gone.
 
 "Over an hour ahead" is judged against Kafka's timestamp, so that it stays true at a later delivery. If that timestamp is itself so far ahead, only the cluster refuses the record, and a delivery an hour later can count. Brokers refuse such timestamps by default.
 

@@ -30,9 +30,9 @@ record Ride(String id, long asOf, @Nullable String rider, int k, Measure measure
         return new Ride(id, asOf, null, 0, Measure.SAME_TICK, List.of());
     }
 
-    /** For a record that states no time. The offset's last digits order those of one millisecond. */
+    /** For a record that states no time. Its whole offset is added, as nanoseconds: any remainder would wrap, and swap two records. */
     static long asOf(long timestampMillis, long offset) {
-        return AsOf.of(Instant.ofEpochMilli(timestampMillis).plusNanos(offset % NANOS_PER_MILLI));
+        return AsOf.of(Instant.ofEpochMilli(timestampMillis).plusNanos(offset));
     }
 
     boolean ends() {
