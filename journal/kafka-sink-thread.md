@@ -21,6 +21,8 @@ A task without room waits in `put` for up to a second. It then seeks back to the
 
 Converters and transforms run again on a batch that was given back. A record in it that the converter refuses thus gets a dead letter each second of the outage. The example's converter refuses none.
 
+In one run of `OutageBenchmark` with 30,000 devices and three servers on four cores, every position was saved again 0.7 s after a pause of 15 s, and 2.9 s after the servers had been frozen as long. The cold start took 17.9 s.
+
 ## Dead letters
 
 The plugin's producer never blocks, and a letter holds its offset back until it is written. Beyond 150,000 letters, the positions sink keeps only their offsets, and judges those records again later.

@@ -54,3 +54,12 @@ The right three rides ran, the two old ones with their versions. The watched rid
 ## What it costs
 
 The plugin shrank from 5,176 lines to 4,190, and needs one library less.
+
+`SinkBenchmark` ran alternately on 0.6.0 and this design, with `-Dservers=1 -Ddevices=100000 -Dtasks=1`, on four cores of a busy machine. The servers differ too, since the new one stores the names.
+
+| | Positions/s | Worker's CPU for each |
+| --- | --- | --- |
+| 0.6.0 | 232,000, 244,000, 248,000 | 7.3, 7.2, 7.1 µs |
+| Without state | 269,000, 276,000, 289,000 | 6.5, 6.5, 6.0 µs |
+
+A ride's names take room in the cluster. Servers that had room for 8,800 queries took 8,552 such rides.

@@ -76,7 +76,7 @@ These are single runs with `-Dservers=1 -Ddevices=100000`. The broker, worker an
 | 2 | 316,000 | 5.6 µs |
 | 4 | 170,000 | 7.1 µs |
 
-On 14 cores, with its defaults, it gave the [manual's figures](../docs/kafka.md#speed). Those were taken before the change in [kafka-arrears](kafka-arrears.md), which has a figure from after it.
+On 14 cores, with its defaults, it gave 481,000 positions a second for one task, 756,000 for two and 854,000 for four. Those were taken before the change in [kafka-arrears](kafka-arrears.md), which has a figure from after it.
 
 A first draft kept 240 ticks open. Each takes from the servers' room for vehicles, which fell below the fleet's size, and the sink waited for room.
 
