@@ -11,9 +11,8 @@ Every delivery of a record must have the same `as_of`. A stated `time` is used t
 | Tie-break | Against it |
 | --- | --- |
 | None | The end wins, so an id's next ride in that millisecond is lost |
-| Add the offset as nanoseconds | A city's topic grows by 3.5 billion offsets a year, which is 3.5 s of error against stated times and other partitions |
 | The offset's last six digits, as nanoseconds | Built first. Two records of a ride in one millisecond changed places if a multiple of a million lay between their offsets. |
-| **The whole offset, as nanoseconds** | A partition's records never change places. Their times run ahead by a second for each billion records, which matters only between partitions, where producers' clocks differ by more. |
+| **The whole offset, as nanoseconds** | A partition's records never change places. Their times run ahead by a second for each billion records, or 3.5 s a year in a city's one partition. That matters only if a ride's records are in two partitions, or only some state a time, and they are that close together. |
 
 The wrong guess was that the time must stay within its millisecond, which has only a million nanoseconds. An end that leaves its ride running is a dead letter. The old sink ordered such records by offset alone, whatever their timestamps. That needs a memory, so it is gone.
 
