@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each server's own limit is applied as its routes apply it, and news takes half a second. */
 class StreamRoomTest {
@@ -141,5 +142,18 @@ class StreamRoomTest {
 
         time.advance(Duration.ofSeconds(60));
         assertThat(room.left()).isEqualTo(3500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-last-stream-admitted-twice.md", withExceptions = AssertionError.class)
+    void onlyOneServerGivesOutTheLastPlace() {
+        start("---", 1);
+        servers.forEach(server -> server.places.set(2 * MOST / 3));
+        servers.getFirst().places.decrementAndGet();
+        time.advance(Duration.ofSeconds(3));
+
+        servers.stream().filter(server -> server.room.left() > 0).forEach(server -> server.places.incrementAndGet());
+
+        assertThat(open()).isLessThanOrEqualTo(2 * MOST);
     }
 }
