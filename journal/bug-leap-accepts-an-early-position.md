@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** After a leap, or 250 ms without a heartbeat, positions that are two ticks ahead wait for a round trip and up to 10 ms more. With ticks of under half a second, so can the current tick's.
 
-**Tests.** `SeedsTest.noEarlyPositionIsAcceptedInSeed621476` and `EarlyPositionsTest.aClockThatHasJustLeaptByUnderASecondMakesNoEarlyPositionTimely`.
+**Test.** `EarlyPositionsTest.aClockThatHasJustLeaptByUnderASecondMakesNoEarlyPositionTimely`.

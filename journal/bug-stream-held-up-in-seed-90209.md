@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** When several servers start together, one whose syncs average over half a second, at a moment of its own, gives up its leads sooner. A slow disk just after another's slow start still takes about 2 s to be noticed.
 
-**Tests.** `SickServerTest.aLeaderWithASlowDiskIsReplacedThoughAnotherHasJustStartedSlowly`, of which two seeds in four fail without the fix, and `SeedsTest.noStreamIsHeldUpInSeed90209`. The first draft of the former restarted the leader, which was sometimes elected again, so it now restarts a follower.
+**Tests.** `SickServerTest.aLeaderWithASlowDiskIsReplacedThoughAnotherHasJustStartedSlowly`, of which two seeds in four fail without the fix. Its first draft restarted the leader, which was sometimes elected again, so it now restarts a follower.

@@ -11,4 +11,4 @@ Status: fixed. No server's code and no check has changed.
 
 **Real servers cannot elect that way,** by reading. A handover or a `Takeover` only starts an election. Each voter compares the candidate's last entry with its own as it votes, in Ratis or in `ReplicaGate.grantsStranger`.
 
-**Tests.** `SeedsTest.aSuccessorThatIsCutOffFromItsLeaderIsNotElectedInSeed741335` and `aStreamOfAServerThatRetiredWithoutPowerEndsInSeed741536`.
+**Tests.** `FoundBugsTest.aSuccessorThatIsCutOffFromItsStoppingLeaderIsNotElected` and `aStreamOfAServerThatRetiredWithoutPowerEnds`. The two seeds now draw other faults.

@@ -78,3 +78,24 @@ A server that is not ready may still refuse until recovery is due, and so may a 
 ## A test whose setup changed
 
 `QueryCopyTest.forceLeavesAllOrNoneOfABatch` now begins with a whole copy. That is right, since a standby is not enlisted before it has one. Its assertion is unchanged.
+
+## Since 0.6.0
+
+A model that wrote none of the product read the changed and deleted tests. Those that are not named here are as strict as before, or went with force, the pause checks or Kafka's state topic.
+
+| Test | Verdict |
+| --- | --- |
+| `ReuseCheck` | It was wrong to take a query to stand after an end that was never settled. But the new form passed a change that took effect and was never answered. One that is still unsettled after the 60 s for a recovery now breaks `UNSETTLED_CHANGE`. |
+| `RidesIntakeTest.aSinkWithANewNameOrFeedRevivesNoRide` | It still applies, and is restored. |
+| `RideHistoryTest`, across partitions | It still applies, and is restored in `RidesIntakeTest`. [Its tie fails](bug-kafka-end-loses-a-tie-across-partitions.md). |
+| `RideHistoryTest`, offsets before producers' clocks, and the timestamps of `SinkSeedsTest` | Looser by design, as the changelog says. Of a ride's records without a `time`, a later one with an earlier timestamp now loses. |
+
+Six tests named one seed each, and all six passed with their fixes switched off. The five of `SeedsTest` are deleted. Each test below fails without its fix.
+
+| Seed | Its bug's test |
+| --- | --- |
+| 90209 | `SickServerTest.aLeaderWithASlowDiskIsReplacedThoughAnotherHasJustStartedSlowly` |
+| 621476 | `EarlyPositionsTest.aClockThatHasJustLeaptByUnderASecondMakesNoEarlyPositionTimely`. No simulation of 131 with a dozen leaps each showed it. |
+| 741335, 741536 | Two new ones in `FoundBugsTest`. They showed in 2 of 30 and 7 of 40 seeds of their faults. |
+| 840163 | `LeaderDirectoryTest.aControlGroupWithTooFewVotersUpExcusesNoReplicaThatIsNotVouchedFor`. No simulation of 160 with quick restarts showed it. |
+| 499 of `SwitchSeedsTest` | The new `DeliveryTest.anEventWithoutQueriesWaitsWhileTheClockMayBeAhead` |

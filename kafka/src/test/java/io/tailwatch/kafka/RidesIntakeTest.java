@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class RidesIntakeTest {
@@ -147,6 +148,34 @@ class RidesIntakeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acrossPartitionsTheLaterTimestampDecidesWhicheverIsReadFirst(boolean laterFirst) throws InterruptedException {
+        Runnable earlier = () -> {
+            write(1, "start", now - 1, "");
+            write(2, "end", now - 1, "");
+        };
+        Runnable later = () -> {
+            worker.write(1, now, "", "{'ride':1,'event':'end'}");
+            worker.write(1, now, "", "{'ride':2,'event':'start','rider':5}");
+        };
+        for (Runnable records : laterFirst ? List.of(later, earlier) : List.of(earlier, later)) {
+            records.run();
+            worker.drain();
+        }
+        assertThat(cluster.queries.running()).containsOnlyKeys(2L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-kafka-end-loses-a-tie-across-partitions.md", withExceptions = AssertionError.class)
+    void andAnEndFollowsAStartOfTheSameTimestamp() throws InterruptedException {
+        write(2, "start", now, "");
+        write(1, "start", now, "");
+        worker.write(1, now, "", "{'ride':1,'event':'end'}");
+        worker.drain();
+        assertThat(cluster.queries.running()).containsOnlyKeys(2L);
+    }
+
     @Test
     void aRideNeitherReplacesNorEndsAnotherFeedsQuery() throws InterruptedException {
         cluster.queries.addOverHttp(Query.of(1, 77, 3));
@@ -165,6 +194,20 @@ class RidesIntakeTest {
     private StubWorker sink(String connector, String feed) {
         Settings own = cluster.settings(RidesSink.definition(), Map.of("name", connector, Settings.FEED, feed));
         return new StubWorker(2, context -> new RidesIntake(own, context, state));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"renamed, kafka", "rides, other"})
+    void aSinkWithANewNameOrFeedRevivesNoRide(String connector, String feed) throws InterruptedException {
+        try (StubWorker before = sink("rides", "kafka")) {
+            before.write(0, now, "end", "{'ride':1,'event':'end','time':%d}".formatted(now));
+            before.drain();
+        }
+        try (StubWorker after = sink(connector, feed)) {
+            after.write(1, now, "start", "{'ride':1,'event':'start','rider':6,'time':%d}".formatted(now - 5000));
+            after.drain();
+        }
+        assertThat(cluster.queries.running()).isEmpty();
     }
 
     /** However long a thread stands still, a start is then still within its patience. */

@@ -175,6 +175,31 @@ class FoundBugsTest {
     }
 
     @Test
+    void aSuccessorThatIsCutOffFromItsStoppingLeaderIsNotElected() {
+        Script script = (crew, injector) -> {
+            crew.world.run(8000);
+            var leader = crew.cluster.server(crew.cluster.consensus.leaderOf(Groups.CONTROL));
+            injector.inject(Fault.STOP, leader, 2000);
+            crew.world.run(crew.world.spread(1, 500));
+            injector.inject(Fault.CUT_LINK, leader, 3000);
+            crew.world.run(4000);
+        };
+        LongStream.range(0, 60).forEach(seed -> Simulation.pass(new Scenario(seed, 3, 3, 3, false, 20, script)));
+    }
+
+    @Test
+    void aStreamOfAServerThatRetiredWithoutPowerEnds() {
+        pass(16, false, (crew, injector) -> {
+            crew.world.run(8000);
+            var leaver = crew.cluster.server(4);
+            injector.inject(Fault.RETIRE_SERVER, leaver, 0);
+            crew.world.run(crew.world.spread(10, 6000));
+            injector.inject(Fault.POWER_CUT, leaver, crew.world.between(500, 5000));
+            crew.world.run(15_000);
+        });
+    }
+
+    @Test
     void aBugInWhatFollowsAFutureStopsTheServer() {
         Seams garbled = (_, kind, part) -> kind != Peers.class
                 ? part

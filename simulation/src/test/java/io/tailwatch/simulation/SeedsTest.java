@@ -42,31 +42,6 @@ class SeedsTest {
                 .isEmpty();
     }
 
-    @Test
-    void noStreamIsHeldUpInSeed90209() {
-        assertThat(Simulation.run(Scenario.of(90_209)).broken()).isEmpty();
-    }
-
-    @Test
-    void noEarlyPositionIsAcceptedInSeed621476() {
-        assertThat(Simulation.run(Scenario.of(621_476)).broken()).isEmpty();
-    }
-
-    @Test
-    void aSuccessorThatIsCutOffFromItsLeaderIsNotElectedInSeed741335() {
-        assertThat(Simulation.run(Scenario.of(741_335)).broken()).isEmpty();
-    }
-
-    @Test
-    void aStreamOfAServerThatRetiredWithoutPowerEndsInSeed741536() {
-        assertThat(Simulation.run(Scenario.of(741_536)).broken()).isEmpty();
-    }
-
-    @Test
-    void noStreamIsHeldUpInSeed840163() {
-        assertThat(Simulation.run(Scenario.of(840_163)).broken()).isEmpty();
-    }
-
     /** The other seeds run in between and beside it, so that nothing can be shared or left over unnoticed. */
     @Test
     void aSeedReplaysIdentically() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.check.QueryCheck.Life;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
+import io.tailwatch.faults.history.Health;
 import io.tailwatch.faults.history.Replies;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,7 +48,12 @@ final class ReuseCheck {
 
     /** The run ended before an id's last change was settled. It may have been made, at any time after it was sent. */
     private void allowFor(Event.Reused copy) {
-        long madeTick = evidence.surelyBegunBy(firstSentMs.getOrDefault(Change.of(copy), 0L));
+        long firstMs = firstSentMs.getOrDefault(Change.of(copy), 0L);
+        if (copy.exchange().repliedMs() - firstMs > Health.RECOVERY_LIMIT.toMillis()) {
+            findings.breach(
+                    Rule.UNSETTLED_CHANGE, "use %d of query %d: %s", copy.use(), copy.query().id(), copy.exchange());
+        }
+        long madeTick = evidence.surelyBegunBy(firstMs);
         Life life = standing.get(copy.query().id());
         findings.count("changes that the run ended before settling", 1);
         if (!copy.ends()) {

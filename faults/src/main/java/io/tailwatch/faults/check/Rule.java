@@ -14,6 +14,7 @@ public enum Rule {
     WRONG_QUERIES(3, "an event does not hold exactly the queries that stood at its tick"),
     LOST_QUERY(3, "an acknowledged query was lost or changed"),
     UNDONE_CHANGE(3, "an old copy of a query change undid a later one"),
+    UNSETTLED_CHANGE(3, "repeating a query change never gave its outcome"),
     SERVED_WITHOUT_VERSION(3, "a request with no version was served, though it meant a later query of its id"),
     LATE_START(3, "a query started more than 2 ticks ahead"),
     STARVED(3, "a subscriber never got its results"),

@@ -265,6 +265,16 @@ class CheckerTest {
     }
 
     @Test
+    void findsAChangeThatNoRepeatSettledInTheTimeForARecovery() throws IOException {
+        change(reused(98), 0, false, 100_500, 200, 101, 0);
+        events.add(new Event.Reused(reused(98), 0, true, false, reply(103_500, 504, "")));
+        events.add(new Event.Reused(reused(98), 0, true, false, reply(164_000, 504, "")));
+        assertThat(broken()).containsExactly(Rule.UNSETTLED_CHANGE);
+        change(reused(98), 0, true, 165_000, 200, 101, 104);
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
     void findsAQueryThatAnOldCopyEnded() throws IOException {
         reuseAnId();
         change(reused(99), 1, true, 108_500, 200, 103, 108);

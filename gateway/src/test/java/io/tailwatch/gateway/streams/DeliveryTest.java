@@ -53,6 +53,18 @@ class DeliveryTest {
     }
 
     @Test
+    void anEventWithoutQueriesWaitsWhileTheClockMayBeAhead() {
+        begin(1);
+        Client feed = gateway.feed("empty", START + 1);
+        gateway.mayBeAhead = true;
+        gateway.tick(START + 1, 0, 1, 2);
+        assertThat(feed.events).isEmpty();
+        gateway.mayBeAhead = false;
+        gateway.pass(100);
+        assertThat(feed.ticks()).containsExactly(START + 1);
+    }
+
+    @Test
     void aRegionWithFewResultsIsAskedForAllOfThemAndNotSentALongList() {
         gateway.add("b", 1, LongStream.range(0, 3000).map(i -> REGIONS * i));
         gateway.add("b", 1, LongStream.of(1, 2));

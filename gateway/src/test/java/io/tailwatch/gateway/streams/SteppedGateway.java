@@ -72,6 +72,7 @@ final class SteppedGateway {
     final Map<Integer, Long> nameDelays = new HashMap<>();
 
     final Set<Integer> absentShards = new HashSet<>();
+    boolean mayBeAhead;
     long renewedAt;
     int nameQuestions;
 
@@ -151,6 +152,11 @@ final class SteppedGateway {
                                 () -> reply.complete(
                                         super.names(shard, tick, vehicles).join()));
                         return reply;
+                    }
+
+                    @Override
+                    public boolean mayBeAhead() {
+                        return mayBeAhead;
                     }
 
                     @Override
