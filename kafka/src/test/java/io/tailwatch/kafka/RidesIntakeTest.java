@@ -167,7 +167,9 @@ class RidesIntakeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-kafka-end-loses-a-tie-across-partitions.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bug-kafka-end-loses-a-tie-across-partitions.md",
+            withExceptions = AssertionError.class)
     void andAnEndFollowsAStartOfTheSameTimestamp() throws InterruptedException {
         write(2, "start", now, "");
         write(1, "start", now, "");

@@ -51,7 +51,11 @@ final class ReuseCheck {
         long firstMs = firstSentMs.getOrDefault(Change.of(copy), 0L);
         if (copy.exchange().repliedMs() - firstMs > Health.RECOVERY_LIMIT.toMillis()) {
             findings.breach(
-                    Rule.UNSETTLED_CHANGE, "use %d of query %d: %s", copy.use(), copy.query().id(), copy.exchange());
+                    Rule.UNSETTLED_CHANGE,
+                    "use %d of query %d: %s",
+                    copy.use(),
+                    copy.query().id(),
+                    copy.exchange());
         }
         long madeTick = evidence.surelyBegunBy(firstMs);
         Life life = standing.get(copy.query().id());
