@@ -122,6 +122,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [names-in-results](names-in-results.md) | Where does a result get its names? | At the gateway, from a cache over the shards. A flag from the regions spares numeric fleets every lookup. | Yes |
 | [room-for-streams](room-for-streams.md) | Where do a lost server's subscribers go? | The cluster admits only as many new streams as would fit after a loss | Yes |
 | [five-replicas](five-replicas.md) | How can two lost servers cost no generation and no result? | Five replicas and three copies of each result, if `init` is told to | Yes |
+| [terms](terms.md) | Which words did the code coin, and what are they now? | One script gave classes, identifiers, comments and the manual the field's terms. Its tables translate older entries. | Yes |
 
 ## Faults, starts and memory
 
@@ -730,3 +731,4 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [wrong-fix-saved](bug-wrong-fix-saved.md) | An older fix, or one that disowned itself, was saved | Yes |
 | [csv-columns-misread](bug-csv-columns-misread.md) | Row names and joined files shifted a CSV file's columns, and a pipe hung its reader | Yes |
 | [ordinary-clients-refused](bug-ordinary-clients-refused.md) | Half-closed checks, large cookies and other collectors were refused | Yes |
+| [kafka-end-loses-a-tie-across-partitions](bug-kafka-end-loses-a-tie-across-partitions.md) | Offsets of different partitions decide between a ride's start and end | No |
