@@ -35,6 +35,7 @@ The window was 8 ticks of 1 s, unless a row says otherwise. A position is audite
 | A retiring server is paused, cut off or killed, and a joiner loses its disk | 5 | 9 | 29abe2ba | 63,982 | 48,988 | 152 | Pass |
 | All are killed while one lags, and one returns empty or old | 3 | 10 | 60aaf868 | 43,967 | 14,193 | 120 | Pass |
 | Disks that go back by 1 to 2 s | 5 | 11 | 60aaf868 | 83,701 | 61,213 | 207 | Pass |
+| As for seed 4 | 3 | 12 | 9ab38149 | 41,642 | 20,956 | 106 | Pass |
 
 1. Two servers were cut off together, and one of them delivered two exact results 0.7 s later. Resumes at the other three got those as `incomplete`. That is [the limit of two copies](../docs/promises.md#3-in-order). The checker excuses it only if the cut follows the tick's close, and was left so.
 2. The first attempt ended without a verdict, since the checker tried to link files across disks.
