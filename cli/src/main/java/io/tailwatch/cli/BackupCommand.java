@@ -8,7 +8,7 @@ import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.backup.Backup;
 import io.tailwatch.tools.backup.StoppedServers;
 import java.io.IOException;
@@ -71,7 +71,7 @@ final class BackupCommand implements Callable<Integer> {
         if (data.isEmpty()) {
             backup = fromRunning();
         } else {
-            try (QueryFileReader in = new StoppedServers(despiteDamage, Progress::note).read(data)) {
+            try (QueryFileReader in = new StoppedServers(despiteDamage, ProgressBar::note).read(data)) {
                 backup = write(in);
             }
         }

@@ -12,11 +12,11 @@ import io.tailwatch.server.memory.FirstTouch;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
-import io.tailwatch.tools.Progress;
-import io.tailwatch.tools.Stint;
+import io.tailwatch.tools.PlannedLoad;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.bench.Bench;
+import io.tailwatch.tools.bench.BenchPart;
 import io.tailwatch.tools.bench.ClusterClock;
-import io.tailwatch.tools.bench.Part;
 import io.tailwatch.tools.bench.PartTraffic;
 import io.tailwatch.tools.bench.Workload;
 import java.io.IOException;
@@ -210,7 +210,7 @@ final class BenchCommand implements Callable<Integer> {
             throw new BadInputException(
                     "a running cluster has its own settings: leave out --servers, --window and the like");
         }
-        if (!Part.parse(part, start).isWhole() && !connect.namesACluster()) {
+        if (!BenchPart.parse(part, start).isWhole() && !connect.namesACluster()) {
             throw new BadInputException("--part needs a running cluster: give --cluster or --url");
         }
         if (data != null && new ClusterFolder(data).exists()) {
@@ -238,14 +238,14 @@ final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(surgeCity, Workload.ANY_CITY),
                 mobileDelay,
                 Objects.requireNonNullElse(samples, affordable),
-                Part.parse(part, start),
-                Names.measure(measure),
+                BenchPart.parse(part, start),
+                EnumNames.measure(measure),
                 names);
     }
 
     private Bench drive(RoadGraph graph, Workload workload, ClusterSettings settings)
             throws IOException, InterruptedException {
-        Progress.note("Preparing the traffic...");
+        ProgressBar.note("Preparing the traffic...");
         PartTraffic generated = workload.newTraffic(graph);
         FirstTouch.growHeap(
                 HEAP_BYTES_A_VEHICLE * workload.vehicles() / workload.part().count());
@@ -277,7 +277,7 @@ final class BenchCommand implements Callable<Integer> {
 
     private LocalCluster startCluster(ClusterSettings settings) throws IOException, InterruptedException {
         return data == null
-                ? LocalCluster.startTemporary(graphFolder, settings, threads.orElse(0), Stint.HEAVY)
+                ? LocalCluster.startTemporary(graphFolder, settings, threads.orElse(0), PlannedLoad.HEAVY)
                 : LocalCluster.start(graphFolder, data, settings, threads.orElse(0));
     }
 }

@@ -5,7 +5,7 @@ import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.Predecessor;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.ServerProcess;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
@@ -94,7 +94,7 @@ final class ClusterCommand implements Callable<Integer> {
                         server.member().id(), server.url(), server.process().pid(), server.log());
                 var _ = server.process().onExit().thenRun(() -> {
                     if (!cluster.isClosed()) {
-                        Progress.note(server.obituary());
+                        ProgressBar.note(server.obituary());
                     }
                 });
             }

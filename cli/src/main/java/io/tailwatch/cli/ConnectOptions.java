@@ -7,7 +7,7 @@ import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.archive.Archiver;
 import java.io.IOException;
 import java.net.URI;
@@ -120,7 +120,7 @@ final class ConnectOptions {
         } catch (InterruptedException _) {
             // The run is over.
         } catch (BadInputException | ClientException e) {
-            Progress.note("The token no longer follows " + cluster.tokensFile() + ": " + e.getMessage());
+            ProgressBar.note("The token no longer follows " + cluster.tokensFile() + ": " + e.getMessage());
         }
     }
 }

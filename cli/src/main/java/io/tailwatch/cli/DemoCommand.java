@@ -14,7 +14,7 @@ import io.tailwatch.simulator.Traffic;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
 import io.tailwatch.tools.Ports;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.bench.PositionLoad;
 import java.io.IOException;
 import java.time.InstantSource;
@@ -56,7 +56,7 @@ final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterSettings.requireRange("--seconds", seconds, 1, Integer.MAX_VALUE);
-        Progress.note("Generating a city and starting " + SERVERS + " servers...");
+        ProgressBar.note("Generating a city and starting " + SERVERS + " servers...");
         RoadGraph graph = city();
         try (LocalCluster cluster = LocalCluster.startTemporary(graph, settings(), 1);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {

@@ -8,14 +8,14 @@ import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
 import io.tailwatch.roads.RoadGraph;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import java.util.List;
 
 /** Draws one query's evidence each tick: in place on a terminal, otherwise one below the other. */
 final class DemoView implements ResultListener {
     private final Query query;
     private final long follower;
-    private final boolean terminal = Progress.isTerminal();
+    private final boolean terminal = ProgressBar.isTerminal();
     private final RideEvidence evidence = new RideEvidence();
     private long linesDrawn;
 

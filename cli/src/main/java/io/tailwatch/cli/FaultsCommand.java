@@ -1,7 +1,7 @@
 package io.tailwatch.cli;
 
 import io.tailwatch.faults.FaultTest;
-import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.inject.Fault;
 import io.tailwatch.faults.inject.Sandbox;
 import io.tailwatch.faults.load.Load;
@@ -116,7 +116,7 @@ final class FaultsCommand implements Callable<Integer> {
             }
             test.inject(ClusterSettings.of(servers), plan);
         }
-        Findings findings = test.check(minorities);
+        CheckFindings findings = test.check(minorities);
         System.out.print(findings.report());
         return findings.broken().isEmpty() ? 0 : Main.FAILED;
     }
@@ -133,7 +133,7 @@ final class FaultsCommand implements Callable<Integer> {
     private static Fault parse(String typed) {
         String[] parts = typed.split(":", 2);
         return new Fault(
-                Names.parse("a fault", parts[0], Fault.Kind.values()),
-                parts.length == 1 ? Fault.Target.ANY : Names.parse("a target", parts[1], Fault.Target.values()));
+                EnumNames.parse("a fault", parts[0], Fault.Kind.values()),
+                parts.length == 1 ? Fault.Target.ANY : EnumNames.parse("a target", parts[1], Fault.Target.values()));
     }
 }

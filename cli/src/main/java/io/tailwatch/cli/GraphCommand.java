@@ -12,7 +12,7 @@ import io.tailwatch.roads.city.CountryGenerator;
 import io.tailwatch.roads.city.CountryRoads;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.roads.osm.OsmImport;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -65,7 +65,7 @@ final class GraphCommand {
         if (country && countryRoads != 0) {
             throw new BadInputException("--country-roads lead out of one city, so they do not go with --country");
         }
-        Progress.note(country ? "Generating the country..." : "Generating the city...");
+        ProgressBar.note(country ? "Generating the country..." : "Generating the city...");
         RoadGraph graph = country
                 ? CountryGenerator.generate(intersections, seed)
                 : CountryRoads.around(CityGenerator.generate(intersections, seed), countryRoads, countryKm, seed);
@@ -103,7 +103,7 @@ final class GraphCommand {
                             description = "Replaces the graph in --out even if most or all of its ids are lost.")
                     boolean force)
             throws IOException {
-        Progress.note("Reading " + file + "...");
+        ProgressBar.note("Reading " + file + "...");
         var imported = OsmImport.read(file, around == null ? null : place(around));
         GraphFolder.finishWriting(out);
         EdgeIds ids = new EdgeIds(imported.graph(), earlier == null && GraphFolder.holdsGraph(out) ? out : earlier);

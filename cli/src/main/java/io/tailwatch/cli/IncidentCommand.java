@@ -149,7 +149,7 @@ final class IncidentCommand implements Callable<Integer> {
             throw new BadInputException("give either --query or --rider");
         }
         ClusterSettings.requireRange("--k", k, 1, Query.MAX_K);
-        Query supposed = Query.of("0", rider, k == null ? Query.DEFAULT_K : k).by(Names.measure(measure));
+        Query supposed = Query.of("0", rider, k == null ? Query.DEFAULT_K : k).by(EnumNames.measure(measure));
         return new Incident(new Archive(archive), number, graphs, supposed, from, until, partial);
     }
 

@@ -69,7 +69,7 @@ public final class Main {
         return line.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((problem, _) -> complain(problem))
-                .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure))
+                .setExecutionExceptionHandler((failure, _, _) -> FailurePrinter.report(failure))
                 .execute(args);
     }
 

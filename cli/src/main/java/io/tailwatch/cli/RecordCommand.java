@@ -52,7 +52,7 @@ final class RecordCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         traffic.validate();
         ClusterSettings.requireRange("--ticks", ticks, 1, Integer.MAX_VALUE);
-        Recorder.Format format = Names.parse("--format", formatName, Recorder.Format.values());
+        Recorder.Format format = EnumNames.parse("--format", formatName, Recorder.Format.values());
         RoadGraph graph = GraphFolder.read(graphFolder);
         Traffic generated = new Traffic(
                 graph,

@@ -122,6 +122,6 @@ final class ReplayCommand implements Callable<Integer> {
 
     private LocalCluster start(ClusterSettings settings, ReplaySize size) throws IOException, InterruptedException {
         ClusterSettings fitted = size.fit(settings, Runtime.getRuntime().availableProcessors());
-        return LocalCluster.startTemporary(recording.graph, fitted, threads.orElse(0), size.stint(settings));
+        return LocalCluster.startTemporary(recording.graph, fitted, threads.orElse(0), size.plannedLoad(settings));
     }
 }

@@ -6,7 +6,7 @@ import io.tailwatch.client.ClientOptions;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -47,7 +47,7 @@ final class RetireServerCommand implements Callable<Integer> {
         try (TailwatchClient client = new TailwatchClient(options)) {
             cluster.requireOwnStatus(client);
             if (beginRetiring(client)) {
-                Progress.note(
+                ProgressBar.note(
                         "Waiting for server " + id + " to hand over. It is safe to interrupt this and run it again.");
                 ClusterWatch.await(client, others.stream().map(folder::url).toList(), this::hasLeft);
             }

@@ -7,7 +7,7 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -124,7 +124,7 @@ final class Roster {
                 }
             }
         } catch (IOException e) {
-            Progress.note(folder.path() + " lists other servers than the cluster has, and cannot be changed: " + e);
+            ProgressBar.note(folder.path() + " lists other servers than the cluster has, and cannot be changed: " + e);
         }
     }
 }

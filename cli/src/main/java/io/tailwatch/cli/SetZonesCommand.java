@@ -4,7 +4,7 @@ import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.consensus.disk.FoundingRecord;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.tools.ClusterFolder;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.Zones;
 import java.io.IOException;
@@ -41,9 +41,9 @@ final class SetZonesCommand implements Callable<Integer> {
             client.setZones(zones.names());
             new FoundingRecord(folder.path(), folder.config().clusterId()).write();
             if (zones.leaveAMajority(zones.names().keySet())) {
-                Progress.note("Waiting for replicas to move. It is safe to interrupt this and run it again.");
+                ProgressBar.note("Waiting for replicas to move. It is safe to interrupt this and run it again.");
                 ClusterWatch.await(
-                        client, client.servers(), new ZoneWait(zones, System::nanoTime, Progress::note)::isOver);
+                        client, client.servers(), new ZoneWait(zones, System::nanoTime, ProgressBar::note)::isOver);
                 System.out.println("Every shard and the control group now survive the loss of a zone.");
             }
         }
@@ -61,7 +61,7 @@ final class SetZonesCommand implements Callable<Integer> {
                         members.get(i).inZone(Zones.requireName(names.get(i).strip())))
                 .toList();
         Zones zones = Zones.of(zoned);
-        zones.weakness(zones.names().keySet()).ifPresent(cause -> Progress.note("Warning: " + cause + "."));
+        zones.weakness(zones.names().keySet()).ifPresent(cause -> ProgressBar.note("Warning: " + cause + "."));
         return zoned;
     }
 }

@@ -4,7 +4,7 @@ import io.tailwatch.gateway.http.tokens.Tokens.Right;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.tools.ClusterFolder;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.standby.Switching;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,8 +57,8 @@ final class SwitchCommand implements Callable<Integer> {
             throw new BadInputException("give only one of --only-follow and --release");
         }
         ClusterFolder folder = new ClusterFolder(to);
-        var switching =
-                new Switching(folder.config().clusterId(), Roster.clientOptions(folder, Right.ADMIN), Progress::note);
+        var switching = new Switching(
+                folder.config().clusterId(), Roster.clientOptions(folder, Right.ADMIN), ProgressBar::note);
         if (release) {
             System.out.println(switching.release().detail());
             return 0;

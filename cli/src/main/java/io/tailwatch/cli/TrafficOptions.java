@@ -72,6 +72,6 @@ final class TrafficOptions {
     }
 
     Scenario scenario() {
-        return Names.parse("--scenario", scenario, Scenario.values());
+        return EnumNames.parse("--scenario", scenario, Scenario.values());
     }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
-import io.tailwatch.tools.Stint;
+import io.tailwatch.tools.PlannedLoad;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -29,7 +29,7 @@ class BenchCommandTest {
 
     @AutoClose
     private final LocalCluster cluster =
-            LocalCluster.startTemporary(folder.resolve("g"), ClusterSettings.of(1), 1, Stint.LIGHT);
+            LocalCluster.startTemporary(folder.resolve("g"), ClusterSettings.of(1), 1, PlannedLoad.LIGHT);
 
     BenchCommandTest() throws IOException, InterruptedException {}
 

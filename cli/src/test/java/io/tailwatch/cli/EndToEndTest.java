@@ -11,8 +11,8 @@ import io.tailwatch.server.ServerOptions;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.PlannedLoad;
 import io.tailwatch.tools.Ports;
-import io.tailwatch.tools.Stint;
 import io.tailwatch.tools.recording.QueriesFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -146,7 +146,7 @@ class EndToEndTest {
     @Test
     void aLocalClusterHasFinishedATickWhenItIsListed() throws IOException, InterruptedException {
         try (LocalCluster cluster =
-                        LocalCluster.startTemporary(folder.resolve("g"), ClusterSettings.of(1), 1, Stint.HEAVY);
+                        LocalCluster.startTemporary(folder.resolve("g"), ClusterSettings.of(1), 1, PlannedLoad.HEAVY);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             assertThat(client.status().path("ticks")).isNotEmpty();
         }

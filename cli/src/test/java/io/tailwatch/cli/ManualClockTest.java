@@ -13,7 +13,7 @@ import io.tailwatch.model.Status;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
-import io.tailwatch.tools.Stint;
+import io.tailwatch.tools.PlannedLoad;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +76,7 @@ class ManualClockTest {
     void aQueryBeginsAtTheTicksOfMostPositions() throws Exception {
         Run.succeeding(folder, "graph generate --intersections 100 --out @/g");
         var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
-        try (LocalCluster cluster = LocalCluster.startTemporary(folder.resolve("g"), settings, 1, Stint.LIGHT);
+        try (LocalCluster cluster = LocalCluster.startTemporary(folder.resolve("g"), settings, 1, PlannedLoad.LIGHT);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             client.send(new PositionBatch(UNIX_TICK + 100_000_000, new long[] {9}, new int[1], new int[1]))
                     .join();
@@ -133,7 +133,7 @@ class ManualClockTest {
         List<Long> reported = List.of(0L, 150L, 151L, 300L, UNIX_TICK);
         BlockingQueue<Result> early = new LinkedBlockingQueue<>();
         BlockingQueue<Result> late = new LinkedBlockingQueue<>();
-        try (LocalCluster cluster = LocalCluster.startTemporary(folder.resolve("g"), settings, 1, Stint.LIGHT);
+        try (LocalCluster cluster = LocalCluster.startTemporary(folder.resolve("g"), settings, 1, PlannedLoad.LIGHT);
                 TailwatchClient client = new TailwatchClient(cluster.clientOptions())) {
             client.addQuery(Query.of(7, 1, 10));
             for (long tick : reported) {

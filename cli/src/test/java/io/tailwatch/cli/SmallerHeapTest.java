@@ -10,8 +10,8 @@ import io.tailwatch.model.Query;
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.Folders;
 import io.tailwatch.tools.LocalCluster;
+import io.tailwatch.tools.PlannedLoad;
 import io.tailwatch.tools.ServerProcess;
-import io.tailwatch.tools.Stint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,7 +114,7 @@ class SmallerHeapTest {
         Run generated = Run.of(folder, "graph generate --intersections 100 --out @/g");
         require(generated.exitCode() == 0, generated.err());
         var settings = new ClusterSettings(1, null, "manual", 1, 4, null, null, null, null);
-        return LocalCluster.startTemporary(folder.resolve("g"), settings, 1, Stint.LIGHT);
+        return LocalCluster.startTemporary(folder.resolve("g"), settings, 1, PlannedLoad.LIGHT);
     }
 
     /** The JVM reads this variable after its command line, so it overrides the heap given there. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.tools.ClusterSettings;
 import io.tailwatch.tools.LocalCluster;
-import io.tailwatch.tools.Stint;
+import io.tailwatch.tools.PlannedLoad;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,7 @@ class StressTest {
     void talliesSingleQueryChangesAndSnappedPositions(@TempDir Path folder) throws IOException, InterruptedException {
         Run.succeeding(folder, "graph generate --intersections 500 --seed 3 --out @/g");
         try (LocalCluster cluster = LocalCluster.startTemporary(
-                folder.resolve("g"), ClusterSettings.of(1).withShardsAtMost(1), 0, Stint.HEAVY)) {
+                folder.resolve("g"), ClusterSettings.of(1).withShardsAtMost(1), 0, PlannedLoad.HEAVY)) {
             String target = " --seconds 1 --url " + cluster.servers().getFirst().url();
 
             assertThat(Run.succeeding(folder, "stress churn --rate 20" + target))

@@ -18,9 +18,9 @@ import java.util.TreeMap;
 final class Backlog {
     private static final int MOST_WORKERS = 32;
 
-    private final NavigableMap<Cargo.Kind, Set<Delivery>> waiting =
-            new TreeMap<>(Comparator.comparingLong(Cargo.Kind::tick).thenComparing(Cargo.Kind::isOnEdges));
-    private final Set<Cargo.Kind> inTurn = new LinkedHashSet<>();
+    private final NavigableMap<Payload.Kind, Set<Delivery>> waiting =
+            new TreeMap<>(Comparator.comparingLong(Payload.Kind::tick).thenComparing(Payload.Kind::isOnEdges));
+    private final Set<Payload.Kind> inTurn = new LinkedHashSet<>();
     private int workers;
 
     synchronized void add(Delivery batch) {
@@ -58,7 +58,7 @@ final class Backlog {
             workers--;
             return taken;
         }
-        Cargo.Kind kind = inTurn.iterator().next();
+        Payload.Kind kind = inTurn.iterator().next();
         inTurn.remove(kind);
         Set<Delivery> alike = Objects.requireNonNull(waiting.remove(kind));
         int size = 0;

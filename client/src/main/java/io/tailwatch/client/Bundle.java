@@ -37,13 +37,13 @@ final class Bundle {
     }
 
     private final List<Delivery> batches = new ArrayList<>();
-    private final List<Cargo> parts = new ArrayList<>();
+    private final List<Payload> parts = new ArrayList<>();
     private byte[] outcomes = {};
 
     /** Leaves out those that have ended. */
     Bundle(List<Delivery> candidates) {
         for (Delivery batch : candidates) {
-            Cargo part = batch.depart();
+            Payload part = batch.depart();
             if (part != null) {
                 batches.add(batch);
                 parts.add(part);
@@ -70,7 +70,7 @@ final class Bundle {
     void read(Reply reply) {
         if (reply.isSuccess()) {
             outcomes = Json.read(reply.body(), Answer.class)
-                    .codes(parts.stream().mapToInt(Cargo::size).sum());
+                    .codes(parts.stream().mapToInt(Payload::size).sum());
         }
     }
 

@@ -19,7 +19,7 @@ final class Delivery {
     /** A settled position keeps one byte of the 21 that an open one takes. */
     private static final int SETTLED_PER_OPEN = 20;
 
-    final Cargo.Kind kind;
+    final Payload.Kind kind;
     final Backoff backoff;
 
     private final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
@@ -38,10 +38,10 @@ final class Delivery {
     private boolean mayHaveSaved;
 
     /** @param indexes in the whole batch */
-    private record Open(Cargo positions, int[] indexes) {}
+    private record Open(Payload positions, int[] indexes) {}
 
     /** @param room from which its {@link #weight} has been taken */
-    Delivery(Cargo batch, Consumer<Receipt> soFar, Semaphore room, Backoff backoff, Consumer<Delivery> onEnd) {
+    Delivery(Payload batch, Consumer<Receipt> soFar, Semaphore room, Backoff backoff, Consumer<Delivery> onEnd) {
         this.soFar = soFar;
         this.room = room;
         this.backoff = backoff;
@@ -52,7 +52,7 @@ final class Delivery {
         Arrays.setAll(open.indexes, index -> index);
     }
 
-    static Receipt unsent(Cargo batch) {
+    static Receipt unsent(Payload batch) {
         byte[] codes = new byte[batch.size()];
         Arrays.fill(codes, Outcome.UNAVAILABLE.code());
         return new Receipt(batch.tick(), codes);
@@ -82,7 +82,7 @@ final class Delivery {
     }
 
     /** The positions for an attempt, or null if it has ended. */
-    synchronized @Nullable Cargo depart() {
+    synchronized @Nullable Payload depart() {
         isUnderWay = open != null;
         return open == null ? null : open.positions;
     }

@@ -20,8 +20,8 @@ final class Endpoint {
     private static final int LEAST_OPENING = 4;
 
     final URI url;
-    final Turnstile connections;
-    final Turnstile openings;
+    final PrioritySemaphore connections;
+    final PrioritySemaphore openings;
     volatile boolean untrusted;
     /** Whether a connection to it has ever failed. */
     volatile boolean wasUnreachable;
@@ -40,8 +40,8 @@ final class Endpoint {
     Endpoint(URI url, int servers, LongSupplier nanos) {
         this.nanos = nanos;
         answeredNanos = nanos.getAsLong();
-        connections = new Turnstile(mostInFlight(servers));
-        openings = new Turnstile(Math.max(MAX_OPENING_TO_ALL / servers, LEAST_OPENING));
+        connections = new PrioritySemaphore(mostInFlight(servers));
+        openings = new PrioritySemaphore(Math.max(MAX_OPENING_TO_ALL / servers, LEAST_OPENING));
         this.url = url;
     }
 

@@ -54,7 +54,7 @@ final class Outbox {
     private final Consumer<Delivery> forget = old::remove;
 
     /** The newest tick goes first. */
-    private final Turnstile permits = new Turnstile(REQUEST_PERMITS);
+    private final PrioritySemaphore permits = new PrioritySemaphore(REQUEST_PERMITS);
 
     /** Counted in positions. */
     private final Semaphore room;
@@ -74,7 +74,7 @@ final class Outbox {
     private final AtomicLong closed = new AtomicLong(Long.MIN_VALUE);
 
     /** Of each kind, the newest errand that has yet to leave. */
-    private final Map<Cargo.Kind, Errand> boarding = new HashMap<>();
+    private final Map<Payload.Kind, Errand> boarding = new HashMap<>();
 
     Outbox(Router router) {
         this(router, MAX_POSITIONS);
@@ -87,7 +87,7 @@ final class Outbox {
     }
 
     /** Nobody may change the batch afterwards. To cancel the future ends the repeats. */
-    CompletableFuture<Receipt> send(Cargo batch, Consumer<Receipt> soFar) {
+    CompletableFuture<Receipt> send(Payload batch, Consumer<Receipt> soFar) {
         if (takeRoom(ERRAND_WEIGHT + Delivery.weight(batch.size(), batch.weight()), batch.tick())) {
             Delivery delivery = new Delivery(batch, soFar, room, router.newBackoff(), forget);
             try {
@@ -151,7 +151,7 @@ final class Outbox {
 
     /** A thread that sends some batches while they are young, and then works on the old ones if too few others do. */
     private final class Errand {
-        private final Cargo.Kind kind;
+        private final Payload.Kind kind;
         private final Backoff youth = new Backoff(OLD);
 
         /** Those in its hands. Until it departs, the outbox's lock guards them. */
@@ -159,7 +159,7 @@ final class Outbox {
 
         private int size;
 
-        Errand(Cargo.Kind kind) {
+        Errand(Payload.Kind kind) {
             this.kind = kind;
         }
 

@@ -47,7 +47,7 @@ final class Queries {
     List<StandingQuery> add(List<Query> queries) throws InterruptedException {
         Call call = Call.json(
                 "POST", "/v1/queries", queries.stream().map(WireQuery::stated).toList());
-        Life[] lives = Json.read(new VersionedChange(router).make(call), Life[].class);
+        Life[] lives = Json.read(new VersionedRequest(router).make(call), Life[].class);
         return IntStream.range(0, queries.size())
                 .mapToObj(i -> new StandingQuery(
                         queries.get(i), lives[i].first(), queries.get(i).untilTick(), lives[i].addedVersion()))
@@ -61,13 +61,13 @@ final class Queries {
         }
         Call call = Call.json("PUT", QueryId.of(next).path(), WireQuery.stated(next))
                 .with(ADDED_VERSION, standing.addedVersion());
-        Life life = Json.read(new VersionedChange(router).make(call), Life.class);
+        Life life = Json.read(new VersionedRequest(router).make(call), Life.class);
         return new StandingQuery(next, life.first(), next.untilTick(), life.addedVersion());
     }
 
     /** Ends the query with that added version, or without one whichever has the id now. */
     Life end(QueryId id, @Nullable Long addedVersion) throws InterruptedException {
-        VersionedChange change = new VersionedChange(router);
+        VersionedRequest change = new VersionedRequest(router);
         Call call = Call.of("DELETE", id.path());
         return Json.read(
                 addedVersion == null
@@ -96,7 +96,7 @@ final class Queries {
 
     long endFeed(String feed) throws InterruptedException {
         Call call = Call.of("DELETE", Call.feedPath(feed) + "/queries");
-        return Json.read(new VersionedChange(router).make(call), EndedFeed.class)
+        return Json.read(new VersionedRequest(router).make(call), EndedFeed.class)
                 .lastTick();
     }
 }

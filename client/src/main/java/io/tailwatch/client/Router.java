@@ -301,7 +301,7 @@ final class Router implements AutoCloseable {
     /** Gives a reply whatever happens, since its caller waits for one. */
     private Reply attempt(Endpoint endpoint, Call call, AtomicBoolean wanted) {
         Duration timeout = MIN_ATTEMPT_TIMEOUT.plus(options.patience());
-        Turnstile connections = endpoint.connections;
+        PrioritySemaphore connections = endpoint.connections;
         try {
             if (!connections.enter(timeout)) {
                 return Reply.problem(endpoint.url, ClientException.NO_REPLY, "too many requests waiting", false);

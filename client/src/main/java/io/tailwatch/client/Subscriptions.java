@@ -17,7 +17,7 @@ final class Subscriptions implements AutoCloseable {
     private static final long FEEDS = -1;
 
     private final ExecutorService streamThreads = NewerJava.streamThreads();
-    private final Workers workers = new Workers(NewerJava.requestThreads());
+    private final BlockingJobs workers = new BlockingJobs(NewerJava.requestThreads());
     private final Map<Long, List<Subscription>> byQuery = new HashMap<>();
     private final Router router;
 

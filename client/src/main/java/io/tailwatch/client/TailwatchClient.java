@@ -80,7 +80,7 @@ public final class TailwatchClient implements AutoCloseable {
      * Whatever it throws fails this batch's future, and no other.
      */
     public CompletableFuture<Receipt> send(PositionBatch batch, Consumer<Receipt> soFar) {
-        return dispatch(Cargo.OnEdges.copyOf(batch), soFar);
+        return dispatch(Payload.OnEdges.copyOf(batch), soFar);
     }
 
     /** The same for coordinates. One that is over 50 m from every road, or is no number, is {@code INVALID}. */
@@ -89,10 +89,10 @@ public final class TailwatchClient implements AutoCloseable {
     }
 
     public CompletableFuture<Receipt> send(CoordinateBatch batch, Consumer<Receipt> soFar) {
-        return dispatch(new Cargo.AtCoordinates(batch.tick(), batch.fixes()), soFar);
+        return dispatch(new Payload.AtCoordinates(batch.tick(), batch.fixes()), soFar);
     }
 
-    private CompletableFuture<Receipt> dispatch(Cargo batch, Consumer<Receipt> soFar) {
+    private CompletableFuture<Receipt> dispatch(Payload batch, Consumer<Receipt> soFar) {
         if (batch.size() > PositionBatch.MAX_SIZE) {
             throw new IllegalArgumentException("a batch holds at most " + PositionBatch.MAX_SIZE + " positions");
         }
@@ -230,7 +230,7 @@ public final class TailwatchClient implements AutoCloseable {
         if (!CHANGES_QUERIES.matcher(path).matches() || path.contains(ApiNames.UNCHANGED_SINCE + "=")) {
             return Json.read(router.settle(call), JsonNode.class);
         }
-        VersionedChange change = new VersionedChange(router);
+        VersionedRequest change = new VersionedRequest(router);
         if (path.contains(ApiNames.AS_OF + "=")
                 || (body != null && Json.read(call.body(), JsonNode.class).findValue(ApiNames.AS_OF) != null)) {
             return Json.read(change.makeAsDated(call), JsonNode.class);

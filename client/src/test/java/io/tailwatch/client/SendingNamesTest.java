@@ -75,8 +75,8 @@ class SendingNamesTest {
     @Test
     void aNameStaysTextInJson() {
         for (byte[] body : List.of(
-                PositionsJson.write(batchOf(AWKWARD)),
-                PositionsJson.write(7, List.of(new CoordinateBatch.Fix(AWKWARD, 1, 2))))) {
+                PositionsJsonWriter.write(batchOf(AWKWARD)),
+                PositionsJsonWriter.write(7, List.of(new CoordinateBatch.Fix(AWKWARD, 1, 2))))) {
             JsonNode position = Json.read(body, JsonNode.class).at("/positions/0");
             assertThat(position.path("vehicle_name").asText()).isEqualTo(AWKWARD);
             assertThat(position.path("vehicle").asLong()).isEqualTo(Names.number(AWKWARD));
@@ -87,7 +87,7 @@ class SendingNamesTest {
     void textThatIsNoNameNeverReachesARequestThatOthersShare() {
         for (String text : List.of("", "x".repeat(257), "half \ud83d")) {
             var batch = new PositionBatch(7, new long[1], new int[1], new int[1], new String[] {text});
-            assertThatThrownBy(() -> Cargo.OnEdges.copyOf(batch)).isInstanceOf(BadInputException.class);
+            assertThatThrownBy(() -> Payload.OnEdges.copyOf(batch)).isInstanceOf(BadInputException.class);
             assertThatThrownBy(() -> new CoordinateBatch.Fix(1, 1, 2, 0, 0, null, text))
                     .isInstanceOf(BadInputException.class);
         }
@@ -95,7 +95,7 @@ class SendingNamesTest {
 
     @Test
     void namesCountAgainstTheMemoryForUnsettledPositions() {
-        assertThat(new Cargo.OnEdges(batchOf("5")).weight()).isEqualTo(1);
-        assertThat(new Cargo.OnEdges(batchOf(AWKWARD)).weight()).isGreaterThan(25);
+        assertThat(new Payload.OnEdges(batchOf("5")).weight()).isEqualTo(1);
+        assertThat(new Payload.OnEdges(batchOf(AWKWARD)).weight()).isGreaterThan(25);
     }
 }

@@ -46,8 +46,8 @@ class SendingTest {
         return PositionBatchCodec.decode(exchange.getRequestBody().readAllBytes());
     }
 
-    private static Cargo ofZeros(long tick, int size) {
-        return new Cargo.OnEdges(new PositionBatch(tick, new long[size], new int[size], new int[size]));
+    private static Payload ofZeros(long tick, int size) {
+        return new Payload.OnEdges(new PositionBatch(tick, new long[size], new int[size], new int[size]));
     }
 
     /** Refuses every third vehicle, and other ones in each tick. */
@@ -208,7 +208,7 @@ class SendingTest {
                 Router router = new Router(options(one, other), nanos::get)) {
             asked.set(router.best());
             assertThat(new Outbox(router)
-                            .send(new Cargo.OnEdges(FOUR), soFar -> {})
+                            .send(new Payload.OnEdges(FOUR), soFar -> {})
                             .join()
                             .count(Outcome.ACCEPTED))
                     .isEqualTo(4);
@@ -264,7 +264,7 @@ class SendingTest {
                 count = from < usual ? atOnce : 1;
                 List<CompletableFuture<Receipt>> receipts = IntStream.range(from, from + count)
                         .mapToObj(tick -> outbox.send(
-                                new Cargo.OnEdges(new PositionBatch(tick, new long[1], new int[1], new int[1])),
+                                new Payload.OnEdges(new PositionBatch(tick, new long[1], new int[1], new int[1])),
                                 soFar -> {}))
                         .toList();
                 assertThat(receipts).allMatch(receipt -> receipt.join().outcome(0) == Outcome.ACCEPTED);
@@ -451,7 +451,8 @@ class SendingTest {
             nanos.set(Duration.ofHours(2).toNanos());
             for (int permit = 1; permit <= 2 * Outbox.REQUEST_PERMITS; permit++) {
                 var unused = outbox.send(
-                        new Cargo.OnEdges(new PositionBatch(permit, new long[1], new int[1], new int[1])), soFar -> {});
+                        new Payload.OnEdges(new PositionBatch(permit, new long[1], new int[1], new int[1])),
+                        soFar -> {});
                 // In groups that the server's queue of connections holds.
                 if (permit % 32 == 0) {
                     arrived.acquire(32);

@@ -50,9 +50,9 @@ final class Batcher<T, R> {
         CompletableFuture<List<R>> back = CompletableFuture.completedFuture(aboard)
                 .thenCompose(all -> trip.apply(all.stream().map(Request::item).toList()));
         CompletableFuture<Void> clear = new CompletableFuture<>();
-        Loop.Timer stuck = loop.after(Timing.RECHECK, () -> clear.complete(null));
+        Loop.Timer stuck = loop.after(ControlTiming.RECHECK, () -> clear.complete(null));
         Runnable clearOnceBack = () -> Futures.when(back, (_, _) -> clear.complete(null));
-        Duration gap = Timing.gapAfterBatch(aboard.size());
+        Duration gap = ControlTiming.gapAfterBatch(aboard.size());
         if (gap.isZero()) {
             clearOnceBack.run();
         } else {

@@ -56,7 +56,7 @@ public final class Control {
 
     public void start() {
         view.start();
-        here.loop().every(Timing.CALL, this::checkMembers);
+        here.loop().every(ControlTiming.CALL, this::checkMembers);
     }
 
     /** Every list of members was once committed. So one that is newer than a view which has caught up has been undone. */
@@ -107,7 +107,7 @@ public final class Control {
             return CompletableFuture.allOf(here.liveness().members().stream()
                     .filter(member -> here.liveness().isUp(member.id()))
                     .map(member -> here.peers()
-                            .call(member.id(), Topic.CONTROL_SEEN, version, Timing.CALL)
+                            .call(member.id(), Topic.CONTROL_SEEN, version, ControlTiming.CALL)
                             .exceptionally(_ -> version))
                     .toArray(CompletableFuture<?>[]::new));
         });
@@ -126,7 +126,7 @@ public final class Control {
         CompletableFuture<CommandReply> outcome = new CompletableFuture<>();
         here.loop().execute(() -> {
             ByteWriter request = view.reached().write(new ByteWriter(command.length + 32));
-            Proposal.start(here, view, request.block(command).toArray(), outcome);
+            CommandProposal.start(here, view, request.block(command).toArray(), outcome);
         });
         return outcome;
     }

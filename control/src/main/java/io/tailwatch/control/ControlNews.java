@@ -71,7 +71,7 @@ final class ControlNews {
                                             ChangeException.Kind.UNAVAILABLE, "the control group was rolled back"))
                                     : snapshot;
                         }));
-        here.loop().every(Timing.CALL.dividedBy(2), this::answerAll);
+        here.loop().every(ControlTiming.CALL.dividedBy(2), this::answerAll);
     }
 
     void add(List<ControlMachine.Applied> commands, ControlState after) {

@@ -60,7 +60,7 @@ public final class ControlView {
     }
 
     void start() {
-        here.loop().every(Timing.RECHECK, this::check);
+        here.loop().every(ControlTiming.RECHECK, this::check);
     }
 
     ControlState state() {
@@ -78,7 +78,7 @@ public final class ControlView {
      */
     public boolean isLeftBehind() {
         return undone.isDone()
-                || (here.platform().nanos() - followedNanos > Timing.CALL.toNanos()
+                || (here.platform().nanos() - followedNanos > ControlTiming.CALL.toNanos()
                         && here.groups().leader(Groups.CONTROL).isPresent());
     }
 
@@ -199,11 +199,11 @@ public final class ControlView {
         firstAsks += hasBegun() ? 0 : 1;
         long from = shown.version();
         byte[] request = reached.write(new ByteWriter(0).unsigned(from)).toArray();
-        call(Topic.CONTROL_FOLLOW, request, Timing.CALL, news -> apply(from, news));
+        call(Topic.CONTROL_FOLLOW, request, ControlTiming.CALL, news -> apply(from, news));
     }
 
     private void askForSnapshot() {
-        call(Topic.CONTROL_SNAPSHOT, reached.write(new ByteWriter(0)).toArray(), Timing.SNAPSHOT, this::restore);
+        call(Topic.CONTROL_SNAPSHOT, reached.write(new ByteWriter(0)).toArray(), ControlTiming.SNAPSHOT, this::restore);
     }
 
     private void call(Topic topic, byte[] request, Duration timeout, Consumer<byte[]> next) {

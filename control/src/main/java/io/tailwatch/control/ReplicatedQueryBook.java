@@ -318,7 +318,7 @@ public final class ReplicatedQueryBook implements QueryBook {
 
     /** A server that has just woken from a suspend would date the change in the past, and one whose clock has leapt in the future. */
     private CompletableFuture<Void> whenSureOfTime() {
-        return whenSureOfTime(Timing.CONFIRM_TIME.dividedBy(Timing.RECHECK));
+        return whenSureOfTime(ControlTiming.CONFIRM_TIME.dividedBy(ControlTiming.RECHECK));
     }
 
     /** It counts its looks, since the clock is what it doubts. */
@@ -331,7 +331,7 @@ public final class ReplicatedQueryBook implements QueryBook {
                     ChangeException.Kind.UNAVAILABLE, "this server cannot confirm the time with the others"));
         }
         var later = new CompletableFuture<Void>();
-        control.loop().after(Timing.RECHECK, () -> later.complete(null));
+        control.loop().after(ControlTiming.RECHECK, () -> later.complete(null));
         return later.thenCompose(_ -> whenSureOfTime(looksLeft - 1));
     }
 

@@ -17,11 +17,11 @@ final class Transition {
     record Outcome(ControlState state, CommandReply reply) {}
 
     private final Draft draft;
-    private final Inheritance inheritance;
+    private final TakeoverTransitions inheritance;
 
     private Transition(Draft draft) {
         this.draft = draft;
-        inheritance = new Inheritance(draft);
+        inheritance = new TakeoverTransitions(draft);
     }
 
     static Outcome apply(ControlState before, byte[] command) {

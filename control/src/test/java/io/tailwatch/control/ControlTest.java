@@ -58,7 +58,7 @@ class ControlTest {
     void noServerWaitsForItsFirstStateAtAVoterThatCannotOpenItsReplica() {
         cluster.stopLastVoter();
         cluster.await(add(follower, Query.of(1, 5, 10)));
-        cluster.advanceMillis(Timing.CALL.toMillis());
+        cluster.advanceMillis(ControlTiming.CALL.toMillis());
 
         assertThat(cluster.servers)
                 .allSatisfy(server -> assertThat(server.book.find(1)).isPresent());
@@ -91,11 +91,11 @@ class ControlTest {
         }
 
         follower.hearsNoNews = true;
-        cluster.advanceMillis(2 * Timing.CALL.toMillis());
+        cluster.advanceMillis(2 * ControlTiming.CALL.toMillis());
         assertThat(view.isLeftBehind()).isTrue();
 
         follower.hearsNoNews = false;
-        cluster.advanceMillis(2 * Timing.CALL.toMillis());
+        cluster.advanceMillis(2 * ControlTiming.CALL.toMillis());
         assertThat(view.isLeftBehind()).isFalse();
     }
 

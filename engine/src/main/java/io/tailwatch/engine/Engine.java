@@ -64,7 +64,7 @@ public interface Engine extends PathSink {
     }
 
     /**
-     * The CPU nanoseconds that each slot is predicted to cost in each coming tick; 0 for a free slot. A pair's cost
+     * The CPU nanoseconds that each slot is predicted to cost in each coming tick; 0 for a free slot. A tracked candidate's cost
      * falls on the candidate's slot, and a query's own upkeep on its rider's.
      */
     float[] predictedCosts();

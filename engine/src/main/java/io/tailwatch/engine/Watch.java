@@ -34,8 +34,8 @@ public interface Watch {
         return 0;
     }
 
-    /** For the thread that has just {@link Engine#expect expected} it: whether an ordinary rider has leapt, and is now costly. */
-    default boolean hasLeapt(int riderSlot) {
+    /** For the thread that has just {@link Engine#expect expected} it: whether an ordinary rider has jumped, and is now costly. */
+    default boolean hasJumped(int riderSlot) {
         return false;
     }
 

@@ -1,9 +1,9 @@
 package io.tailwatch.faults;
 
 import io.tailwatch.client.ClientOptions;
+import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.check.Checker;
-import io.tailwatch.faults.check.Evidence;
-import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.check.HistoryEvidence;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.History;
 import io.tailwatch.faults.inject.Fault;
@@ -17,7 +17,7 @@ import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.csv.CsvTable;
 import io.tailwatch.tools.ClusterSettings;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +70,7 @@ public record FaultTest(Path graphFolder, Path folder, Load.Size size, long seed
     /** Loads a running cluster while someone else injects faults, which must be over when the time is. */
     public void watch(ClientOptions cluster, Duration time) throws IOException, InterruptedException {
         watch(cluster, () -> {
-            Progress.note("The load is running, for " + time.toSeconds() + " s.");
+            ProgressBar.note("The load is running, for " + time.toSeconds() + " s.");
             Thread.sleep(time);
         });
     }
@@ -94,19 +94,19 @@ public record FaultTest(Path graphFolder, Path folder, Load.Size size, long seed
      *
      * @param minorities a CSV file of {@code server,from_ms,to_ms}: when servers are known to have had no majority
      */
-    public Findings check(@Nullable Path minorities) throws IOException {
-        Progress.note("Checking the history.");
-        Evidence evidence = new Evidence();
+    public CheckFindings check(@Nullable Path minorities) throws IOException {
+        ProgressBar.note("Checking the history.");
+        HistoryEvidence evidence = new HistoryEvidence();
         History.read(historyFile(), evidence);
         if (minorities != null) {
             readMinorities(minorities, evidence);
         }
-        Findings findings = Checker.check(evidence, GraphFolder.read(graphFolder));
+        CheckFindings findings = Checker.check(evidence, GraphFolder.read(graphFolder));
         Files.writeString(folder.resolve("report.txt"), findings.report());
         return findings;
     }
 
-    private static void readMinorities(Path file, Evidence evidence) {
+    private static void readMinorities(Path file, HistoryEvidence evidence) {
         try (CsvTable table = CsvTable.open(file)) {
             while (table.next()) {
                 evidence.accept(new Event.Minority(

@@ -29,16 +29,16 @@ record Position(
     static final class Reader {
         private static final int MOST_NAMES = 1000;
 
-        private final Field device;
-        private final Field time;
-        private final Field lat;
-        private final Field lon;
-        private final Field bearing;
-        private final Field speed;
-        private final Field accuracy;
-        private final Field valid;
-        private final Field edge;
-        private final Field offset;
+        private final RecordField device;
+        private final RecordField time;
+        private final RecordField lat;
+        private final RecordField lon;
+        private final RecordField bearing;
+        private final RecordField speed;
+        private final RecordField accuracy;
+        private final RecordField valid;
+        private final RecordField edge;
+        private final RecordField offset;
 
         /** What the names of records' fields say of a fix. */
         private final Map<String, Optional<FixQuality>> qualities = new HashMap<>();
@@ -57,7 +57,7 @@ record Position(
         }
 
         Position read(SinkRecord record) {
-            Field.Source source = Field.Source.of(record);
+            RecordField.Source source = RecordField.Source.of(record);
             String id = device.id(source);
             long vehicle = Names.number(id);
             String name = Names.nameOf(id);
@@ -87,7 +87,7 @@ record Position(
         }
 
         /** As over HTTP, the usual names count too: at the top of the record, and beside its coordinates. */
-        private void checkQuality(Field.Source source) {
+        private void checkQuality(RecordField.Source source) {
             check(FixQuality.ACCURACY, accuracy.name(), accuracy.optionalNumber(source));
             check(FixQuality.VALID, valid.name(), valid.in(source));
             lat.forEachBeside(source, (name, value) -> {

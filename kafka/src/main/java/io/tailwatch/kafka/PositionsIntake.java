@@ -23,24 +23,24 @@ final class PositionsIntake implements Intake {
 
     private final Position.Reader reader;
     private final DeadLetters deadLetters;
-    private final Tally tally;
+    private final OutcomeTally tally;
     private final TailwatchClient client;
     private final ClusterTime time;
     private final Shipments shipments;
-    private final Arrears arrears;
+    private final ReplayBacklog replayBacklog;
     private final Ends ends = new Ends();
-    private final Backlog backlog;
+    private final BacklogSkipper skipper;
     private long sentNanos = System.nanoTime();
 
     PositionsIntake(Settings settings, SinkTaskContext context, Ends.Source brokers) {
         reader = new Position.Reader(settings);
         deadLetters = new DeadLetters(settings, context.errantRecordReporter());
-        tally = new Tally(settings, deadLetters::add);
+        tally = new OutcomeTally(settings, deadLetters::add);
         client = settings.newClient();
         time = new ClusterTime(settings);
         shipments = new Shipments(client, tally);
-        arrears = new Arrears(context::offset, tally);
-        backlog = new Backlog(ends, arrears, shipments::timelySurplus);
+        replayBacklog = new ReplayBacklog(context::offset, tally);
+        skipper = new BacklogSkipper(ends, replayBacklog, shipments::timelySurplus);
         if (settings.getBoolean(PositionsSink.SKIP_BACKLOG)) {
             ends.follow(brokers);
         }
@@ -69,29 +69,29 @@ final class PositionsIntake implements Intake {
         work();
         // No position from before the oldest open tick can be saved.
         Duration ofUse = Duration.ofMillis(now - (schedule.lastClosedAt(now) + 1) * schedule.tickMillis());
-        newest.forEach(last -> backlog.leapIfBehind(last, nanos, ofUse, Duration.ofMillis(schedule.tickMillis())));
-        arrears.steer(
+        newest.forEach(last -> skipper.skipIfBehind(last, nanos, ofUse, Duration.ofMillis(schedule.tickMillis())));
+        replayBacklog.steer(
                 schedule,
                 reading.nowMillis(),
                 shipments.behindCount() + deadLetters.size(),
-                backlog.leavesSpareTime(nanos));
+                skipper.leavesSpareTime(nanos));
     }
 
     /** Returns each partition's last new record. */
     private Collection<SinkRecord> readAll(Collection<SinkRecord> records, Schedule schedule, long now, long nanos) {
         Map<TopicPartition, SinkRecord> newest = new HashMap<>();
         for (SinkRecord record : records) {
-            Arrears.Kind kind = arrears.pass(record, now);
-            if (kind == Arrears.Kind.NEW) {
+            ReplayBacklog.Kind kind = replayBacklog.pass(record, now);
+            if (kind == ReplayBacklog.Kind.NEW) {
                 newest.put(Offsets.partitionOf(record), record);
             }
-            Position position = kind == Arrears.Kind.SEEN ? null : read(record);
+            Position position = kind == ReplayBacklog.Kind.SEEN ? null : read(record);
             if (position != null) {
                 long tick = schedule.tickAt(position.millis());
                 Origin origin = switch (kind) {
                     case OWED -> Origin.OWED;
                     case PASSED_OVER -> Origin.PASSED_OVER;
-                    default -> backlog.originOf(record, nanos, now - schedule.closeMillis(tick));
+                    default -> skipper.originOf(record, nanos, now - schedule.closeMillis(tick));
                 };
                 shipments.add(tick, position, origin);
             }
@@ -118,10 +118,10 @@ final class PositionsIntake implements Intake {
         Schedule schedule = reading.schedule();
         long closed = schedule.lastClosedAt(now);
         shipments.send(schedule, now);
-        shipments.letGoOfPutOff(schedule, now, arrears);
+        shipments.letGoOfPutOff(schedule, now, replayBacklog);
         shipments.settle(now, closed);
         shipments.giveUpOnTheFarFuture(schedule, now);
-        shipments.letGo(closed, arrears::owe);
+        shipments.letGo(closed, replayBacklog::owe);
         if (closed + 1 >= reading.renewedTick()) {
             shipments.setAsideBefore(reading.renewedTick());
         }
@@ -134,9 +134,9 @@ final class PositionsIntake implements Intake {
     private void judgeAgainLater(DeadLetters.Letter letter) {
         tally.count(letter.reason(), -1);
         if (letter.reason().equals(Outcome.UNKNOWN.reason())) {
-            arrears.owe(letter.record());
+            replayBacklog.owe(letter.record());
         } else {
-            arrears.oweUnsent(letter.record());
+            replayBacklog.oweUnsent(letter.record());
         }
     }
 
@@ -145,7 +145,7 @@ final class PositionsIntake implements Intake {
     public Map<TopicPartition, OffsetAndMetadata> settledOf(Map<TopicPartition, OffsetAndMetadata> read) {
         Map<TopicPartition, OffsetAndMetadata> settled =
                 Offsets.before(read, List.of(shipments.unsettled().map(Position::record), deadLetters.unwritten()));
-        read.keySet().forEach(partition -> Offsets.holdBack(settled, partition, arrears.firstOwed(partition)));
+        read.keySet().forEach(partition -> Offsets.holdBack(settled, partition, replayBacklog.firstOwed(partition)));
         return settled;
     }
 
@@ -154,7 +154,7 @@ final class PositionsIntake implements Intake {
         Predicate<SinkRecord> isGone = Offsets.isIn(partitions);
         shipments.forget(isGone);
         deadLetters.forget(isGone);
-        arrears.forget(partitions);
+        replayBacklog.forget(partitions);
         ends.forget(partitions);
     }
 

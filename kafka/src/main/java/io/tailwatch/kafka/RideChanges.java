@@ -39,7 +39,7 @@ final class RideChanges implements AutoCloseable {
      * @param awaitsId whether a start is kept back while another feed's query has its id, since the cluster's refusal is final
      * @param givesUp whether a start is recorded as an end, so that it stays refused. It never ends a query that runs.
      */
-    record Attempt(Ride ride, boolean awaitsId, boolean givesUp) {}
+    record Attempt(RideRecord ride, boolean awaitsId, boolean givesUp) {}
 
     enum Kind {
         STARTED,
@@ -78,7 +78,7 @@ final class RideChanges implements AutoCloseable {
         maxMillis = RidesSink.longestRide(settings).toMillis();
     }
 
-    boolean hasExpired(Ride ride, long nowMillis) {
+    boolean hasExpired(RideRecord ride, long nowMillis) {
         return !ride.ends() && ride.millis() + maxMillis <= nowMillis;
     }
 
@@ -109,11 +109,11 @@ final class RideChanges implements AutoCloseable {
                 IntStream.range(0, sent.size())
                         .filter(i -> isOvertaken(receipts.get(i)))
                         .mapToObj(i -> attempts.get(sent.get(i).index).ride)
-                        .filter(Ride::ends),
+                        .filter(RideRecord::ends),
                 time);
         for (int i = 0; i < sent.size(); i++) {
             Sent one = sent.get(i);
-            Ride ride = attempts.get(one.index).ride;
+            RideRecord ride = attempts.get(one.index).ride;
             verdicts.set(
                     one.index,
                     ride.ends()
@@ -125,7 +125,7 @@ final class RideChanges implements AutoCloseable {
 
     /** A query's last tick is part of it, so a repeat must give the running one's, or it would replace that query. */
     private Change changeOf(Attempt attempt, @Nullable Running found, Schedule schedule) {
-        Ride ride = attempt.ride;
+        RideRecord ride = attempt.ride;
         Instant asOf = AsOf.instant(ride.asOf());
         if (ride.ends() || (attempt.givesUp && found == null)) {
             return Change.end(ride.id(), feed, asOf);
@@ -176,9 +176,9 @@ final class RideChanges implements AutoCloseable {
     }
 
     /** By number, which also finds a query of 0.6.0 that has no name. */
-    private Map<Long, Running> lookUp(Stream<Ride> rides, ClusterTime.Reading time)
+    private Map<Long, Running> lookUp(Stream<RideRecord> rides, ClusterTime.Reading time)
             throws InterruptedException, ExecutionException {
-        List<Callable<Optional<StandingQuery>>> jobs = rides.map(Ride::number)
+        List<Callable<Optional<StandingQuery>>> jobs = rides.map(RideRecord::number)
                 .distinct()
                 .<Callable<Optional<StandingQuery>>>map(id -> () -> newest(id))
                 .toList();

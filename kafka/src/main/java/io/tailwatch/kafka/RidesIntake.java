@@ -48,16 +48,16 @@ final class RidesIntake implements Intake {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /** @param takenMillis when another feed's query was first found under its id */
-    private record Pending(Ride ride, SinkRecord record, OptionalLong takenMillis, boolean givesUp) {
+    private record Pending(RideRecord ride, SinkRecord record, OptionalLong takenMillis, boolean givesUp) {
         Attempt attempt(long nowMillis) {
             boolean awaitsId = !ride.ends() && nowMillis - takenMillis.orElse(nowMillis) < PATIENCE_FOR_ID.toMillis();
             return new Attempt(ride, awaitsId, givesUp);
         }
     }
 
-    private final Ride.Reader reader;
+    private final RideRecord.Reader reader;
     private final DeadLetters deadLetters;
-    private final Tally tally;
+    private final OutcomeTally tally;
     private final TailwatchClient client;
     private final RideChanges changes;
     private final RidesUpgrade upgrade;
@@ -79,9 +79,9 @@ final class RidesIntake implements Intake {
     private long nextRetryNanos = System.nanoTime();
 
     RidesIntake(Settings settings, SinkTaskContext context, OldState oldState) {
-        reader = new Ride.Reader(settings);
+        reader = new RideRecord.Reader(settings);
         deadLetters = new DeadLetters(settings, context.errantRecordReporter());
-        tally = new Tally(settings, deadLetters::add);
+        tally = new OutcomeTally(settings, deadLetters::add);
         client = settings.newClient(PATIENCE);
         changes = new RideChanges(settings, client);
         upgrade = new RidesUpgrade(settings, client, oldState);
@@ -99,7 +99,7 @@ final class RidesIntake implements Intake {
     public void take(Collection<SinkRecord> records) {
         for (SinkRecord record : records) {
             try {
-                Ride ride = record.value() == null ? null : reader.read(record);
+                RideRecord ride = record.value() == null ? null : reader.read(record);
                 if (ride == null) {
                     tally.count("ignored", 1);
                 } else {

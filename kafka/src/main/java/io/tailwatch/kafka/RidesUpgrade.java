@@ -53,7 +53,7 @@ final class RidesUpgrade {
         static Past of(OldState.Mark mark) {
             long asOf = mark.stated()
                     ? TimeUnit.MILLISECONDS.toNanos(mark.millis()) + Objects.requireNonNullElse(mark.nanos(), 0L)
-                    : Ride.asOf(mark.millis(), mark.offset());
+                    : RideRecord.asOf(mark.millis(), mark.offset());
             return new Past(mark, asOf, false);
         }
 

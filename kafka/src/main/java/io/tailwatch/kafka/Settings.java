@@ -148,8 +148,8 @@ final class Settings extends AbstractConfig {
         return new HashMap<>(originalsWithPrefix(KAFKA));
     }
 
-    Field field(String name) {
-        return new Field(getString(FIELD + name));
+    RecordField field(String name) {
+        return new RecordField(getString(FIELD + name));
     }
 
     /** One of Connect's own settings for the connector, or empty. */

@@ -58,7 +58,7 @@ final class Shipments {
         NEW,
         /** New too, but no task could have saved it. */
         WRITTEN_LATE,
-        /** Of the {@link Arrears}. It is set aside from the start, so that it takes no room from the present. */
+        /** Of the {@link ReplayBacklog}. It is set aside from the start, so that it takes no room from the present. */
         PASSED_OVER,
         /** The same, and it has been sent before. */
         OWED
@@ -73,7 +73,7 @@ final class Shipments {
     }
 
     private final TailwatchClient client;
-    private final Tally tally;
+    private final OutcomeTally tally;
     private final Map<Kind, List<Position>> waiting = new LinkedHashMap<>();
     private final Outage outage = new Outage("Tailwatch to take positions");
     private final List<Sent> sent = new ArrayList<>();
@@ -90,7 +90,7 @@ final class Shipments {
 
     private long oldestEarlyTick = Long.MAX_VALUE;
 
-    Shipments(TailwatchClient client, Tally tally) {
+    Shipments(TailwatchClient client, OutcomeTally tally) {
         this.client = client;
         this.tally = tally;
     }
@@ -219,13 +219,15 @@ final class Shipments {
      * Hands over the records that wait for their turn among the odd ticks, while too many are held. One device's old track has a
      * tick for each position, and must not stop the reading.
      */
-    void letGoOfPutOff(Schedule schedule, long nowMillis, Arrears arrears) {
+    void letGoOfPutOff(Schedule schedule, long nowMillis, ReplayBacklog replayBacklog) {
         int excess = behindCount() - MOST_SET_ASIDE;
         for (var each = waiting.entrySet().iterator(); excess > 0 && each.hasNext(); ) {
             Map.Entry<Kind, List<Position>> entry = each.next();
             if (!entry.getKey().isOpen(schedule, nowMillis)) {
                 List<Position> all = entry.getValue();
-                all.stream().map(Position::record).forEach(entry.getKey().inDoubt ? arrears::owe : arrears::oweUnsent);
+                all.stream()
+                        .map(Position::record)
+                        .forEach(entry.getKey().inDoubt ? replayBacklog::owe : replayBacklog::oweUnsent);
                 excess -= all.size();
                 waitingCount -= all.size();
                 putOffCount = Math.max(0, putOffCount - all.size());
@@ -407,7 +409,7 @@ final class Shipments {
             return any;
         }
 
-        /** Arrears are late however fast the task is, and so is what it sent in time into an outage. */
+        /** Replayed records are late however fast the task is, and so is what it sent in time into an outage. */
         private boolean showsTheTasksPace(long nowMillis) {
             return kind.origin == Origin.NEW && (wasClosed || nowMillis - firstSentMillis < OUTAGE_MILLIS);
         }

@@ -23,28 +23,28 @@ class BrokerOutagesTest {
         try (StubCluster cluster = new StubCluster(1000, 3000)) {
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, letter -> {});
+                    OutcomeTally tally = new OutcomeTally(settings, letter -> {});
                     Ends ends = new Ends()) {
                 TopicPartition partition = StubWorker.partition(0);
                 ends.watch(List.of(partition));
                 List<Long> seeks = new ArrayList<>();
                 Shipments shipments = new Shipments(client, tally);
-                Backlog backlog =
-                        new Backlog(ends, new Arrears((sought, to) -> seeks.add(to), tally), shipments::timelySurplus);
+                BacklogSkipper skipper = new BacklogSkipper(
+                        ends, new ReplayBacklog((sought, to) -> seeks.add(to), tally), shipments::timelySurplus);
                 Duration tick = Duration.ofSeconds(1);
                 for (long back : new long[] {25, 57}) {
                     LongStream.rangeClosed(back, back + 3)
                             .forEach(second -> ends.note(Map.of(partition, 1000 * second), second * tick.toNanos()));
                     cluster.lastClosedTick = millis -> back - 1;
-                    shipAt(cluster.schedule, back + 3, shipments, backlog, back - 25, back - 4);
+                    shipAt(cluster.schedule, back + 3, shipments, skipper, back - 25, back - 4);
                     SinkRecord last = new SinkRecord("topic", 0, null, null, null, "{}", 1000 * (back - 4) - 1);
-                    backlog.leapIfBehind(last, (back + 3) * tick.toNanos(), tick.multipliedBy(3), tick);
+                    skipper.skipIfBehind(last, (back + 3) * tick.toNanos(), tick.multipliedBy(3), tick);
                     for (long second = back + 3; second <= back + 7; second++) {
                         shipAt(
                                 cluster.schedule,
                                 second,
                                 shipments,
-                                backlog,
+                                skipper,
                                 second == back + 3 ? back : second - 1,
                                 second);
                     }
@@ -56,7 +56,7 @@ class BrokerOutagesTest {
     }
 
     private static void shipAt(
-            Schedule schedule, long second, Shipments shipments, Backlog backlog, long fromTick, long toTick)
+            Schedule schedule, long second, Shipments shipments, BacklogSkipper skipper, long fromTick, long toTick)
             throws InterruptedException {
         long now = 1000 * second;
         for (long tick = fromTick; tick < toTick; tick++) {
@@ -65,7 +65,7 @@ class BrokerOutagesTest {
                 shipments.add(
                         tick,
                         new Position(record, null, vehicle, 1000 * tick, null, 3, 0),
-                        backlog.originOf(record, TimeUnit.SECONDS.toNanos(second), now - schedule.closeMillis(tick)));
+                        skipper.originOf(record, TimeUnit.SECONDS.toNanos(second), now - schedule.closeMillis(tick)));
             }
         }
         while (shipments.unsettled().findAny().isPresent()) {

@@ -32,7 +32,7 @@ class ShipmentsTest {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             Settings settings = settingsFor(silent.getLocalPort());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, letter -> {})) {
+                    OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
                 send(shipments, 8, 9, 10);
                 shipments.setAsideBefore(10);
@@ -53,7 +53,7 @@ class ShipmentsTest {
         HttpServer server = serveAllButOddVehiclesWhile(leaderless);
         Settings settings = settingsFor(server.getAddress().getPort());
         try (TailwatchClient client = settings.newClient();
-                Tally tally = new Tally(settings, letter -> {})) {
+                OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
             Shipments shipments = new Shipments(client, tally);
             long half = 5000;
             long ticks = Shipments.MOST_SET_ASIDE / half + 1;
@@ -92,7 +92,7 @@ class ShipmentsTest {
         HttpServer server = serveAllButOddVehiclesWhile(new AtomicBoolean(true));
         Settings settings = settingsFor(server.getAddress().getPort());
         try (TailwatchClient client = settings.newClient();
-                Tally tally = new Tally(settings, letter -> {})) {
+                OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
             Shipments shipments = new Shipments(client, tally);
             send(
                     shipments,
@@ -120,7 +120,7 @@ class ShipmentsTest {
         try (StubCluster cluster = new StubCluster(1000, 500)) {
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, letter -> {})) {
+                    OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
                 Position position = new Position(Records.of("{}"), null, 1, 8000, null, 3, 0);
                 shipments.add(8, position, Origin.OWED);
@@ -145,13 +145,13 @@ class ShipmentsTest {
         "PASSED_OVER, 9, true, 0, 0",
         "OWED, 9, true, 0, 0"
     })
-    void neitherArrearsNorAnOutageMakeATaskLookSlow(
+    void neitherReplayBacklogNorAnOutageMakeATaskLookSlow(
             Origin origin, long tick, boolean isSentAfterItsClose, long answerMillis, long surplus) throws Exception {
         try (StubCluster cluster = new StubCluster(1000, 500)) {
             cluster.lastClosedTick = millis -> 9;
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, letter -> {})) {
+                    OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
                 long sentMillis = cluster.schedule.closeMillis(tick) + (isSentAfterItsClose ? 1 : -1);
                 shipments.add(tick, new Position(Records.of("{}"), null, 1, 1000 * tick, null, 3, 0), origin);
@@ -171,27 +171,27 @@ class ShipmentsTest {
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             Settings settings = settingsFor(silent.getLocalPort());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, letter -> {})) {
+                    OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
-                Arrears arrears = new Arrears((partition, offset) -> {}, tally);
+                ReplayBacklog replayBacklog = new ReplayBacklog((partition, offset) -> {}, tally);
                 List<SinkRecord> track = LongStream.range(0, 216_000)
                         .mapToObj(offset -> new SinkRecord("topic", 0, null, null, null, "{}", offset))
                         .toList();
                 long now = Schedule.WALL.closeMillis(1_000_000);
                 for (SinkRecord record : track) {
-                    arrears.pass(record, now);
+                    replayBacklog.pass(record, now);
                     shipments.add(record.kafkaOffset(), new Position(record, null, 1, 0, null, 3, 0), Origin.NEW);
                 }
                 for (int round = 0; round < 20; round++) {
                     shipments.send(Schedule.WALL, now);
                 }
-                shipments.letGoOfPutOff(Schedule.WALL, now, arrears);
+                shipments.letGoOfPutOff(Schedule.WALL, now, replayBacklog);
                 assertThat(shipments.size()).isLessThan(1000);
 
-                arrears.steer(Schedule.WALL, now, 0, true);
+                replayBacklog.steer(Schedule.WALL, now, 0, true);
                 long readAgain = track.stream()
-                        .skip(arrears.firstOwed(StubWorker.partition(0)))
-                        .filter(record -> arrears.pass(record, now) == Arrears.Kind.PASSED_OVER)
+                        .skip(replayBacklog.firstOwed(StubWorker.partition(0)))
+                        .filter(record -> replayBacklog.pass(record, now) == ReplayBacklog.Kind.PASSED_OVER)
                         .count();
                 assertThat(readAgain + shipments.unsettled().count()).isEqualTo(track.size());
             }
@@ -206,7 +206,7 @@ class ShipmentsTest {
         try (StubCluster cluster = new StubCluster(1000, 500)) {
             Settings settings = cluster.settings(PositionsSink.definition(), Map.of());
             try (TailwatchClient client = settings.newClient();
-                    Tally tally = new Tally(settings, letter -> {})) {
+                    OutcomeTally tally = new OutcomeTally(settings, letter -> {})) {
                 Shipments shipments = new Shipments(client, tally);
                 int devices = 100;
                 for (int round = 0; round < 5; round++) {

@@ -69,7 +69,9 @@ class SinkSeedsTest {
             for (int step = 0; step < STEPS || !worker.hasCommittedAll(); step++) {
                 if (step < STEPS) {
                     int partition = random.nextInt(PARTITIONS);
-                    for (int left = step % 700 == 0 ? 5 * Backlog.LEAST_PASSED : random.nextInt(3); left > 0; left--) {
+                    for (int left = step % 700 == 0 ? 5 * BacklogSkipper.LEAST_PASSED : random.nextInt(3);
+                            left > 0;
+                            left--) {
                         String device = "car-" + written.size();
                         long millis = wrongTime(random);
                         written.put(device, List.of(Names.number(device), cluster.schedule.tickAt(millis)));

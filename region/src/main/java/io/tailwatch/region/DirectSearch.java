@@ -13,16 +13,16 @@ public final class DirectSearch {
 
     /** The results of one region's queries. The regions, by server, must all hold the same view. */
     public static List<Result> of(Region owner, IntFunction<Region> regions, QuerySet queries, Workers workers) {
-        Agenda agenda = new Agenda();
-        TickSearch search = owner.search(queries, List.of(), agenda, workers);
+        WorkQueue workQueue = new WorkQueue();
+        TickSearch search = owner.search(queries, List.of(), workQueue, workers);
         do {
             for (ProbeBatch batch : search.takeProbes()) {
                 var _ = regions.apply(batch.server())
-                        .answer(batch.request(), agenda)
+                        .answer(batch.request(), workQueue)
                         .reply
                         .thenAccept(answer -> search.accept(batch, answer));
             }
-            agenda.finish(workers);
+            workQueue.finish(workers);
         } while (search.hasWork());
         long tick = Objects.requireNonNull(owner.held()).tick();
         search.takeNotices().forEach((server, probes) -> regions.apply(server).notice(tick, probes));

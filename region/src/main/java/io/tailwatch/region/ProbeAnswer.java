@@ -32,7 +32,7 @@ public final class ProbeAnswer {
     private final ByteWriter found = new ByteWriter(256);
     private int answered;
 
-    ProbeAnswer(Watches watches, long tick, boolean hasEveryShard, byte[] request, Agenda agenda) {
+    ProbeAnswer(Watches watches, long tick, boolean hasEveryShard, byte[] request, WorkQueue workQueue) {
         found.unsigned(hasEveryShard ? 1 : 0);
         this.watches = watches;
         this.tick = tick;
@@ -44,27 +44,27 @@ public final class ProbeAnswer {
         for (int place = 0; place < starts.size(); place++) {
             Probe.Head head = Probe.Head.read(new ByteReader(request, starts.getInt(place)));
             long nanos = head.extraNanos() == 0
-                    ? Math.ceilDiv(STEP_NANOS, Agenda.runLength(0))
+                    ? Math.ceilDiv(STEP_NANOS, WorkQueue.runLength(0))
                     : watches.probeNanos(head.query());
-            int rank = Agenda.inTier(
-                    head.tier(), head.extraNanos() == 0 ? 0 : Agenda.costlyRank(head.extraNanos(), nanos));
+            int rank = WorkQueue.inTier(
+                    head.tier(), head.extraNanos() == 0 ? 0 : WorkQueue.costlyRank(head.extraNanos(), nanos));
             Step step = openByRank.computeIfAbsent(rank, _ -> new Step());
             step.places.add(place);
             step.nanos += nanos;
             if (step.nanos >= STEP_NANOS) {
-                schedule(rank, openByRank.remove(rank), agenda);
+                schedule(rank, openByRank.remove(rank), workQueue);
             }
         }
-        openByRank.forEach((rank, step) -> schedule(rank, step, agenda));
+        openByRank.forEach((rank, step) -> schedule(rank, step, workQueue));
     }
 
-    private void schedule(int rank, Step step, Agenda agenda) {
-        agenda.addAnswer(rank, () -> {
-            if (agenda.sheds(rank)) {
+    private void schedule(int rank, Step step, WorkQueue workQueue) {
+        workQueue.addAnswer(rank, () -> {
+            if (workQueue.sheds(rank)) {
                 // A batch is all of one tier.
                 cutShort();
             } else {
-                search(step.places, agenda);
+                search(step.places, workQueue);
             }
         });
     }
@@ -74,13 +74,13 @@ public final class ProbeAnswer {
         reply.complete(found.toArray());
     }
 
-    private void search(IntArrayList places, Agenda agenda) {
+    private void search(IntArrayList places, WorkQueue workQueue) {
         ByteWriter out = new ByteWriter(8 * places.size());
         for (int i = 0; i < places.size() && !reply.isDone(); i++) {
             Probe probe = Probe.read(new ByteReader(request, starts.getInt(places.getInt(i))));
             Watches.Entry entry = watches.of(probe.query(), probe.measure(), probe.k(), probe.leftOut(), tick);
             synchronized (entry) {
-                Matches matches = entry.answer(probe, tick, agenda::isBrokenOff);
+                Matches matches = entry.answer(probe, tick, workQueue::isBrokenOff);
                 if (matches != null) {
                     matches.write(out.unsigned(places.getInt(i)).unsigned(entry.lastNanos()));
                 }

@@ -37,7 +37,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The search for one tick's results of the queries that a region owns, as steps of an {@link Agenda}. A query's k-th
+ * The search for one tick's results of the queries that a region owns, as steps of a {@link WorkQueue}. A query's k-th
  * score here is an upper bound on the true one, so only the regions which that score reaches are probed. Where other regions supplied the
  * last matches, a guess may give a lower limit. Thread-safe.
  */
@@ -79,7 +79,7 @@ public final class TickSearch {
     private record Destination(int server, int tier, boolean costly) {}
 
     private final Scope here;
-    private final Agenda agenda;
+    private final WorkQueue workQueue;
     private final BooleanSupplier isBrokenOff;
     private final LocalQuery[] queries;
 
@@ -97,10 +97,10 @@ public final class TickSearch {
     private final AtomicInteger openSteps = new AtomicInteger();
 
     /** @param ranked by {@link #rankOf} */
-    TickSearch(Scope here, Agenda agenda, Survey ranked) {
+    TickSearch(Scope here, WorkQueue workQueue, Survey ranked) {
         this.here = here;
-        this.agenda = agenda;
-        isBrokenOff = agenda::isBrokenOff;
+        this.workQueue = workQueue;
+        isBrokenOff = workQueue::isBrokenOff;
         queries = ranked.queries();
         ranks = ranked.marks();
         int own = 0;
@@ -117,7 +117,7 @@ public final class TickSearch {
                 : local.rankAt(here.watches, here.tick, here.keptUp);
     }
 
-    /** Puts every query on the agenda, but for those whose exact results are known. */
+    /** Puts every query in the work queue, but for those whose exact results are known. */
     void begin(List<Result> known) {
         Map<Long, Result> byQuery = known.stream()
                 .filter(result -> result.status() == Status.EXACT)
@@ -150,13 +150,13 @@ public final class TickSearch {
                 byRank.computeIfAbsent(ranks[index], _ -> new IntArrayList()).add(index));
         byRank.forEach((rank, due) -> inRuns(
                 due,
-                Math.clamp(due.size() / LEAST_STEPS, 1, Agenda.runLength(rank)),
+                Math.clamp(due.size() / LEAST_STEPS, 1, WorkQueue.runLength(rank)),
                 indexes -> addSearch(rank, () -> searchAll(indexes))));
     }
 
     private void addSearch(int rank, Runnable job) {
-        agenda.addSearch(rank, step(() -> {
-            if (!agenda.sheds(rank)) {
+        workQueue.addSearch(rank, step(() -> {
+            if (!workQueue.sheds(rank)) {
                 job.run();
             }
         }));
@@ -205,12 +205,12 @@ public final class TickSearch {
 
     /** For a request that the shard could not answer, as its ticks have left the log. */
     public void goWithout(TrailRequest request) {
-        agenda.addMerge(step(
+        workQueue.addMerge(step(
                 batch -> Arrays.stream(request.indexes()).forEach(index -> finish(index, Matches.NONE, false, batch))));
     }
 
     public void acceptTrails(TrailRequest request, byte[] reply) {
-        agenda.addMerge(step(batch -> {
+        workQueue.addMerge(step(batch -> {
             long[][] trails = RiderTrails.read(reply);
             IntArrayList ready = new IntArrayList();
             for (int i = 0; i < trails.length; i++) {
@@ -254,7 +254,7 @@ public final class TickSearch {
 
     /** The queries that the reply leaves out get no result. */
     public void accept(ProbeBatch probes, byte[] reply) {
-        agenda.addMerge(step(batch -> {
+        workQueue.addMerge(step(batch -> {
             ByteReader in = new ByteReader(reply);
             boolean whole = in.hasMore() && in.unsignedInt() == 1;
             while (in.hasMore()) {
@@ -348,9 +348,9 @@ public final class TickSearch {
             }
         }
         here.engine.expect(watches);
-        for (int i = 0; i < indexes.size() && !agenda.isBrokenOff(); i++) {
+        for (int i = 0; i < indexes.size() && !workQueue.isBrokenOff(); i++) {
             int index = indexes.getInt(i);
-            if (Agenda.isWarmAndOrdinary(ranks[index]) && queries[index].noticesLeap()) {
+            if (WorkQueue.isWarmAndOrdinary(ranks[index]) && queries[index].noticesJump()) {
                 ranks[index] = rankOf(queries[index], here);
                 addSearch(ranks[index], inBatch(own -> search(index, own)));
             } else {

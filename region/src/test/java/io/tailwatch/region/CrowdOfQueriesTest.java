@@ -37,7 +37,7 @@ class CrowdOfQueriesTest {
         Watches watches = new Watches(new PredictingEngine(RoadIndexes.build(GRAPH), WINDOW));
 
         assertThat(unsearched.rankAt(watches, LAST, true))
-                .isGreaterThan(Agenda.costlyRank(Long.MAX_VALUE, Long.MAX_VALUE));
+                .isGreaterThan(WorkQueue.costlyRank(Long.MAX_VALUE, Long.MAX_VALUE));
     }
 
     @Test
@@ -54,10 +54,10 @@ class CrowdOfQueriesTest {
         cluster.load(new RegionView(0, 0, RegionMap.even(1, new int[] {0})));
         cluster.prepare(new QuerySet(queries.subList(0, standing)), () -> true);
 
-        Agenda agenda = new Agenda();
-        agenda.endHigherTiers();
-        TickSearch search = cluster.region(0).search(new QuerySet(queries), List.of(), agenda, Workers.INLINE);
-        agenda.finish(Workers.INLINE);
+        WorkQueue workQueue = new WorkQueue();
+        workQueue.endHigherTiers();
+        TickSearch search = cluster.region(0).search(new QuerySet(queries), List.of(), workQueue, Workers.INLINE);
+        workQueue.finish(Workers.INLINE);
 
         assertThat(search.results().size()).isEqualTo(all);
     }

@@ -67,11 +67,11 @@ class FairSharesTest {
         cluster.prepare(set, () -> true);
         load(1);
         Set<Long> awaited = all.stream().filter(mustBeServed).map(Query::id).collect(Collectors.toSet());
-        Agenda agenda = new Agenda();
-        TickSearch search = cluster.region(0).search(set, List.of(), agenda, Workers.INLINE);
+        WorkQueue workQueue = new WorkQueue();
+        TickSearch search = cluster.region(0).search(set, List.of(), workQueue, Workers.INLINE);
         Map<Long, Result> results = new HashMap<>();
-        while (!results.keySet().containsAll(awaited) && agenda.size() > 0) {
-            agenda.work(() -> true, () -> true);
+        while (!results.keySet().containsAll(awaited) && workQueue.size() > 0) {
+            workQueue.work(() -> true, () -> true);
             search.results().forEach(result -> results.put(result.query(), result));
         }
         assertThat(results.keySet()).containsAll(awaited);

@@ -38,7 +38,7 @@ class OrderOfWorkTest {
             .mapToObj(id -> Query.of(id, traffic.riders()[id], 3))
             .toList();
     private final QuerySet standing = new QuerySet(queries.subList(0, STANDING));
-    private final Agenda agenda = new Agenda();
+    private final WorkQueue workQueue = new WorkQueue();
 
     OrderOfWorkTest() {
         for (long tick = 0; tick < TICK; tick++) {
@@ -59,7 +59,7 @@ class OrderOfWorkTest {
     }
 
     private TickSearch begin(QuerySet wanted) {
-        return cluster.region(0).search(wanted, List.of(), agenda, Workers.INLINE);
+        return cluster.region(0).search(wanted, List.of(), workQueue, Workers.INLINE);
     }
 
     /** How many results it still found by itself after its mean costly probe had left. */
@@ -67,8 +67,8 @@ class OrderOfWorkTest {
         TickSearch search = begin(standing);
         int probes = 0;
         long foundBefore = 0;
-        while (agenda.size() > 0) {
-            agenda.work(() -> true, () -> true);
+        while (workQueue.size() > 0) {
+            workQueue.work(() -> true, () -> true);
             for (ProbeBatch batch : search.takeProbes()) {
                 int costly = batch.merges().getFirst().costly ? batch.merges().size() : 0;
                 probes += costly;
@@ -100,9 +100,9 @@ class OrderOfWorkTest {
     @Test
     void onceTheHigherTiersHaveEndedTheFirstIsStillExactAndTheRestAreGivenUp() {
         TickSearch search = begin(new QuerySet(queries));
-        agenda.endHigherTiers();
+        workQueue.endHigherTiers();
 
-        finish(search, agenda);
+        finish(search, workQueue);
 
         assertOnlyTheCrowdLost(search);
     }
@@ -110,7 +110,7 @@ class OrderOfWorkTest {
     @Test
     void aRegionThatHasEndedTheHigherTiersRepliesToTheirProbesWithoutAnswers() {
         TickSearch search = begin(new QuerySet(queries));
-        Agenda ofOther = new Agenda();
+        WorkQueue ofOther = new WorkQueue();
         ofOther.endHigherTiers();
 
         finish(search, ofOther);
@@ -118,9 +118,9 @@ class OrderOfWorkTest {
         assertOnlyTheCrowdLost(search);
     }
 
-    private void finish(TickSearch search, Agenda ofOther) {
+    private void finish(TickSearch search, WorkQueue ofOther) {
         while (search.hasWork()) {
-            agenda.finish(Workers.INLINE);
+            workQueue.finish(Workers.INLINE);
             for (ProbeBatch batch : search.takeProbes()) {
                 ProbeAnswer answer = cluster.region(1).answer(batch.request(), ofOther);
                 ofOther.finish(Workers.INLINE);

@@ -39,12 +39,12 @@ class ProbeAnswerTest {
         List<Query> queries = IntStream.range(0, RIDERS)
                 .mapToObj(id -> Query.of(id, traffic.riders()[id], 3))
                 .toList();
-        Agenda ownSteps = new Agenda();
+        WorkQueue ownSteps = new WorkQueue();
         TickSearch search = cluster.region(0).search(new QuerySet(queries), List.of(), ownSteps, Workers.INLINE);
         ownSteps.finish(Workers.INLINE);
         ProbeBatch probes = search.takeProbes().getFirst();
 
-        Agenda elsewhere = new Agenda();
+        WorkQueue elsewhere = new WorkQueue();
         ProbeAnswer answer = cluster.region(1).answer(probes.request(), elsewhere);
         elsewhere.work(() -> true, () -> true);
         assertThat(answer.reply).isNotDone();
@@ -54,7 +54,7 @@ class ProbeAnswerTest {
 
         assertThat(search.complete()).isFalse();
         assertThat(search.results())
-                .hasSize(Agenda.runLength(0))
+                .hasSize(WorkQueue.runLength(0))
                 .allSatisfy(result -> assertThat(result)
                         .hasToString(oracle.answer(queries.get((int) result.query()), 0)
                                 .toString()));

@@ -108,25 +108,25 @@ final class SteppedCluster {
     Map<Long, Result> search(QuerySet queries, BooleanSupplier timeLeft) {
         Map<Long, Result> results = new HashMap<>();
         for (int server : regions.keySet()) {
-            Agenda agenda = new Agenda();
-            TickSearch search = regions.get(server).search(queries, List.of(), agenda, Workers.INLINE);
+            WorkQueue workQueue = new WorkQueue();
+            TickSearch search = regions.get(server).search(queries, List.of(), workQueue, Workers.INLINE);
             long heldTick = Objects.requireNonNull(regions.get(server).held()).tick();
             for (TrailRequest asked : search.takeTrailRequests(SteppedCluster::shardOf)) {
 
                 search.acceptTrails(asked, shards.get(asked.shard()).trails(heldTick, asked.request()));
             }
             boolean inTime = true;
-            while (inTime && (agenda.size() > 0 || search.hasWork())) {
+            while (inTime && (workQueue.size() > 0 || search.hasWork())) {
                 for (ProbeBatch batch : search.takeProbes()) {
                     probes++;
                     var _ = regions.get(batch.server())
-                            .answer(batch.request(), agenda)
+                            .answer(batch.request(), workQueue)
                             .reply
                             .thenAccept(answer -> search.accept(batch, answer));
                 }
-                inTime = !agenda.nextIsCostly() || timeLeft.getAsBoolean();
+                inTime = !workQueue.nextIsCostly() || timeLeft.getAsBoolean();
                 if (inTime) {
-                    agenda.work(() -> true, () -> true);
+                    workQueue.work(() -> true, () -> true);
                 }
             }
             assertThat(search.complete()).isEqualTo(inTime);

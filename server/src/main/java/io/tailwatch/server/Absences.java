@@ -43,9 +43,9 @@ final class Absences {
         return problems;
     }
 
-    /** @param home see {@link Homecoming} */
+    /** @param home see {@link ReadinessGate} */
     void review(boolean ready, boolean home) {
-        liveness.mention(SUBJECT, new byte[] {(byte) (ready ? 1 : 0), (byte) (home ? 1 : 0)});
+        liveness.gossip(SUBJECT, new byte[] {(byte) (ready ? 1 : 0), (byte) (home ? 1 : 0)});
         long now = nanos.getAsLong();
         Map<String, String> found = find();
         since.keySet().retainAll(found.keySet());

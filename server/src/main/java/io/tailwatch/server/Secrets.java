@@ -4,9 +4,9 @@ import io.tailwatch.gateway.http.tokens.TokenFile;
 import io.tailwatch.gateway.http.tokens.Tokens;
 import io.tailwatch.runtime.Loop;
 import io.tailwatch.runtime.Platform;
-import io.tailwatch.server.standby.Envoy;
 import io.tailwatch.server.standby.HttpCluster;
 import io.tailwatch.server.standby.OtherCluster;
+import io.tailwatch.server.standby.OtherClusterTrust;
 import io.tailwatch.transport.Origin;
 import io.tailwatch.transport.links.Network;
 import io.tailwatch.transport.tls.KeyFiles;
@@ -43,10 +43,10 @@ record Secrets(@Nullable TokenFile tokens, @Nullable KeyFiles keys) {
 
     /** The clusters of one line share their authority. */
     OtherCluster.Finder otherClusters(@Nullable Origin origin, LongSupplier nowMillis, Path scratch) {
-        var own = new Envoy.Credentials(keys, tokens, nowMillis);
+        var own = new OtherClusterTrust.Credentials(keys, tokens, nowMillis);
         return (cluster, urls) -> {
             List<String> given = origin != null && origin.predecessor().equals(cluster) ? origin.urls() : List.of();
-            return new HttpCluster(new Envoy(cluster, given, own), urls, scratch);
+            return new HttpCluster(new OtherClusterTrust(cluster, given, own), urls, scratch);
         };
     }
 

@@ -5,10 +5,10 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tailwatch.consensus.Advice;
 import io.tailwatch.consensus.disk.DataLock;
 import io.tailwatch.consensus.disk.DataStamp;
-import io.tailwatch.consensus.disk.TripRecord;
+import io.tailwatch.consensus.disk.DivergenceRecord;
 import io.tailwatch.consensus.ratis.RatisGroups;
 import io.tailwatch.control.Restorer;
-import io.tailwatch.control.steering.Warmth;
+import io.tailwatch.control.steering.WarmUpStatus;
 import io.tailwatch.gateway.http.Gateway;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.log.assembly.ShardedLog;
@@ -25,10 +25,10 @@ import io.tailwatch.server.memory.HeapGrowth;
 import io.tailwatch.server.memory.MemoryAccount;
 import io.tailwatch.server.standby.Follower;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.DivergenceCheck;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Tripwire;
 import io.tailwatch.transport.links.Network;
 import io.vertx.core.Vertx;
 import java.nio.file.Path;
@@ -68,7 +68,7 @@ public final class Server implements AutoCloseable {
         try {
             Identity identity = Identity.read(options);
             server.own(DataLock.forServer(options.data()));
-            TripRecord.requireNone(options.data());
+            DivergenceRecord.requireNone(options.data());
             server.assemble(identity, options);
         } catch (RuntimeException failure) {
             server.close();
@@ -123,10 +123,10 @@ public final class Server implements AutoCloseable {
                 Identity.addedServers(options.configFile(), config, self.id())));
 
         Liveness liveness = network.liveness();
-        Warmth.COLD.announce(liveness);
+        WarmUpStatus.COLD.announce(liveness);
         var _ = warmUp.whenComplete((_, _) -> {
             LOG.info("The warm-up has ended");
-            Warmth.WARM.announce(liveness);
+            WarmUpStatus.WARM.announce(liveness);
         });
 
         RatisGroups groups = own(new RatisGroups(
@@ -186,18 +186,19 @@ public final class Server implements AutoCloseable {
 
         secrets.followKeys(network, platform);
         LOG.info("Server {} listens on {}", self.id(), identity.urlOf(self));
-        Tripwire tripwire = network.tripwire();
+        DivergenceCheck divergenceCheck = network.divergenceCheck();
         var _ = parts.control()
                 .view()
                 .whenUndone()
-                .thenRun(
-                        () -> tripwire.trip("the control group has gone on without changes that this server had seen"));
-        var _ = tripwire.whenTripped()
+                .thenRun(() -> divergenceCheck.trip(
+                        "the control group has gone on without changes that this server had seen"));
+        var _ = divergenceCheck
+                .whenTripped()
                 .thenAcceptAsync(
                         cause -> {
-                            inTime(() -> TripRecord.write(data, cause));
+                            inTime(() -> DivergenceRecord.write(data, cause));
                             inTime(this::close);
-                            stopped.complete(Advice.afterTrip(cause, data, TripRecord.in(data)));
+                            stopped.complete(Advice.afterTrip(cause, data, DivergenceRecord.in(data)));
                         },
                         Thread::startVirtualThread);
     }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.client.ClientOptions;
 import io.tailwatch.faults.FaultTest;
-import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.inject.Operator;
 import io.tailwatch.faults.load.Load;
 import io.tailwatch.faults.load.Wire;
@@ -79,7 +79,7 @@ class KilledHandoffTest {
             });
         }
 
-        Findings findings = test.check(null);
+        CheckFindings findings = test.check(null);
         System.out.printf("%d forced maps, %d kills%n%s", forcedMaps, KILLS, findings.report());
         assertThat(findings.broken()).isEmpty();
         assertThat(findings.report()).contains("answers of the oracle");

@@ -33,10 +33,10 @@ final class CommittedLog {
     }
 
     void beginTerm(long term) {
-        boolean leaps = term - place(end()).term() >= UnprovenRestart.LEAST_LEAP;
+        boolean bumps = term - place(end()).term() >= UnprovenRestart.LEAST_BUMP;
         entries.add(null);
         termsFrom.put(end(), term);
-        if (leaps) {
+        if (bumps) {
             restarts.add(new UnprovenRestart(term, end()));
         }
     }

@@ -67,7 +67,7 @@ final class Reign {
     void stepDown() {
         if (!over) {
             over = true;
-            moves.giveUpFeeding();
+            moves.giveUpCatchUp();
             server.reigns.remove(group.number, this);
             server.thread.execute(() -> {
                 var lost = new IllegalStateException("no longer the leader");

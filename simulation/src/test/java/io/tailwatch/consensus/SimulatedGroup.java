@@ -3,8 +3,8 @@ package io.tailwatch.consensus;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.proof.Doubt;
 import io.tailwatch.consensus.proof.ReplicaStatus;
+import io.tailwatch.consensus.repair.ReopenPolicy;
 import io.tailwatch.consensus.repair.RollCall;
-import io.tailwatch.consensus.repair.Upkeep;
 import io.tailwatch.simulation.world.World;
 import io.tailwatch.transport.Drain;
 import io.tailwatch.transport.Liveness;
@@ -130,7 +130,7 @@ final class SimulatedGroup {
         SimulatedReplica replica = replicas.get(server);
         return voters().size() == 2
                 ? replica.isEmpty() || replica.damaged
-                : replica.damaged && replica.upkeep.state() != Upkeep.State.DAMAGED;
+                : replica.damaged && replica.reopenPolicy.state() != ReopenPolicy.State.DAMAGED;
     }
 
     boolean isCatchingUpAt(int server) {
@@ -142,7 +142,7 @@ final class SimulatedGroup {
     }
 
     boolean awaitsDiskAt(int server) {
-        return hasFilesAt(server) && replicas.get(server).upkeep.state() == Upkeep.State.AWAITING_DISK;
+        return hasFilesAt(server) && replicas.get(server).reopenPolicy.state() == ReopenPolicy.State.AWAITING_DISK;
     }
 
     void damage(int server) {
@@ -191,7 +191,7 @@ final class SimulatedGroup {
     /** Empty while its files are closed, and may yet open. */
     Optional<ReplicaStatus> statusAt(int server) {
         SimulatedReplica replica = replicas.get(server);
-        if (!hasFilesAt(server) || replica.upkeep.state() == Upkeep.State.DAMAGED) {
+        if (!hasFilesAt(server) || replica.reopenPolicy.state() == ReopenPolicy.State.DAMAGED) {
             return Optional.of(ReplicaStatus.ABSENT);
         }
         if (!replica.isOpen()) {

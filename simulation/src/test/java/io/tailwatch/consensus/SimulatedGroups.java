@@ -3,7 +3,7 @@ package io.tailwatch.consensus;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.Runs;
 import io.tailwatch.consensus.placement.TargetPlacement;
-import io.tailwatch.consensus.repair.Feeding;
+import io.tailwatch.consensus.repair.CatchUpLimit;
 import io.tailwatch.consensus.repair.Moves;
 import io.tailwatch.simulation.cluster.Seams;
 import io.tailwatch.simulation.world.Jvm;
@@ -35,7 +35,7 @@ final class SimulatedGroups implements HostedGroups {
     private final LeaderDirectory directory;
     private final TargetPlacement placement;
     private final Runs runs;
-    private final Feeding feeding = new Feeding();
+    private final CatchUpLimit catchUpLimit = new CatchUpLimit();
 
     /** The groups whose messages it answers. */
     private final Set<Integer> hosted = new TreeSet<>();
@@ -227,7 +227,7 @@ final class SimulatedGroups implements HostedGroups {
                 liveness,
                 directory,
                 placement,
-                feeding,
+                catchUpLimit,
                 consensus.config.schedule(),
                 Duration.ofMillis((long) consensus.steadyMillis),
                 jvm.world.millis());

@@ -17,10 +17,10 @@ final class SimulatedMoves implements Moves.Leader {
     private final World world;
     private final Moves moves;
 
-    /** The voters once the joiner has caught up, which takes at least until {@link #fedMillis}. Null if none is being fed. */
+    /** The voters once the joiner has caught up, which takes at least until {@link #caughtUpMillis}. Null if none is catching up. */
     private List<Integer> staged;
 
-    private double fedMillis;
+    private double caughtUpMillis;
 
     SimulatedMoves(SimulatedGroup group, Reign reign) {
         this.group = group;
@@ -40,12 +40,12 @@ final class SimulatedMoves implements Moves.Leader {
     /** Only while the reign can commit. */
     void tend() {
         long now = world.millis();
-        if (staged != null && now >= fedMillis && keptUpMillis(joining().getFirst()) >= 0) {
+        if (staged != null && now >= caughtUpMillis && keptUpMillis(joining().getFirst()) >= 0) {
             List<Integer> voters = staged;
             staged = null;
             end(group.changeVoters(voters));
-        } else if (now >= fedMillis + STAGING_MILLIS) {
-            giveUpFeeding();
+        } else if (now >= caughtUpMillis + STAGING_MILLIS) {
+            giveUpCatchUp();
         }
         moves.toCall(this, now).stream()
                 .filter(group::answersRollCall)
@@ -53,7 +53,7 @@ final class SimulatedMoves implements Moves.Leader {
         moves.tend(this, now).ifPresent(this::take);
     }
 
-    void giveUpFeeding() {
+    void giveUpCatchUp() {
         if (staged != null) {
             staged = null;
             end(false);
@@ -63,14 +63,14 @@ final class SimulatedMoves implements Moves.Leader {
     private void take(Moves.Step step) {
         world.trace("group " + group.number + ": " + step);
         switch (step) {
-            case Moves.Step.Feed(List<Integer> voters) -> {
+            case Moves.Step.CatchUp(List<Integer> voters) -> {
                 staged = voters;
-                fedMillis = world.millis() + world.spread(300, 2000);
+                caughtUpMillis = world.millis() + world.spread(300, 2000);
             }
-            case Moves.Step.Seat(List<Integer> voters) -> end(group.changeVoters(voters));
+            case Moves.Step.Readmit(List<Integer> voters) -> end(group.changeVoters(voters));
             case Moves.Step.Drop(List<Integer> voters) -> end(group.changeVoters(voters));
             case Moves.Step.HandOver(OptionalInt successor) -> end(group.handOver(successor, TRANSFER_MILLIS));
-            case Moves.Step.GiveUpFeeding _ -> giveUpFeeding();
+            case Moves.Step.GiveUpCatchUp _ -> giveUpCatchUp();
         }
     }
 

@@ -4,7 +4,7 @@ import io.tailwatch.consensus.proof.Fence;
 import io.tailwatch.consensus.proof.OwnReplica;
 import io.tailwatch.consensus.proof.Proof;
 import io.tailwatch.consensus.proof.ReplicaStatus;
-import io.tailwatch.consensus.repair.Upkeep;
+import io.tailwatch.consensus.repair.ReopenPolicy;
 import io.tailwatch.simulation.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -107,7 +107,7 @@ final class SimulatedProof implements OwnReplica {
 
     @Override
     public boolean isDamaged() {
-        return replica.upkeep.state() == Upkeep.State.DAMAGED;
+        return replica.reopenPolicy.state() == ReopenPolicy.State.DAMAGED;
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.tailwatch.consensus;
 
 import io.tailwatch.consensus.proof.Doubt;
 import io.tailwatch.consensus.proof.Fence;
-import io.tailwatch.consensus.repair.Upkeep;
+import io.tailwatch.consensus.repair.ReopenPolicy;
 import io.tailwatch.simulation.world.SimulatedLoop;
 import io.tailwatch.simulation.world.World;
 import java.nio.ByteBuffer;
@@ -48,7 +48,7 @@ final class SimulatedReplica {
     boolean damaged;
 
     /** That of its server's newest process. */
-    Upkeep upkeep;
+    ReopenPolicy reopenPolicy;
 
     long heardMillis;
     long steadySinceMillis;
@@ -66,11 +66,11 @@ final class SimulatedReplica {
         this.held = held;
         doubt = isEmpty() ? Doubt.LOST : Doubt.NONE;
         earlier = volume();
-        upkeep = new Upkeep(group.number, world.millis());
+        reopenPolicy = new ReopenPolicy(group.number, world.millis());
     }
 
     boolean isOpen() {
-        return upkeep.state() == Upkeep.State.OPEN;
+        return reopenPolicy.state() == ReopenPolicy.State.OPEN;
     }
 
     boolean takesPart() {
@@ -99,7 +99,7 @@ final class SimulatedReplica {
     }
 
     void tend(SimulatedGroups server) {
-        SimulatedUpkeep.tend(this, server);
+        SimulatedReopenPolicy.tend(this, server);
         if (proof == null || proof.server != server) {
             proof = new SimulatedProof(group, this, server);
         }
@@ -133,11 +133,11 @@ final class SimulatedReplica {
         fence = null;
         followed = null;
         copy = null;
-        upkeep = new Upkeep(group.number, world.millis());
+        reopenPolicy = new ReopenPolicy(group.number, world.millis());
         if (isEmpty()) {
-            upkeep.emptied();
+            reopenPolicy.emptied();
         } else {
-            SimulatedUpkeep.tend(this, server);
+            SimulatedReopenPolicy.tend(this, server);
             committedAtStart = world.chance(0.5) ? 0 : world.random().nextLong(held + 1);
         }
     }
@@ -146,8 +146,8 @@ final class SimulatedReplica {
     void installIfBehind(SimulatedReplica source, SimulatedGroups server) {
         long index = source.saved == null ? 0 : source.saved.checkpoint.index();
         if (held < index && (isEmpty() || isOpen()) && server.jvm.host.diskErrors == 0) {
-            upkeep.installing();
-            upkeep.installed();
+            reopenPolicy.installing();
+            reopenPolicy.installed();
             saved = source.saved;
             held = index;
             term = Math.max(term, group.log.place(index).term());
@@ -235,21 +235,21 @@ final class SimulatedReplica {
         followed = null;
         damaged = false;
         if (isEmpty()) {
-            upkeep.emptied();
+            reopenPolicy.emptied();
         }
     }
 
     void open(SimulatedGroups server) {
         SimulatedLoop thread = copy == null ? server.jvm.newLoop("replica") : copy.thread;
         close();
-        upkeep.opened();
+        reopenPolicy.opened();
         proof = null;
         copy = new Copy(server, thread, saved);
     }
 
     private void close() {
         if (copy != null) {
-            upkeep.closed();
+            reopenPolicy.closed();
             copy.close();
             copy = null;
         }

@@ -2,7 +2,7 @@ package io.tailwatch.simulation;
 
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.faults.history.TrailQueries;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
@@ -78,7 +78,7 @@ final class Availability {
         var batch = PositionBatchCodec.decode(sent.batch());
         boolean timely = sent.purpose() == Event.Purpose.TRAFFIC || sent.purpose() == Event.Purpose.PROBE;
         if (timely && isCalm(batch.tick(), sent.exchange().server())) {
-            for (Outcome outcome : Replies.outcomes(sent.exchange(), batch.size())) {
+            for (Outcome outcome : RecordedReplies.outcomes(sent.exchange(), batch.size())) {
                 if (outcome != Outcome.ACCEPTED && outcome != Outcome.CONFLICT) {
                     lapse(batch.tick(), "positions were not accepted: " + sent.exchange());
                     return;

@@ -3,7 +3,7 @@ package io.tailwatch.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.faults.history.Event;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.simulation.clients.Crew;
@@ -39,7 +39,7 @@ class OverloadTest {
                 .filteredOn(sent -> sent.purpose() == Event.Purpose.PROBE
                         && Schedule.WALL.tickAt(sent.exchange().sentMs()) >= FROM)
                 .isNotEmpty()
-                .allMatch(sent -> Replies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED);
+                .allMatch(sent -> RecordedReplies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED);
         Set<Long> sinceBefore = outcome.all(Event.Opened.class).stream()
                 .filter(opened -> Schedule.WALL.tickAt(opened.exchange().repliedMs()) < FROM
                         && opened.topic().equals(Event.Topic.ofFeed("watched")))

@@ -3,7 +3,7 @@ package io.tailwatch.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.faults.history.Event;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -258,7 +258,7 @@ class SickServerTest {
                 .filteredOn(sent -> sent.purpose() == Event.Purpose.PROBE
                         && tickOf(sent) >= FIRST_TICK
                         && sent.exchange().isOk())
-                .allMatch(sent -> Replies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED);
+                .allMatch(sent -> RecordedReplies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED);
     }
 
     /** A real server's first tick with riders took up to 20 times the usual CPU. */
@@ -367,7 +367,7 @@ class SickServerTest {
         outcome.all(Event.Sent.class).stream()
                 .filter(sent -> sent.purpose() == Event.Purpose.PROBE
                         && !harmed.contains(sent.exchange().server()))
-                .filter(sent -> Replies.outcomes(sent.exchange(), 1)[0] != Outcome.ACCEPTED)
+                .filter(sent -> RecordedReplies.outcomes(sent.exchange(), 1)[0] != Outcome.ACCEPTED)
                 .forEach(sent -> lost.add(tickOf(sent)));
         lost.removeIf(tick -> tick < FIRST_TICK);
         return lost;

@@ -2,9 +2,9 @@ package io.tailwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.check.Checker;
-import io.tailwatch.faults.check.Evidence;
-import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.check.HistoryEvidence;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Health;
@@ -62,7 +62,7 @@ final class Simulation {
     private final SimulatedCluster cluster;
     private final Crew crew;
     private final Exports exports;
-    private final Evidence evidence = new Evidence();
+    private final HistoryEvidence evidence = new HistoryEvidence();
     private final List<Event> history = new ArrayList<>();
     private final Health health = new Health();
     private final Relapses relapses = new Relapses();
@@ -91,7 +91,7 @@ final class Simulation {
         Simulation simulation = new Simulation(scenario, seams, trace);
         try {
             List<String> lapses = simulation.play();
-            Findings findings = Checker.check(simulation.evidence, SimulatedCluster.ROADS.graph());
+            CheckFindings findings = Checker.check(simulation.evidence, SimulatedCluster.ROADS.graph());
             simulation.exports.check(simulation.history, findings);
             lapses.forEach(lapse -> findings.breach(Rule.UNAVAILABLE, "%s", lapse));
             return new Outcome(

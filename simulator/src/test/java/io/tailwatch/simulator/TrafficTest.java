@@ -261,18 +261,18 @@ class TrafficTest {
         assertThat(last.stream().mapToLong(Ride::rider))
                 .containsExactlyInAnyOrderElementsOf(
                         Arrays.stream(traffic.riders()).boxed().toList());
-        double[] leaps = last.stream()
+        double[] jumps = last.stream()
                 .filter(ride -> ride.isCostlyAt(199))
                 .mapToDouble(ride -> metres(
                         pointOf(ticks.get(ride.costlyFrom() - 1), ride.rider()),
                         pointOf(ticks.get(ride.costlyFrom()), ride.rider())))
                 .toArray();
-        assertThat(leaps.length).isBetween(160, 280);
-        assertThat(mean(leaps)).isGreaterThan(3000);
+        assertThat(jumps.length).isBetween(160, 280);
+        assertThat(mean(jumps)).isGreaterThan(3000);
     }
 
     @Test
-    void flickeringRidersLeapAtEveryRateAndOverEveryDistance() {
+    void flickeringRidersJumpAtEveryRateAndOverEveryDistance() {
         Traffic traffic = new Traffic(TOWN, Scenario.FLICKER, VEHICLES, 4000, 1);
         List<Ride> flickering =
                 traffic.rides(60).stream().filter(ride -> ride.isCostlyAt(0)).toList();
@@ -280,7 +280,7 @@ class TrafficTest {
                 .containsOnly(Ride.Hardship.FLICKER, Ride.Hardship.SHARED_ID);
         assertThat(flickering.size()).isBetween(100, 160);
         List<Map<Long, Long>> ticks = record(traffic, 60);
-        List<double[]> leaps = flickering.stream()
+        List<double[]> jumps = flickering.stream()
                 .map(ride -> IntStream.range(1, 60)
                         .mapToDouble(t ->
                                 metres(pointOf(ticks.get(t - 1), ride.rider()), pointOf(ticks.get(t), ride.rider())))
@@ -288,8 +288,8 @@ class TrafficTest {
                         .toArray())
                 .filter(all -> all.length > 0)
                 .toList();
-        assertThat(leaps).anyMatch(all -> all.length <= 3).anyMatch(all -> all.length >= 50);
-        assertThat(leaps).anyMatch(all -> mean(all) < 600).anyMatch(all -> mean(all) > 8000);
+        assertThat(jumps).anyMatch(all -> all.length <= 3).anyMatch(all -> all.length >= 50);
+        assertThat(jumps).anyMatch(all -> mean(all) < 600).anyMatch(all -> mean(all) > 8000);
     }
 
     @Test
@@ -323,7 +323,7 @@ class TrafficTest {
                 .filteredOn(Ride.Hardship.WRONG_PLACE::equals)
                 .hasSize(QUERIES / 10);
         List<Map<Long, Long>> ticks = record(traffic, 17);
-        // A few of the district's devices are silent in any tick, and a few others leap in every tick.
+        // A few of the district's devices are silent in any tick, and a few others jump in every tick.
         double usual = share(steps(ticks, 3), metres -> metres > 1000);
         for (int tick : new int[] {5, 15}) {
             assertThat(share(steps(ticks, tick), metres -> metres > 1000) - usual)
@@ -331,13 +331,13 @@ class TrafficTest {
         }
         assertThat(share(steps(ticks, 10), metres -> metres > 1000)).isLessThan(usual + 0.004);
         Map<Long, Long> before = ticks.get(4);
-        long[] leapt = ticks.get(5).entrySet().stream()
+        long[] jumped = ticks.get(5).entrySet().stream()
                 .filter(now -> before.containsKey(now.getKey())
                         && metres(pointOf(before, now.getKey()), now.getValue()) > 1000)
                 .mapToLong(Map.Entry::getValue)
                 .toArray();
-        assertThat(Arrays.stream(leapt)
-                        .map(one -> Arrays.stream(leapt)
+        assertThat(Arrays.stream(jumped)
+                        .map(one -> Arrays.stream(jumped)
                                 .filter(other -> metres(one, other) < 300)
                                 .count())
                         .max()

@@ -66,7 +66,7 @@ public final class Founders implements AutoCloseable {
     public String order(Instant at) throws IOException, InterruptedException {
         Duration ahead = Duration.between(await().now(), at);
         if (ahead.isPositive()) {
-            Progress.note("Waiting until " + at);
+            ProgressBar.note("Waiting until " + at);
             Thread.sleep(ahead);
             waitingSinceNanos = System.nanoTime();
         }
@@ -124,7 +124,7 @@ public final class Founders implements AutoCloseable {
                 if (e.status() / 100 == 4 && e.status() != 429) {
                     refusals.add(new BadInputException("server " + id + " refuses: " + e.getMessage(), e));
                 } else if (awaited.add(id)) {
-                    Progress.note("Waiting for server " + id + ": " + e.getMessage());
+                    ProgressBar.note("Waiting for server " + id + ": " + e.getMessage());
                 }
             }
         }

@@ -45,17 +45,17 @@ public final class LocalCluster implements AutoCloseable {
 
     private final ClusterFolder folder;
     private final boolean temporary;
-    private final Stint stint;
+    private final PlannedLoad plannedLoad;
     private final List<ServerProcess> servers = new CopyOnWriteArrayList<>();
     private @Nullable FileChannel lock;
     private boolean listed;
     private volatile boolean closed;
     private volatile boolean keepFiles;
 
-    private LocalCluster(Path folder, boolean temporary, Stint stint) {
+    private LocalCluster(Path folder, boolean temporary, PlannedLoad plannedLoad) {
         this.folder = new ClusterFolder(folder.toAbsolutePath().normalize());
         this.temporary = temporary;
-        this.stint = stint;
+        this.plannedLoad = plannedLoad;
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
@@ -74,20 +74,21 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster start(
             Path graph, Path folder, ClusterSettings settings, int threads, @Nullable Predecessor predecessor)
             throws IOException, InterruptedException {
-        return new LocalCluster(folder, false, Stint.HEAVY).launch(graph, settings, threads, predecessor);
+        return new LocalCluster(folder, false, PlannedLoad.HEAVY).launch(graph, settings, threads, predecessor);
     }
 
     /** As {@link #start}, in a folder that is deleted at the end unless a server has died. */
-    public static LocalCluster startTemporary(Path graph, ClusterSettings settings, int threads, Stint stint)
+    public static LocalCluster startTemporary(
+            Path graph, ClusterSettings settings, int threads, PlannedLoad plannedLoad)
             throws IOException, InterruptedException {
-        return new LocalCluster(Files.createTempDirectory("tailwatch-"), true, stint)
+        return new LocalCluster(Files.createTempDirectory("tailwatch-"), true, plannedLoad)
                 .launch(graph, settings, threads, null);
     }
 
     /** A temporary cluster for light work on a graph that has no folder yet. */
     public static LocalCluster startTemporary(RoadGraph graph, ClusterSettings settings, int threads)
             throws IOException, InterruptedException {
-        LocalCluster cluster = new LocalCluster(Files.createTempDirectory("tailwatch-"), true, Stint.LIGHT);
+        LocalCluster cluster = new LocalCluster(Files.createTempDirectory("tailwatch-"), true, PlannedLoad.LIGHT);
         Path graphFolder = cluster.folder.path().resolve("graph");
         GraphFolder.write(graph, graphFolder);
         return cluster.launch(graphFolder, settings, threads, null);
@@ -185,7 +186,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("stopped while starting");
         }
         for (Member member : members) {
-            ServerProcess server = ServerProcess.of(folder, member, graph, members.size(), threads, stint);
+            ServerProcess server = ServerProcess.of(folder, member, graph, members.size(), threads, plannedLoad);
             servers.add(server);
             server.start(
                     temporary
@@ -202,7 +203,7 @@ public final class LocalCluster implements AutoCloseable {
         long hintNanos = System.nanoTime() + HINT_EVERY.toNanos();
         Set<String> hinted = new HashSet<>();
         try (TailwatchClient client = new TailwatchClient(clientOptions());
-                Progress progress = new Progress("Starting servers", servers.size())) {
+                ProgressBar progress = new ProgressBar("Starting servers", servers.size())) {
             for (int ready = 0; ready < servers.size(); ) {
                 ServerProcess server = servers.get(ready);
                 if (client.hasStarted(server.url())) {
@@ -235,7 +236,7 @@ public final class LocalCluster implements AutoCloseable {
                     throw new BadInputException(problem);
                 }
                 if (problem.contains("backup") && hinted.add(problem.replaceAll("\\d", ""))) {
-                    Progress.note("server " + server.member().id() + ": " + problem);
+                    ProgressBar.note("server " + server.member().id() + ": " + problem);
                 }
             }
         } catch (ClientException notListeningYet) {

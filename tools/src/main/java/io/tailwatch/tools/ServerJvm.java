@@ -32,12 +32,12 @@ final class ServerJvm {
     }
 
     /** The command up to the name of the main class. */
-    static List<String> command(int servers, int threads, Stint stint) throws IOException {
+    static List<String> command(int servers, int threads, PlannedLoad plannedLoad) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(commonFlags());
         command.addAll(
-                switch (stint) {
+                switch (plannedLoad) {
                     case LIGHT -> lightened(launchersFlags());
                     case RUSH -> rushed(launchersFlags());
                     case HEAVY -> launchersFlags();

@@ -35,9 +35,10 @@ public final class ServerProcess {
 
     /** A server of the folder's cluster, not yet started, that shares this machine among so many. */
     public static ServerProcess of(
-            ClusterFolder folder, Member member, Path graph, int servers, int threads, Stint stint) throws IOException {
+            ClusterFolder folder, Member member, Path graph, int servers, int threads, PlannedLoad plannedLoad)
+            throws IOException {
         Path data = folder.dataOf(member);
-        List<String> command = ServerJvm.command(servers, threads, stint);
+        List<String> command = ServerJvm.command(servers, threads, plannedLoad);
         command.addAll(List.of("server", "--config", folder.configFile().toString()));
         command.addAll(List.of("--id", Integer.toString(member.id())));
         command.addAll(List.of("--graph", graph.toAbsolutePath().normalize().toString()));

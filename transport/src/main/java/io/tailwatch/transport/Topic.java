@@ -11,7 +11,7 @@ public enum Topic {
     REGION_DONE(false),
     SERVER_STATUS(false),
     SAVE_POSITIONS(false),
-    LAST_WORD(false),
+    WATERMARK(false),
     READ_VEHICLE(false),
     REPLICA_SEEDS(true),
     READ_PATHS(true),

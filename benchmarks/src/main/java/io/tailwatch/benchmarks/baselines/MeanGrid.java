@@ -7,7 +7,7 @@ import java.util.function.IntConsumer;
  * The paths sorted by the cell of their mean position. Rebuilt each tick, since every mean moves.
  *
  * <p>Over any ticks, the gap between two paths' sums on an axis is at most their summed distance. So the gaps of the
- * window's two halves add up to a floor, which also tells oncoming traffic from a follower.
+ * window's two halves add up to a lower bound, which also tells oncoming traffic from a follower.
  */
 final class MeanGrid {
     private static final int PATHS_PER_CELL = 4;
@@ -59,7 +59,7 @@ final class MeanGrid {
         }
     }
 
-    /** Visits the slots whose floor against a path with these sums is at most {@code reach}. */
+    /** Visits the slots whose lower bound against a path with these sums is at most {@code reach}. */
     void within(long[] sums, long reach, IntConsumer visitor) {
         long x = sums[0] + sums[2];
         long y = sums[1] + sums[3];

@@ -55,7 +55,7 @@ final class DeliveringServer {
             CertificateAuthority authority,
             Path data,
             QueryBook book,
-            Fleet fleet,
+            FakeFleet fleet,
             StepTimes steps) {
         Path folder = data.resolve("server-" + self.id());
         Keys keys = authority.issue(self, folder.resolve("cert.pem"), folder.resolve("key.pem"));

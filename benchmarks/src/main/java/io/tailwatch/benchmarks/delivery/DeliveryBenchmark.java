@@ -59,7 +59,7 @@ public final class DeliveryBenchmark implements Callable<Integer> {
     @Option(names = "--data", required = true, description = "A new folder")
     Path data;
 
-    private Fleet fleet = new Fleet(0, 1);
+    private FakeFleet fleet = new FakeFleet(0, 1);
 
     public static void main(String[] args) {
         System.exit(new CommandLine(new DeliveryBenchmark()).execute(args));
@@ -72,7 +72,7 @@ public final class DeliveryBenchmark implements Callable<Integer> {
                 .toList();
         var config = new ClusterConfig(ClusterConfig.FORMAT, "benchmark", members, 2 * servers, 60, SCHEDULE, "cost");
         var random = new SplittableRandom();
-        fleet = new Fleet(names ? vehicles : 0, stayTicks);
+        fleet = new FakeFleet(names ? vehicles : 0, stayTicks);
         List<Query> all = IntStream.range(0, queries)
                 .mapToObj(i -> new Query(
                         random.nextLong(Long.MAX_VALUE),

@@ -32,7 +32,7 @@ final class Subscribers {
     private final Vertx vertx =
             Vertx.vertx(new VertxOptions().setPreferNativeTransport(true).setEventLoopPoolSize(8));
     private final HttpClientOptions options;
-    private final Fleet fleet;
+    private final FakeFleet fleet;
     private final StepTimes steps;
     private final LongAdder events = new LongAdder();
 
@@ -45,7 +45,7 @@ final class Subscribers {
     private boolean keptAreJson;
     private volatile boolean isWarm;
 
-    Subscribers(Path authority, Fleet fleet, StepTimes steps) {
+    Subscribers(Path authority, FakeFleet fleet, StepTimes steps) {
         this.fleet = fleet;
         this.steps = steps;
         options = new HttpClientOptions()

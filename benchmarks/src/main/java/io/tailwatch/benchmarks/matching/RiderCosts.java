@@ -9,15 +9,15 @@ import java.util.Map;
 
 /** The CPU time of single searches, by the kind of rider. */
 final class RiderCosts {
-    private static final int LEAP_DM = 15_000;
+    private static final int JUMP_DM = 15_000;
 
     enum Kind {
         ORDINARY,
         /** It has no answer from the tick before. */
         COLD,
-        /** Its window leaps once. */
+        /** Its window jumps once. */
         SPLIT,
-        /** It leaps more often. */
+        /** It jumps more often. */
         WILD,
         /** Its last match was over 1.5 km away. */
         LONELY
@@ -27,20 +27,20 @@ final class RiderCosts {
     private final Map<Kind, Long> predicted = new EnumMap<>(Kind.class);
 
     static Kind kindOf(Plane plane, long[] points, Matches last) {
-        int leaps = 0;
+        int jumps = 0;
         long before = plane.locate(points[0]);
         for (long point : points) {
             long at = plane.locate(point);
-            leaps += Math.hypot(Plane.x(at) - Plane.x(before), Plane.y(at) - Plane.y(before)) > LEAP_DM ? 1 : 0;
+            jumps += Math.hypot(Plane.x(at) - Plane.x(before), Plane.y(at) - Plane.y(before)) > JUMP_DM ? 1 : 0;
             before = at;
         }
-        if (leaps > 0) {
-            return leaps == 1 ? Kind.SPLIT : Kind.WILD;
+        if (jumps > 0) {
+            return jumps == 1 ? Kind.SPLIT : Kind.WILD;
         }
         if (last.size() == 0) {
             return Kind.COLD;
         }
-        return last.scoresDm()[last.size() - 1] > (long) LEAP_DM * points.length ? Kind.LONELY : Kind.ORDINARY;
+        return last.scoresDm()[last.size() - 1] > (long) JUMP_DM * points.length ? Kind.LONELY : Kind.ORDINARY;
     }
 
     synchronized void add(Kind kind, long searchNanos, int predictedNanos) {

@@ -4,7 +4,7 @@ import static io.tailwatch.benchmarks.store.StoreBenchmark.KEPT_TICKS;
 import static io.tailwatch.benchmarks.store.StoreBenchmark.WINDOW;
 
 import io.tailwatch.benchmarks.rig.Cpu;
-import io.tailwatch.benchmarks.store.Arrivals.Part;
+import io.tailwatch.benchmarks.store.SyntheticArrivals.Part;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import io.tailwatch.paths.handoff.WindowCodec;
@@ -30,7 +30,8 @@ public final class LosingStores {
     public static void main(String[] args) {
         RoadGraph graph = RoadIndexes.open(Path.of(args[0])).graph();
         int vehicles = Integer.parseInt(args[1]);
-        var arrivals = new Arrivals(graph, new Traffic(graph, Scenario.STEADY, vehicles, 0, System.nanoTime()), 1);
+        var arrivals =
+                new SyntheticArrivals(graph, new Traffic(graph, Scenario.STEADY, vehicles, 0, System.nanoTime()), 1);
         List<List<Part>> log = LongStream.range(0, 2L * WINDOW.size())
                 .mapToObj(arrivals::during)
                 .toList();

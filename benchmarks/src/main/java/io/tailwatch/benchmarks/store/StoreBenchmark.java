@@ -1,7 +1,7 @@
 package io.tailwatch.benchmarks.store;
 
 import io.tailwatch.benchmarks.rig.Cpu;
-import io.tailwatch.benchmarks.store.Arrivals.Part;
+import io.tailwatch.benchmarks.store.SyntheticArrivals.Part;
 import io.tailwatch.log.replica.ScratchFiles;
 import io.tailwatch.paths.Window;
 import io.tailwatch.paths.Workers;
@@ -68,10 +68,10 @@ public final class StoreBenchmark {
         int shards = Integer.parseInt(args[5]);
         Traffic traffic = new Traffic(roads.graph(), Scenario.valueOf(args[2]), vehicles, 0, System.nanoTime());
         new StoreBenchmark(roads, Path.of(args[1]), Integer.parseInt(args[4]), shards)
-                .run(new Arrivals(roads.graph(), traffic, shards), vehicles);
+                .run(new SyntheticArrivals(roads.graph(), traffic, shards), vehicles);
     }
 
-    private void run(Arrivals arrivals, int vehicles) {
+    private void run(SyntheticArrivals arrivals, int vehicles) {
         List<Part> first = arrivals.during(0);
         store(first);
         RegionMap map = equalCounts(first);

@@ -28,7 +28,7 @@ public final class LeaderDirectory {
      * A leader's word on its group.
      *
      * @param ready the voters that have caught up
-     * @param joining the server being fed to become a voter, if any
+     * @param joining the server catching up to become a voter, if any
      * @param stalled the leader has long been unable to commit
      */
     public record Claim(
@@ -135,21 +135,21 @@ public final class LeaderDirectory {
 
     /** See {@link HostedGroups#ready}. A leader's claim may be about the process before this one, so it is not enough. */
     public boolean isReady(int self, TargetPlacement placement, IntPredicate isVouchedFor) {
-        // A replica that comes here later catches up before it votes, unless it takes a free seat.
-        Predicate<Integer> hasSeat = group -> voters(group).contains(self)
-                || (placement.hasFreeSeat(group, voters(group))
+        // A replica that comes here later catches up before it votes, unless it takes a free voter slot.
+        Predicate<Integer> hasVoterSlot = group -> voters(group).contains(self)
+                || (placement.hasFreeVoterSlot(group, voters(group))
                         && placement.of(group).contains(self));
         List<Integer> current = kept.current();
         for (int group : current) {
             boolean keepsUp = replicas(group).contains(self) && isVouchedFor.test(group);
-            if (leader(group).isPresent() && (keepsUp || !hasSeat.test(group))) {
+            if (leader(group).isPresent() && (keepsUp || !hasVoterSlot.test(group))) {
                 caughtUp.add(group);
             }
         }
         // A server can do without a shard that is down, but not without the control group.
         Predicate<Integer> counts = group -> hasQuorum(group) || (group == Groups.CONTROL && !isVouchedFor.test(group));
         return current.stream()
-                .noneMatch(group -> !caughtUp.contains(group) && hasSeat.test(group) && counts.test(group));
+                .noneMatch(group -> !caughtUp.contains(group) && hasVoterSlot.test(group) && counts.test(group));
     }
 
     /** See {@link HostedGroups#absentFrom}. */

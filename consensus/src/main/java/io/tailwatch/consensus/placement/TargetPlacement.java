@@ -28,7 +28,7 @@ public final class TargetPlacement {
     /** See {@link Placement#of}. */
     private record Available(List<Integer> up, List<Integer> down) {}
 
-    /** For so long after it came up, a server may be taking back a seat that it has lost. */
+    /** For so long after it came up, a server may be taking back a voter slot that it has lost. */
     private static final int RETURNING_MILLIS = 60_000;
 
     private final int shards;
@@ -142,14 +142,14 @@ public final class TargetPlacement {
     }
 
     /** Whether the group could take one more voter, and should, without needing more of them for a majority. */
-    public boolean hasFreeSeat(int group, List<Integer> voters) {
+    public boolean hasFreeVoterSlot(int group, List<Integer> voters) {
         return voters.size() % 2 == 0 && voters.size() < of(group).size();
     }
 
-    /** The server that is to have that seat at once, since it has just come back. */
+    /** The server that is to have that voter slot at once, since it has just come back. */
     public Optional<Integer> returningTo(int group, List<Integer> voters, Predicate<Integer> answers) {
         return of(group).stream()
-                .filter(server -> hasFreeSeat(group, voters) && !voters.contains(server))
+                .filter(server -> hasFreeVoterSlot(group, voters) && !voters.contains(server))
                 .filter(server -> returning.contains(server) && answers.test(server))
                 .findFirst();
     }
@@ -176,7 +176,7 @@ public final class TargetPlacement {
                 members, server -> since(heardAt, server, nowMillis) >= (liveness.hasEnded(server) ? soon / 4 : soon));
         dead.forEach(server -> deadAt.put(server, nowMillis));
         deadAt.values().removeIf(at -> nowMillis - at >= RETURNING_MILLIS);
-        // Where each server is in every group, a seat can be nobody else's, though this one has not seen it lost.
+        // Where each server is in every group, a voter slot can be nobody else's, though this one has not seen it lost.
         returning = Set.copyOf(members.size() <= replicas ? members : deadAt.keySet());
 
         List<Integer> staying =

@@ -78,8 +78,8 @@ public record Fence(long term, LogPlace last) {
         }
     }
 
-    Fence leapt(long heardTerm, long nowMillis) {
-        return new Fence(UnprovenRestart.leap(Math.max(term, heardTerm), nowMillis), last);
+    Fence bumped(long heardTerm, long nowMillis) {
+        return new Fence(UnprovenRestart.bump(Math.max(term, heardTerm), nowMillis), last);
     }
 
     public static ReplicaStatus newest(Collection<ReplicaStatus> statuses) {

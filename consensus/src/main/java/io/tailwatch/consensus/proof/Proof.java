@@ -244,13 +244,16 @@ public final class Proof {
         return other.settledLeader()
                 && !other.voters().contains(self)
                 && !directory.isJoining(group, self)
-                // It may be about to get its seat back.
-                && (!placement.hasFreeSeat(group, other.voters()) || hasLongBeenUseless(own, now))
+                // It may be about to get its voter slot back.
+                && (!placement.hasFreeVoterSlot(group, other.voters()) || hasLongBeenUseless(own, now))
                 && (other.votersIndex() >= own.votersIndex()
                         || (!own.isOpen() && inItsTerm > other.voters().size() / 2));
     }
 
-    /** Only a replica that is fed purges its positions. One that is closed or in doubt gets no vote before it has caught up. */
+    /**
+     * Only a replica that is being sent entries purges its positions. One that is closed or in doubt gets no vote before it has caught
+     * up.
+     */
     private boolean hasLongBeenUseless(OwnReplica own, long now) {
         return group != Groups.CONTROL
                 && now - contentAt >= placement.replaceAfterMillis()
@@ -270,13 +273,13 @@ public final class Proof {
                     steps.addAll(endIn(State.PROVEN, new Step.TakeFence(fence.get())));
                     follows = true;
                 } else if (newest.voters().contains(self)) {
-                    // Any other's leap could pass the voters' unseen, and its fence would then refuse their leader.
+                    // Any other's bump could pass the voters' unseen, and its fence would then refuse their leader.
                     steps.addAll(resume(fence.get(), statuses, now));
                 }
                 steps.add(new Step.Replay());
             }
             if (leaderless && follows) {
-                followLeap(own, statuses).ifPresent(steps::add);
+                followBump(own, statuses).ifPresent(steps::add);
             }
         }
         boolean setAside = own.isDamaged() && fence.isPresent();
@@ -313,12 +316,12 @@ public final class Proof {
         if (!goesOnNowhereElse(statuses, now)) {
             return List.of();
         }
-        Fence leapt = fence.leapt(directory.term(group), liveness.nowMillis());
-        return endIn(State.PROVEN, new Step.RaiseTerm(leapt.term()), new Step.TakeFence(leapt));
+        Fence bumped = fence.bumped(directory.term(group), liveness.nowMillis());
+        return endIn(State.PROVEN, new Step.RaiseTerm(bumped.term()), new Step.TakeFence(bumped));
     }
 
     /**
-     * Former voters with old disks are proof for each other too, and their leap would beat the group on other servers. A
+     * Former voters with old disks are proof for each other too, and their bump would beat the group on other servers. A
      * server that is up and silent is awaited for a while only, since its disk may hang.
      */
     private boolean goesOnNowhereElse(Map<Integer, ReplicaStatus> statuses, long now) {
@@ -330,11 +333,11 @@ public final class Proof {
                 && directory.leader(group).isEmpty();
     }
 
-    /** A voter whose fence has leapt refuses every candidate of an earlier term without a word. */
-    private static Optional<Step> followLeap(OwnReplica own, Map<Integer, ReplicaStatus> statuses) {
+    /** A voter whose fence has been bumped refuses every candidate of an earlier term without a word. */
+    private static Optional<Step> followBump(OwnReplica own, Map<Integer, ReplicaStatus> statuses) {
         long highest =
                 statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow();
-        return highest - own.term() >= UnprovenRestart.LEAST_LEAP
+        return highest - own.term() >= UnprovenRestart.LEAST_BUMP
                 ? Optional.of(new Step.RaiseTerm(highest))
                 : Optional.empty();
     }

@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds one follower, one round trip at a time, on a thread of its own: reading the log may wait for the disk. A follower
+ * Replicates to one follower, one round trip at a time, on a thread of its own: reading the log may wait for the disk. A follower
  * that the log cannot serve gets a {@link Snapshot} and starts afresh,
  * because Ratis's own snapshot install wedges replicas.
  */
@@ -47,7 +47,7 @@ final class Appender extends LogAppenderBase {
     /** A server that is up may take this long to install a snapshot or take an entry, before its joining is given up. */
     private static final int JOINER_PATIENCE_MILLIS = 15_000;
 
-    /** A replica that is only moving house is fed slowly, so that it makes no tick late. */
+    /** A replica that is only moving house catches up slowly, so that it makes no tick late. */
     private static final int MOVE_BYTES_PER_MILLI = 32_000;
 
     private final LocalServer local;

@@ -154,7 +154,7 @@ final class DiskCheck {
         announce();
     }
 
-    /** It leaps to the time of every {@link UnprovenRestart}, past all that others saw of disks that were rolled back together. */
+    /** It is bumped to the time of every {@link UnprovenRestart}, past all that others saw of disks that were rolled back together. */
     private long nextCounter() {
         return Math.max(diskRecord.counter() + 1, diskRecord.lastRestartMillis());
     }
@@ -266,7 +266,7 @@ final class DiskCheck {
         diskRecord.groups().stream()
                 .filter(group -> diskRecord.mark(group).doubt() == Doubt.NONE)
                 .forEach(out::unsigned);
-        local.liveness().mention(SUBJECT, out.toArray());
+        local.liveness().gossip(SUBJECT, out.toArray());
     }
 
     private void listen() {

@@ -80,7 +80,7 @@ final class FenceFinder {
     }
 
     private void weigh(@Nullable Replica asked, Proof.Survey survey, Map<Integer, ReplicaStatus> answers) {
-        if (asked == keeper.replica() && !local.tripwire().isTripped()) {
+        if (asked == keeper.replica() && !local.divergenceCheck().isTripped()) {
             proof.weigh(own, survey, answers, LocalServer.millis()).forEach(this::take);
         }
     }

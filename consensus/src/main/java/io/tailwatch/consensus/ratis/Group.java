@@ -7,7 +7,7 @@ import io.tailwatch.consensus.disk.Snapshot;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.TargetPlacement;
 import io.tailwatch.consensus.proof.ReplicaStatus;
-import io.tailwatch.consensus.repair.Feeding;
+import io.tailwatch.consensus.repair.CatchUpLimit;
 import io.tailwatch.consensus.repair.RollCall;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.Json;
@@ -47,7 +47,7 @@ final class Group {
     private final ReplicaKeeper keeper;
     private final LeaderDirectory directory;
     private final FenceFinder fenceFinder;
-    private final Succession succession;
+    private final LeaderElection election;
     private final ReplicaMover mover;
     private final RepeatedFailure failures;
     private final AtomicBoolean tending = new AtomicBoolean();
@@ -64,7 +64,7 @@ final class Group {
             ReplicaKeeper keeper,
             LeaderDirectory directory,
             TargetPlacement placement,
-            Feeding feeding,
+            CatchUpLimit catchUpLimit,
             ScheduledExecutorService timer) {
         this.timer = timer;
         this.local = local;
@@ -74,8 +74,8 @@ final class Group {
         thread = OwnThread.named("group-" + number);
         failures = new RepeatedFailure(Groups.name(number), LocalServer::millis);
         fenceFinder = new FenceFinder(local, number, keeper, directory, placement, this::submit, failures);
-        succession = new Succession(local, number, keeper, this::submit, failures, () -> placement.of(number));
-        mover = new ReplicaMover(local, number, placement, directory, feeding, this::submit, this::poke);
+        election = new LeaderElection(local, number, keeper, this::submit, failures, () -> placement.of(number));
+        mover = new ReplicaMover(local, number, placement, directory, catchUpLimit, this::submit, this::poke);
     }
 
     ReplicaKeeper keeper() {
@@ -180,7 +180,7 @@ final class Group {
 
     private void tend() {
         try {
-            if (closed || local.tripwire().isTripped()) {
+            if (closed || local.divergenceCheck().isTripped()) {
                 return;
             }
             keeper.tend();
@@ -198,7 +198,7 @@ final class Group {
             if (replica != null) {
                 directory.assumeVoters(number, replica.voters());
                 replica.keepAlive();
-                succession.tend(replica);
+                election.tend(replica);
                 mover.tend(replica);
                 if (keeper.needsNewLeader(replica) && keeper.gate().silentMillis() < HURRY_FOR_MILLIS) {
                     hurry.cancel(false);

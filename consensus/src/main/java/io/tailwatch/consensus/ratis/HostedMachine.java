@@ -158,7 +158,7 @@ final class HostedMachine extends BaseStateMachine {
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
         // Every term begins with such an entry.
-        if (term - voterChanges.lastEntry().getValue().getTerm() >= UnprovenRestart.LEAST_LEAP) {
+        if (term - voterChanges.lastEntry().getValue().getTerm() >= UnprovenRestart.LEAST_BUMP) {
             onRestart.accept(new UnprovenRestart(term, index));
         }
         var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(voters);

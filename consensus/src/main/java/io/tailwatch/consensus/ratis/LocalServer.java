@@ -2,9 +2,9 @@ package io.tailwatch.consensus.ratis;
 
 import io.tailwatch.consensus.disk.DiskRecord;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.DivergenceCheck;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Tripwire;
 import io.tailwatch.transport.links.Founding;
 import java.util.List;
 
@@ -16,7 +16,7 @@ record LocalServer(
         Messenger messenger,
         DiskRecord diskRecord,
         Founding founding,
-        Tripwire tripwire,
+        DivergenceCheck divergenceCheck,
         Tuning tuning,
         Runnable onLeadChange) {
     static long millis() {

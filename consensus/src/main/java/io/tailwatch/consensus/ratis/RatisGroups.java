@@ -16,7 +16,7 @@ import io.tailwatch.consensus.placement.KeptGroups;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.Runs;
 import io.tailwatch.consensus.placement.TargetPlacement;
-import io.tailwatch.consensus.repair.Feeding;
+import io.tailwatch.consensus.repair.CatchUpLimit;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.runtime.Futures;
@@ -75,7 +75,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private final Path folder;
     private final Set<Integer> foundAtStart;
     private final Runs runs;
-    private final Feeding feeding = new Feeding();
+    private final CatchUpLimit catchUpLimit = new CatchUpLimit();
     private final Founder founder;
     private final DiskCheck diskCheck;
     private final LeaderDirectory directory;
@@ -146,7 +146,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
                     new Messenger(peers, liveness, directory::allowsFromAside),
                     diskRecord,
                     network.founding(),
-                    network.tripwire(),
+                    network.divergenceCheck(),
                     tuning,
                     this::pokeSoon);
             foundAtStart = ReplicaFolder.groupsIn(folder);
@@ -290,7 +290,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     @Override
     public boolean leads(int group) {
         Replica replica = replica(group);
-        return replica != null && replica.leads() && !local.tripwire().isTripped();
+        return replica != null && replica.leads() && !local.divergenceCheck().isTripped();
     }
 
     @Override
@@ -345,7 +345,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     public boolean wasUndone(int group, LogPlace place) {
         return local.diskRecord().restarts(group).stream().anyMatch(restart -> restart.undid(place))
                 || keeperOf(group)
-                        .filter(keeper -> keeper.worksWithoutLeapTo(place.term()))
+                        .filter(keeper -> keeper.worksWithoutBumpTo(place.term()))
                         .isPresent();
     }
 
@@ -419,7 +419,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     private Group newGroup(int number) {
         var takeover = new Takeover(number, local.liveness(), directory);
         var keeper = new ReplicaKeeper(local, number, folderOf(number), takeover, Objects.requireNonNull(newMachine));
-        return new Group(local, number, keeper, directory, placement, feeding, poker);
+        return new Group(local, number, keeper, directory, placement, catchUpLimit, poker);
     }
 
     /** A group is made once in a run, and is begun before any request can reach it. */
@@ -443,7 +443,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
 
     /** Until the control group's replica here has been compared with the others, their view may be of another history. */
     private boolean mayHeedTheView() {
-        return !local.tripwire().isTripped() && !keeper(CONTROL).awaitsProof();
+        return !local.divergenceCheck().isTripped() && !keeper(CONTROL).awaitsProof();
     }
 
     private void deleteForgotten() throws IOException {
@@ -483,7 +483,7 @@ public final class RatisGroups implements HostedGroups, AutoCloseable {
     }
 
     private boolean takesPart() {
-        return diskCheck.admitted() && !local.tripwire().isTripped();
+        return diskCheck.admitted() && !local.divergenceCheck().isTripped();
     }
 
     private void poke() {

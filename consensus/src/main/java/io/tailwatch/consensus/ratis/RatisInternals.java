@@ -228,7 +228,7 @@ final class RatisInternals {
         }
     }
 
-    /** Ends the lead for a later term, as Ratis does for a voter's. It ignores that of a replica which it is still feeding. */
+    /** Ends the lead for a later term, as Ratis does for a voter's. It ignores that of a replica which is still catching up. */
     static void stepDownFor(LeaderState lead, long term) throws IOException {
         try {
             method(lead, "submitStepDownEvent", long.class, LeaderState.StepDownReason.class)
@@ -238,7 +238,7 @@ final class RatisInternals {
         }
     }
 
-    /** Ratis's own steps for when the voters that it is feeding have caught up, or else for when they have fallen silent. */
+    /** Ratis's own steps for when its new voters have caught up, or else for when they have fallen silent. */
     static void endStaging(RaftServer.Division replica, boolean admit) throws IOException {
         synchronized (replica) {
             try {

@@ -315,7 +315,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
         }
     }
 
-    /** A new voter is first fed without a vote, and gets one when it has caught up. */
+    /** A new voter starts as a learner without a vote, and gets one when it has caught up. */
     CompletableFuture<RaftClientReply> setVoters(List<Integer> voters) throws IOException {
         RatisInternals.dropStraySenders(division);
         var peers = voters.stream().map(RatisNames::peer).toList();
@@ -330,8 +330,8 @@ final class Replica implements Moves.Leader, AutoCloseable {
         return reply;
     }
 
-    /** Fails a change whose new voter is still being fed, if there is one. */
-    void giveUpFeeding() throws IOException {
+    /** Fails a change whose new voter is still catching up, if there is one. */
+    void giveUpCatchUp() throws IOException {
         RatisInternals.endStaging(division, false);
     }
 
@@ -358,7 +358,7 @@ final class Replica implements Moves.Leader, AutoCloseable {
                     .setLeaderTerm(info().getCurrentTerm())
                     .build());
             if (isLeaving() || candidate.equals(server.getId())) {
-                // Only a Succession can have it stand, and none does while it takes the candidate for its leader.
+                // Only a LeaderElection can have it stand, and none does while it takes the candidate for its leader.
                 RatisInternals.forgetLeader(division);
             }
         }

@@ -3,7 +3,7 @@ package io.tailwatch.consensus.ratis;
 import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.placement.LeaderDirectory;
 import io.tailwatch.consensus.placement.TargetPlacement;
-import io.tailwatch.consensus.repair.Feeding;
+import io.tailwatch.consensus.repair.CatchUpLimit;
 import io.tailwatch.consensus.repair.Moves;
 import io.tailwatch.consensus.repair.RollCall;
 import io.tailwatch.runtime.Futures;
@@ -39,7 +39,7 @@ final class ReplicaMover {
             int group,
             TargetPlacement placement,
             LeaderDirectory directory,
-            Feeding feeding,
+            CatchUpLimit catchUpLimit,
             Executor thread,
             Runnable tendSoon) {
         this.local = local;
@@ -52,7 +52,7 @@ final class ReplicaMover {
                 local.liveness(),
                 directory,
                 placement,
-                feeding,
+                catchUpLimit,
                 local.config().schedule(),
                 local.tuning().steadyAfter(),
                 LocalServer.millis());
@@ -78,7 +78,7 @@ final class ReplicaMover {
                 leader.isStalled());
     }
 
-    /** Ratis may never answer a change whose replica has failed or closed, and no other group could then feed one. */
+    /** Ratis may never answer a change whose replica has failed or closed, and no other group could then catch one up. */
     void forgetStepUnlessLeading(@Nullable Replica replica) {
         if (replica == null || !replica.info().isLeader()) {
             change.cancel(false);
@@ -92,11 +92,11 @@ final class ReplicaMover {
             return;
         }
         switch (step.get()) {
-            case Moves.Step.Feed(List<Integer> voters) -> begin(() -> replica.setVoters(voters));
-            case Moves.Step.Seat(List<Integer> voters) -> begin(() -> replica.setVotersAtOnce(voters));
+            case Moves.Step.CatchUp(List<Integer> voters) -> begin(() -> replica.setVoters(voters));
+            case Moves.Step.Readmit(List<Integer> voters) -> begin(() -> replica.setVotersAtOnce(voters));
             case Moves.Step.Drop(List<Integer> voters) -> begin(() -> replica.setVoters(voters));
             case Moves.Step.HandOver(OptionalInt successor) -> begin(() -> replica.handOver(successor));
-            case Moves.Step.GiveUpFeeding _ -> replica.giveUpFeeding();
+            case Moves.Step.GiveUpCatchUp _ -> replica.giveUpCatchUp();
         }
     }
 

@@ -29,19 +29,19 @@ public final class Moves {
     public enum State {
         IDLE,
         /** A new replica is catching up, and votes when it has. */
-        FEEDING,
+        CATCHING_UP,
         /** A server that has come back gets its vote at once. */
-        SEATING,
+        READMITTING,
         DROPPING,
         HANDING_OVER,
-        /** The last step failed. Only a change of seats is tried again at once. */
+        /** The last step failed. Only a change of voter slots is tried again at once. */
         BACKING_OFF;
 
         Set<State> next() {
             return switch (this) {
-                case IDLE -> EnumSet.of(FEEDING, SEATING, DROPPING, HANDING_OVER);
-                case FEEDING, SEATING, DROPPING, HANDING_OVER -> EnumSet.of(IDLE, BACKING_OFF);
-                case BACKING_OFF -> EnumSet.of(IDLE, SEATING, DROPPING);
+                case IDLE -> EnumSet.of(CATCHING_UP, READMITTING, DROPPING, HANDING_OVER);
+                case CATCHING_UP, READMITTING, DROPPING, HANDING_OVER -> EnumSet.of(IDLE, BACKING_OFF);
+                case BACKING_OFF -> EnumSet.of(IDLE, READMITTING, DROPPING);
             };
         }
 
@@ -62,20 +62,20 @@ public final class Moves {
         long keptUpMillis(int follower);
     }
 
-    /** Each but {@link GiveUpFeeding} is answered by {@link #ended} or {@link #notBegun}. */
+    /** Each but {@link GiveUpCatchUp} is answered by {@link #ended} or {@link #notBegun}. */
     public sealed interface Step {
         /** The last voter is new. One that is left out goes in the same joint change, once the new one has caught up. */
-        record Feed(List<Integer> voters) implements Step {}
+        record CatchUp(List<Integer> voters) implements Step {}
 
-        record Seat(List<Integer> voters) implements Step {}
+        record Readmit(List<Integer> voters) implements Step {}
 
         record Drop(List<Integer> voters) implements Step {}
 
         /** Without a successor the lead is just given up. */
         record HandOver(OptionalInt successor) implements Step {}
 
-        /** Fail the step under way, if its new voter is still being fed. */
-        record GiveUpFeeding() implements Step {}
+        /** Fail the step under way, if its new voter is still catching up. */
+        record GiveUpCatchUp() implements Step {}
     }
 
     private record Swap(int joiner, int leaver) {
@@ -96,7 +96,7 @@ public final class Moves {
     private final Liveness liveness;
     private final LeaderDirectory directory;
     private final TargetPlacement placement;
-    private final Feeding feeding;
+    private final CatchUpLimit catchUpLimit;
     private final Schedule schedule;
     private final Duration steadyAfter;
 
@@ -116,7 +116,7 @@ public final class Moves {
             Liveness liveness,
             LeaderDirectory directory,
             TargetPlacement placement,
-            Feeding feeding,
+            CatchUpLimit catchUpLimit,
             Schedule schedule,
             Duration steadyAfter,
             long now) {
@@ -125,7 +125,7 @@ public final class Moves {
         this.liveness = liveness;
         this.directory = directory;
         this.placement = placement;
-        this.feeding = feeding;
+        this.catchUpLimit = catchUpLimit;
         this.schedule = schedule;
         this.steadyAfter = steadyAfter;
         retryAt = now;
@@ -136,7 +136,7 @@ public final class Moves {
         return state;
     }
 
-    /** The server that is being fed to become a voter, if any. */
+    /** The server that is catching up to become a voter, if any. */
     public List<Integer> joining() {
         return joining;
     }
@@ -167,7 +167,7 @@ public final class Moves {
         }
         if (!joining.isEmpty() && leader.voters().containsAll(joining)) {
             // The change may wait long for its commit, which must not hold up this server's other groups.
-            feeding.end(group);
+            catchUpLimit.end(group);
         }
         if (state == State.BACKING_OFF && now >= retryAt) {
             moveTo(State.IDLE);
@@ -178,15 +178,15 @@ public final class Moves {
         List<Integer> wanted = placement.of(group);
         List<Integer> voters = leader.voters();
         List<Integer> ready = ready(leader, voters);
-        Optional<Step> seat = changeSeat(voters, ready, now);
-        if (seat.isEmpty()
+        Optional<Step> slotChange = changeVoterSlot(voters, ready, now);
+        if (slotChange.isEmpty()
                 && joining.stream()
                         .anyMatch(server -> roomOn(server) == DiskRoom.SHORT
                                 || reliedOn.stream().anyMatch(this::isSilent))) {
-            return Optional.of(new Step.GiveUpFeeding());
+            return Optional.of(new Step.GiveUpCatchUp());
         }
-        if (seat.isPresent() || state != State.IDLE) {
-            return seat;
+        if (slotChange.isPresent() || state != State.IDLE) {
+            return slotChange;
         }
         OptionalInt successor = successor(leader, wanted, steadyAfter.toMillis());
         if (!liveness.hasMajority()) {
@@ -211,9 +211,9 @@ public final class Moves {
         if (!succeeded) {
             retryAt = now + RETRY_MILLIS;
         }
-        if (state == State.FEEDING) {
+        if (state == State.CATCHING_UP) {
             joining = List.of();
-            feeding.end(group);
+            catchUpLimit.end(group);
         }
         // Last, since the next step may begin at once on the other thread.
         moveTo(now < retryAt ? State.BACKING_OFF : State.IDLE);
@@ -234,7 +234,7 @@ public final class Moves {
         List<Integer> missing = wanted.stream()
                 .filter(server -> !voters.contains(server) && liveness.isUp(server) && rollCall.answers(server, now))
                 .filter(this::hasRoom)
-                // Feeding a sick server is slow, and holds up this server's other groups.
+                // Catching up a sick server is slow, and holds up this server's other groups.
                 .filter(server -> ready.size() < wanted.size()
                         || !Drain.of(liveness, server).cause().isSickness())
                 .toList();
@@ -258,7 +258,7 @@ public final class Moves {
         if (swap.isPresent() && !leaving) {
             int leaver = swap.get().leaver();
             List<Integer> working = ready.stream().filter(liveness::isUp).toList();
-            return feed(swap.get().applyTo(voters), isWell(leaver) ? without(working, leaver) : List.of());
+            return catchUp(swap.get().applyTo(voters), isWell(leaver) ? without(working, leaver) : List.of());
         }
         // With one voter too many a zone may have half of them. A sound group rather waits until it can swap.
         boolean canSwapSoon = leaving
@@ -287,27 +287,27 @@ public final class Moves {
     }
 
     /**
-     * Takes a dead voter's seat away, or gives it back, before any other step. Neither changes how many voters are a majority,
+     * Takes a dead voter's slot away, or gives it back, before any other step. Neither changes how many voters are a majority,
      * so every entry is on as many disks as ever, and the one that returns need not catch up first.
      */
-    private Optional<Step> changeSeat(List<Integer> voters, List<Integer> ready, long now) {
+    private Optional<Step> changeVoterSlot(List<Integer> voters, List<Integer> ready, long now) {
         Optional<Integer> dead = deadWitness(voters, ready, now);
         Optional<Integer> back = placement.returningTo(group, voters, server -> maySitAtOnce(server, now));
         if ((dead.isEmpty() && back.isEmpty()) || !liveness.hasMajority()) {
             return Optional.empty();
         }
         if (state.isBusy()) {
-            // Feeding a new replica can take a minute.
-            return Optional.of(new Step.GiveUpFeeding());
+            // Catching up a new replica can take a minute.
+            return Optional.of(new Step.GiveUpCatchUp());
         }
         if (dead.isPresent()) {
             return drop(voters, dead.get());
         }
         LOG.info("Seating server {} in {}", back.get(), Groups.name(group));
-        return begin(State.SEATING, new Step.Seat(with(voters, back.get())));
+        return begin(State.READMITTING, new Step.Readmit(with(voters, back.get())));
     }
 
-    /** One in doubt counts as a lost disk, and so is fed first. */
+    /** One in doubt counts as a lost disk, and so catches up first. */
     private boolean maySitAtOnce(int server, long now) {
         return rollCall.answers(server, now) && rollCall.said(server, RollCall.Answer.SOUND);
     }
@@ -413,19 +413,19 @@ public final class Moves {
     }
 
     private Optional<Step> add(List<Integer> voters, int server) {
-        return feed(with(voters, server), List.of());
+        return catchUp(with(voters, server), List.of());
     }
 
-    private Optional<Step> feed(List<Integer> votersAfter, List<Integer> reliedOn) {
+    private Optional<Step> catchUp(List<Integer> votersAfter, List<Integer> reliedOn) {
         int server = votersAfter.getLast();
         if ((group != Groups.CONTROL && directory.joining(server) >= MAX_JOINING_ONE_SERVER)
-                || !feeding.tryToBegin(group, directory.kept())) {
+                || !catchUpLimit.tryToBegin(group, directory.kept())) {
             return Optional.empty();
         }
         LOG.info("Adding server {} to {}", server, Groups.name(group));
         joining = List.of(server);
         this.reliedOn = reliedOn;
-        return begin(State.FEEDING, new Step.Feed(votersAfter));
+        return begin(State.CATCHING_UP, new Step.CatchUp(votersAfter));
     }
 
     private Optional<Step> drop(List<Integer> voters, int server) {

@@ -161,11 +161,11 @@ class FlippedBitsTest {
 
     @Test
     void aServerThatHasMetAnotherHistoryStaysStopped() throws IOException {
-        TripRecord.requireNone(data);
-        TripRecord.write(data, "a cause");
+        DivergenceRecord.requireNone(data);
+        DivergenceRecord.write(data, "a cause");
         afterEachFlip(
-                TripRecord.in(data),
-                () -> assertThatThrownBy(() -> TripRecord.requireNone(data))
+                DivergenceRecord.in(data),
+                () -> assertThatThrownBy(() -> DivergenceRecord.requireNone(data))
                         .isInstanceOf(BadInputException.class)
                         .hasMessageContaining("its files are kept"));
     }

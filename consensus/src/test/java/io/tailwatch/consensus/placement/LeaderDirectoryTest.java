@@ -73,7 +73,7 @@ class LeaderDirectoryTest {
     }
 
     @Test
-    void aServerThatHasLostItsSeatIsReadyOnlyOnceItHasItBackAndHasCaughtUp() {
+    void aServerThatHasLostItsVoterSlotIsReadyOnlyOnceItHasItBackAndHasCaughtUp() {
         LeaderDirectory own = directoryOf(2);
         List<Integer> others = List.of(0, 1);
         List<Integer> all = List.of(0, 1, 2);

@@ -92,13 +92,13 @@ class FenceTest {
     }
 
     @Test
-    void aLeapClearsEveryEarlierOne() {
+    void aBumpClearsEveryEarlierOne() {
         long now = 1_800_000_000_000L;
         long expiry = ((2 * now + 1) << 19) + 100_000;
-        long later = UnprovenRestart.leap(3, now + 1);
-        long withASlowClock = UnprovenRestart.leap(expiry, now - 60_000);
+        long later = UnprovenRestart.bump(3, now + 1);
+        long withASlowClock = UnprovenRestart.bump(expiry, now - 60_000);
 
-        assertThat(List.of(later, withASlowClock)).allMatch(term -> term > expiry + UnprovenRestart.LEAST_LEAP);
+        assertThat(List.of(later, withASlowClock)).allMatch(term -> term > expiry + UnprovenRestart.LEAST_BUMP);
         assertThat(UnprovenRestart.millisOf(expiry)).isEqualTo(now);
     }
 

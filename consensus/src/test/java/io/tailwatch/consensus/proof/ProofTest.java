@@ -120,23 +120,23 @@ class ProofTest {
     }
 
     @Test
-    void restartedReplicasAloneWaitForEveryServerThatIsUpAndThenLeap() {
+    void restartedReplicasAloneWaitForEveryServerThatIsUpAndThenBump() {
         Map<Integer, ReplicaStatus> answers = Map.of(1, status(10, false), 2, status(10, false));
         assertThat(proof.weigh(restarted, WIDE, answers, 100)).containsExactly(new Step.Replay());
         assertThat(proof.state()).isEqualTo(State.RESUMING);
         assertThat(proof.tend(restarted, false, 200).orElseThrow().servers()).hasSize(5);
         assertThat(proof.weigh(restarted, WIDE, answers, 5_099)).containsExactly(new Step.Replay());
 
-        long leapt = UnprovenRestart.leap(TERM, liveness.nowMillis());
+        long bumped = UnprovenRestart.bump(TERM, liveness.nowMillis());
         assertThat(proof.weigh(restarted, WIDE, answers, 5_100))
                 .containsExactly(
-                        new Step.RaiseTerm(leapt),
-                        new Step.TakeFence(new Fence(leapt, new LogPlace(TERM, 10))),
+                        new Step.RaiseTerm(bumped),
+                        new Step.TakeFence(new Fence(bumped, new LogPlace(TERM, 10))),
                         new Step.Replay());
     }
 
     @Test
-    void aReplicaThatIsNoVoterLeavesTheLeapToTheVoters() {
+    void aReplicaThatIsNoVoterLeavesTheBumpToTheVoters() {
         List<List<Integer>> two = List.of(List.of(1, 2));
         var stopped = new ReplicaStatus(
                 Doubt.NONE, TERM, TERM, 20, two, 15, false, false, false, false, ReplicaStatus.Delay.NONE, List.of());
@@ -151,7 +151,7 @@ class ProofTest {
     }
 
     @Test
-    void filesInDoubtGoOnceTheyHaveLongHadNoVoteButSoundOnesWaitForTheirSeat() {
+    void filesInDoubtGoOnceTheyHaveLongHadNoVoteButSoundOnesWaitForTheirVoterSlot() {
         var leader = new ReplicaStatus(
                 Doubt.NONE,
                 TERM,
@@ -332,12 +332,12 @@ class ProofTest {
     }
 
     private static ReplicaStatus resumedAt(long index) {
-        long leapt = UnprovenRestart.leap(TERM, 1_000);
-        List<UnprovenRestart> restarts = List.of(new UnprovenRestart(leapt, index));
+        long bumped = UnprovenRestart.bump(TERM, 1_000);
+        List<UnprovenRestart> restarts = List.of(new UnprovenRestart(bumped, index));
         return new ReplicaStatus(
                 Doubt.NONE,
-                leapt,
-                leapt,
+                bumped,
+                bumped,
                 60,
                 List.of(VOTERS),
                 5,

@@ -15,9 +15,9 @@ import io.tailwatch.consensus.proof.Fence;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.runtime.disk.Syncs;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.DivergenceCheck;
 import io.tailwatch.transport.Liveness;
 import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Tripwire;
 import io.tailwatch.transport.links.Founding;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -76,7 +76,7 @@ class AcknowledgementTest {
                 new Messenger(new NoPeers(SELF), allUp, (_, _, _) -> false),
                 record,
                 new Founding(null),
-                new Tripwire(),
+                new DivergenceCheck(),
                 tuning,
                 () -> {});
         folder = new ReplicaFolder(disk, cluster, 1);

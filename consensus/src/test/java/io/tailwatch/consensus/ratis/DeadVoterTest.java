@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A dead voter loses its seat, so that others can restart without it, and gets it back at once. */
+/** A dead voter loses its slot, so that others can restart without it, and gets it back at once. */
 class DeadVoterTest {
     private static final Tuning QUICK = TestCluster.tuning(Duration.ofHours(1), Duration.ofSeconds(4));
 
@@ -69,7 +69,7 @@ class DeadVoterTest {
     }
 
     @Test
-    void aVoterWhoseDiskFailsHoldsUpNoRestartAndIsSeatedWhenItWorksAgain() throws IOException {
+    void aVoterWhoseDiskFailsHoldsUpNoRestartAndIsReadmittedWhenItWorksAgain() throws IOException {
         try (var cluster = started(new TestCluster(folder, 3, 1, QUICK))) {
             Path probe = cluster.disk(2).resolve("probe-group-" + SHARD + ".draft");
             Files.createDirectories(probe.resolve("in-the-way"));
@@ -154,18 +154,19 @@ class DeadVoterTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void oneThatReturnsEmptyIsFedFirstSoThatAnotherDiskMayBeLostMeanwhile(boolean keepsItsLedger) throws IOException {
+    void oneThatReturnsEmptyCatchesUpFirstSoThatAnotherDiskMayBeLostMeanwhile(boolean keepsItsLedger)
+            throws IOException {
         try (var cluster = started(new TestCluster(folder, 3, 1, QUICK))) {
             cluster.stop(2);
             awaitVoters(cluster, 0, SHARD, 0, 1);
             DurableFiles.deleteTree(keepsItsLedger ? cluster.disk(2).resolve("group-" + SHARD) : cluster.disk(2));
             var sent = new AtomicInteger();
             cluster.lose((to, request) -> {
-                boolean feeds = to == 2
+                boolean isCatchUp = to == 2
                         && Messenger.group(request) == SHARD
                         && Messenger.kind(request) == Messenger.Kind.APPEND;
-                sent.addAndGet(feeds ? 1 : 0);
-                return feeds;
+                sent.addAndGet(isCatchUp ? 1 : 0);
+                return isCatchUp;
             });
             cluster.start(2);
             await("it is sent entries again and again", () -> sent.get() >= 3);
@@ -241,7 +242,7 @@ class DeadVoterTest {
         }
     }
 
-    /** A leader that has restarted never saw it dead, and so feeds it as it would a new replica. */
+    /** A leader that has restarted never saw it dead, and so catches it up as it would a new replica. */
     @Test
     void oneThatReturnsInALaterTermThanTheLeadersIsTakenBack() throws IOException {
         var tuning = TestCluster.tuning(Duration.ofHours(1), Duration.ofSeconds(24));
@@ -271,23 +272,23 @@ class DeadVoterTest {
     }
 
     @Test
-    void aSeatGoesBackToItsServerThoughAnotherIsBeingFedForIt() {
+    void aVoterSlotGoesBackToItsServerThoughAnotherIsCatchingUpForIt() {
         try (var cluster = started(new TestCluster(folder, 4, 1, QUICK))) {
             List<Integer> voters = cluster.get(0).voters(SHARD);
             int spare = IntStream.range(0, 4)
                     .filter(server -> !voters.contains(server))
                     .findAny()
                     .orElseThrow();
-            var fed = new AtomicBoolean();
+            var catchingUp = new AtomicBoolean();
             cluster.lose((to, request) -> {
-                boolean feeds = to == spare
+                boolean isCatchUp = to == spare
                         && Messenger.group(request) == SHARD
                         && Messenger.kind(request) == Messenger.Kind.APPEND;
-                fed.compareAndSet(false, feeds);
-                return feeds;
+                catchingUp.compareAndSet(false, isCatchUp);
+                return isCatchUp;
             });
             cluster.stop(voters.getFirst());
-            await("the spare is being fed", fed::get);
+            await("the spare is being fed", catchingUp::get);
 
             cluster.start(voters.getFirst());
             cluster.commit(SHARD, 1, 10);
@@ -296,7 +297,7 @@ class DeadVoterTest {
     }
 
     @Test
-    void aLeaderThatWasElectedDuringTheDropGivesTheSeatBack() throws IOException {
+    void aLeaderThatWasElectedDuringTheDropGivesTheVoterSlotBack() throws IOException {
         try (var cluster = started(new TestCluster(folder, 3, 1, QUICK))) {
             int leader = cluster.leader(SHARD);
             int stays = (leader + 1) % 3;

@@ -100,7 +100,7 @@ class GenerationsTest {
     }
 
     @Test
-    void aMajorityOfTheNamedRunsBeginsAndALaterRunOfTheThirdIsFedByThem() {
+    void aMajorityOfTheNamedRunsBeginsAndALaterRunOfTheThirdCatchesUpFromThem() {
         try (var cluster = new TestCluster(folder, 3, 1, WHOLE_LOG)) {
             cluster.startAll();
             var named = both(cluster.runsOf(0, 1, 2));

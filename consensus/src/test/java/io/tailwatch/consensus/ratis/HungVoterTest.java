@@ -59,7 +59,7 @@ class HungVoterTest {
                         () -> IntStream.of(others)
                                 .allMatch(cluster.networks.get(hung).liveness()::isUp));
 
-                assertThat(resumed.term() - before.term()).isGreaterThan(UnprovenRestart.LEAST_LEAP);
+                assertThat(resumed.term() - before.term()).isGreaterThan(UnprovenRestart.LEAST_BUMP);
                 assertThat(cluster.get(hung).wasUndone(CONTROL, resumed)).isFalse();
 
                 if (waiting.isDone()) {

@@ -146,21 +146,21 @@ class StandstillTest {
 
     @Test
     @Execution(CONCURRENT)
-    void aBusyGroupGivesUpAServerThatDiesWhileItIsFed() {
+    void aBusyGroupGivesUpAServerThatDiesWhileItCatchesUp() {
         try (var cluster = started(4)) {
-            var fed = new AtomicInteger(-1);
+            var catchingUp = new AtomicInteger(-1);
             cluster.lose((server, request) -> {
                 boolean snapshot = server == 3 && Messenger.kind(request) == Messenger.Kind.GIVE_SNAPSHOT;
                 if (snapshot) {
-                    fed.compareAndSet(-1, Messenger.group(request));
+                    catchingUp.compareAndSet(-1, Messenger.group(request));
                 }
                 return snapshot;
             });
             cluster.add();
             await(
                     "it is being fed",
-                    () -> fed.get() >= 0
-                            && cluster.get(cluster.leader(fed.get())).holdsReplicas(3));
+                    () -> catchingUp.get() >= 0
+                            && cluster.get(cluster.leader(catchingUp.get())).holdsReplicas(3));
             cluster.stop(3);
 
             await("it is given up", () -> {

@@ -159,11 +159,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     private String causeOfTrip(int server) {
-        return networks.get(server).tripwire().whenTripped().join();
+        return networks.get(server).divergenceCheck().whenTripped().join();
     }
 
     boolean hasTripped(int server) {
-        return networks.get(server).tripwire().isTripped();
+        return networks.get(server).divergenceCheck().isTripped();
     }
 
     boolean waits(int server) {

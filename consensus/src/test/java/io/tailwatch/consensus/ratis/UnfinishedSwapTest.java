@@ -92,7 +92,7 @@ class UnfinishedSwapTest {
         }
     }
 
-    /** Its fence is then its own log, and admits no candidate that could wake it. If all restart, the term leaps too. */
+    /** Its fence is then its own log, and admits no candidate that could wake it. If all restart, the term is bumped too. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLeaverThatRestartsWithTheOnlyJointVotersStands(boolean allRestart) throws IOException {
@@ -149,7 +149,7 @@ class UnfinishedSwapTest {
 
     /** After a restart it does not know that the list without it is committed, and so gives up entries that it has acknowledged. */
     @Test
-    void aJoinerThatTruncatesItsLogIsFedAgainByTheSameLeader() {
+    void aJoinerThatTruncatesItsLogCatchesUpAgainFromTheSameLeader() {
         try (var cluster = new TestCluster(folder, 4, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();
             cluster.commit(SHARD, 30, 100_000);

@@ -48,7 +48,7 @@ class MovesTest {
             placement = new TargetPlacement(config, liveness, Duration.ofSeconds(24));
             var directory = new LeaderDirectory(config, liveness);
             moves = new Moves(
-                    0, GROUP, liveness, directory, placement, new Feeding(), config.schedule(), Duration.ZERO, 0);
+                    0, GROUP, liveness, directory, placement, new CatchUpLimit(), config.schedule(), Duration.ZERO, 0);
             placement.refresh(0);
         }
 
@@ -83,7 +83,7 @@ class MovesTest {
     }
 
     @Test
-    void aDeadVoterLosesItsSeatAndGetsItBackAtOnce() {
+    void aDeadVoterLosesItsVoterSlotAndGetsItBackAtOnce() {
         Led led = new Led(THREE);
         led.liveness.down.add(2);
         assertThat(led.tend(7_999)).isEmpty();
@@ -92,10 +92,10 @@ class MovesTest {
         led.moves.ended(true, 8_010);
 
         led.liveness.down.clear();
-        assertThat(led.tend(9_000)).contains(new Step.Seat(List.of(0, 1, 2)));
+        assertThat(led.tend(9_000)).contains(new Step.Readmit(List.of(0, 1, 2)));
         led.moves.ended(false, 9_010);
         assertThat(led.moves.state()).isEqualTo(State.BACKING_OFF);
-        assertThat(led.tend(9_020)).contains(new Step.Seat(List.of(0, 1, 2)));
+        assertThat(led.tend(9_020)).contains(new Step.Readmit(List.of(0, 1, 2)));
     }
 
     @Test
@@ -111,7 +111,7 @@ class MovesTest {
         assertThat(led.tend(9_000)).isEmpty();
 
         led.sick.clear();
-        assertThat(led.tend(9_200)).contains(new Step.Seat(List.of(0, 1, 2)));
+        assertThat(led.tend(9_200)).contains(new Step.Readmit(List.of(0, 1, 2)));
     }
 
     @ParameterizedTest
@@ -119,18 +119,19 @@ class MovesTest {
         "IN_DOUBT, ENOUGH, true", "IN_DOUBT, TIGHT, true", "IN_DOUBT, SHORT, false",
         "NO_FILES, ENOUGH, true", "NO_FILES, TIGHT, false", "NO_FILES, SHORT, false"
     })
-    void oneThatIsNotSoundIsNeverSeatedAtOnceAndIsFedIfItFits(Answer answer, DiskRoom room, boolean isFed) {
+    void oneThatIsNotSoundIsNeverReadmittedAtOnceAndCatchesUpIfItFits(Answer answer, DiskRoom room, boolean catchesUp) {
         Led led = new Led(THREE);
         led.voters = List.of(0, 1);
         led.answers.put(2, answer);
         led.liveness.speaker = 2;
         room.announce(led.liveness);
 
-        assertThat(led.tend(9_000)).isEqualTo(isFed ? Optional.of(new Step.Feed(List.of(0, 1, 2))) : Optional.empty());
+        assertThat(led.tend(9_000))
+                .isEqualTo(catchesUp ? Optional.of(new Step.CatchUp(List.of(0, 1, 2))) : Optional.empty());
     }
 
     @Test
-    void oneThatAnswersKeepsItsSeatHoweverFarItIsBehind() {
+    void oneThatAnswersKeepsItsVoterSlotHoweverFarItIsBehind() {
         Led led = new Led(THREE);
         led.behind.add(2);
         for (long now = 0; now < 60_000; now += 200) {
@@ -147,7 +148,7 @@ class MovesTest {
     }
 
     @Test
-    void oneThatHasJustBeenSeatedIsNotDroppedBeforeThePlacementHearsOfIt() {
+    void oneThatHasJustBeenReadmittedIsNotDroppedBeforeThePlacementHearsOfIt() {
         Led led = new Led(THREE);
         led.liveness.down.add(2);
         led.placement.refresh(8_000);
@@ -173,7 +174,7 @@ class MovesTest {
     }
 
     @Test
-    void aReplicaIsFedOnlyToADiskThatHasRoomForIt() {
+    void aReplicaCatchesUpOnlyOnADiskThatHasRoomForIt() {
         Led led = new Led(FIVE);
         List.of(3, 4).forEach(spare -> led.answers.put(spare, Answer.NO_FILES));
         led.voters = List.of(0, 1);
@@ -185,18 +186,18 @@ class MovesTest {
         }
 
         DiskRoom.ENOUGH.announce(led.liveness);
-        assertThat(led.tend(30_000)).contains(new Step.Feed(List.of(0, 1, 4)));
+        assertThat(led.tend(30_000)).contains(new Step.CatchUp(List.of(0, 1, 4)));
         DiskRoom.TIGHT.announce(led.liveness);
         assertThat(led.tend(31_000)).isEmpty();
         DiskRoom.SHORT.announce(led.liveness);
-        assertThat(led.tend(32_000)).contains(new Step.GiveUpFeeding());
+        assertThat(led.tend(32_000)).contains(new Step.GiveUpCatchUp());
     }
 
     @Test
     void theVotersThatAMoveAsksForSurviveTheZoneInWhichItHappens() {
         Led led = inThreeZones(Set.of(1));
 
-        List<Integer> asked = ((Step.Feed) led.tend(1_000).orElseThrow()).voters();
+        List<Integer> asked = ((Step.CatchUp) led.tend(1_000).orElseThrow()).voters();
 
         assertThat(asked).filteredOn(voter -> voter % 3 != 1).hasSizeGreaterThan(asked.size() / 2);
     }
@@ -211,7 +212,7 @@ class MovesTest {
         for (int behind : List.of(1, 2)) {
             Led led = inThreeZones(Set.of(1, 2));
             led.behind.add(behind);
-            assertThat(led.tend(1_000)).contains(new Step.Feed(List.of(0, 3 - behind, behind + 3)));
+            assertThat(led.tend(1_000)).contains(new Step.CatchUp(List.of(0, 3 - behind, behind + 3)));
         }
     }
 
@@ -221,10 +222,10 @@ class MovesTest {
         led.behind.add(2);
         assertThat(led.tend(1_000)).isEmpty();
         led.behind.clear();
-        assertThat(led.tend(1_200)).contains(new Step.Feed(List.of(0, 2, 4)));
+        assertThat(led.tend(1_200)).contains(new Step.CatchUp(List.of(0, 2, 4)));
         assertThat(led.tend(1_400)).isEmpty();
         led.liveness.down.add(2);
-        assertThat(led.tend(1_600)).contains(new Step.GiveUpFeeding());
+        assertThat(led.tend(1_600)).contains(new Step.GiveUpCatchUp());
     }
 
     private static Led inThreeZones(Set<Integer> retiring) {
@@ -252,7 +253,7 @@ class MovesTest {
                 Step step = led.tend(now).orElse(null);
                 seen.add(led.moves.state());
                 if (step != null) {
-                    assertThat(asked != null).as("seed %d", seed).isEqualTo(step instanceof Step.GiveUpFeeding);
+                    assertThat(asked != null).as("seed %d", seed).isEqualTo(step instanceof Step.GiveUpCatchUp);
                     asked = asked == null ? votersAfter(step, led) : asked;
                 }
                 if (asked != null && random.nextBoolean()) {
@@ -275,11 +276,11 @@ class MovesTest {
                 assertThat(led.moves.ready(led, voters)).hasSizeGreaterThan(voters.size() / 2);
                 yield voters;
             }
-            case Step.Seat(List<Integer> voters) -> {
+            case Step.Readmit(List<Integer> voters) -> {
                 assertThat(voters.size() / 2).as("a majority is no larger").isEqualTo(led.voters.size() / 2);
                 yield voters;
             }
-            case Step.Feed(List<Integer> voters) -> {
+            case Step.CatchUp(List<Integer> voters) -> {
                 assertThat(voters).doesNotHaveDuplicates().contains(0).hasSizeGreaterThanOrEqualTo(led.voters.size());
                 assertThat(led.voters).containsAll(voters.subList(0, voters.size() - 1));
                 assertThat(led.moves.ready(led, voters)).hasSizeGreaterThan(voters.size() / 2);

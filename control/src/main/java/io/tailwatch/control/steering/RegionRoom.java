@@ -25,7 +25,7 @@ public record RegionRoom(long paths, long refusedMap, long refusedTick) {
         if (isFull()) {
             liveness.announce(SUBJECT, said);
         } else {
-            liveness.mention(SUBJECT, said);
+            liveness.gossip(SUBJECT, said);
         }
     }
 

@@ -219,10 +219,10 @@ class SteeringTest {
     @Test
     void aRestartedServerTakesNoRegionUntilItsWarmUpHasEnded() {
         loseAndRegain(2);
-        Warmth.COLD.announce(cluster.network.ends.get(2));
+        WarmUpStatus.COLD.announce(cluster.network.ends.get(2));
         cluster.advance(5000);
         assertThat(latest().includes(2)).isFalse();
-        Warmth.WARM.announce(cluster.network.ends.get(2));
+        WarmUpStatus.WARM.announce(cluster.network.ends.get(2));
         cluster.advance(1000);
         assertThat(latest().includes(2)).isTrue();
     }
@@ -230,7 +230,7 @@ class SteeringTest {
     @Test
     void aLeaversRegionGoesToAColdServerSoonerThanToTooFew() {
         loseAndRegain(2);
-        Warmth.COLD.announce(cluster.network.ends.get(2));
+        WarmUpStatus.COLD.announce(cluster.network.ends.get(2));
         cluster.advance(5000);
         new Drain(Drain.Cause.STOPPING, Set.of(Drain.Work.REGION)).announce(cluster.network.ends.get(3));
         cluster.advance(50);

@@ -11,8 +11,8 @@ final class Effort {
     static final int RIDER = 2500;
     static final int NODE = 120;
     static final int MEASURED_TICK = 17;
-    static final int FLOORED_TICK = 11;
-    static final int FLOOR = 70;
+    static final int BOUNDED_TICK = 11;
+    static final int LOWER_BOUND = 70;
     static final int TERM = 90;
     static final int CENTRE = 250;
     static final int LABEL = 700;

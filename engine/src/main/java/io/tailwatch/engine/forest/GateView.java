@@ -19,7 +19,7 @@ final class GateView {
     /** Of the moved rider. */
     final RiderParts parts;
 
-    final Stays stays;
+    final DwellPoints dwellPoints;
 
     private final Landmarks landmarks;
     private final Field field;
@@ -32,8 +32,8 @@ final class GateView {
         this.landmarks = landmarks;
         this.field = field;
         this.effort = effort;
-        stays = new Stays(landmarks, window);
-        parts = new RiderParts(window, stays.readings.shift);
+        dwellPoints = new DwellPoints(landmarks, window);
+        parts = new RiderParts(window, dwellPoints.readings.shift);
     }
 
     /**
@@ -46,13 +46,13 @@ final class GateView {
         landmarks.read(gates, gates.length, 0, readings);
         long approach = 0;
         for (int index = 0; index < rider.length; index++) {
-            stays.readings.points[index] = rider[index];
+            dwellPoints.readings.points[index] = rider[index];
             if (walls.around(rider[index]) != city) {
                 approach += move(index, gates);
             }
         }
-        stays.draw(tick);
-        parts.take(stays);
+        dwellPoints.draw(tick);
+        parts.take(dwellPoints);
         effort.spend(Effort.RIDER);
         effort.lookUp(gates.length, Effort.CENTRE);
         return approach;
@@ -64,12 +64,12 @@ final class GateView {
         for (int gate = 1; gate < gates.length; gate++) {
             nearest = distances[gate] < distances[nearest] ? gate : nearest;
         }
-        StayGaps.BEST.gaps(readings, 0, gates.length, readings, nearest, 0, gaps);
+        DwellGaps.BEST.gaps(readings, 0, gates.length, readings, nearest, 0, gaps);
         long least = Long.MAX_VALUE;
         for (int gate = 0; gate < gates.length; gate++) {
             least = Math.min(least, distances[gate] - gaps[gate]);
         }
-        stays.readings.points[index] = gates[nearest];
+        dwellPoints.readings.points[index] = gates[nearest];
         return least;
     }
 }

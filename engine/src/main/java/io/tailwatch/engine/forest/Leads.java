@@ -6,7 +6,10 @@ import io.tailwatch.engine.store.Ranking;
 import io.tailwatch.engine.store.SlotKeys;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 
-/** The paths and the entries of the bunches' tree that a search has yet to look at, lowest floor first. One thread at a time. */
+/**
+ * The paths and the entries of the pivot clusters' tree that a search has yet to look at, least lower bound first. One thread at a
+ * time.
+ */
 final class Leads {
     /** A lead is a slot with this bit, or an entry under its level. */
     static final int PATH = 1 << 30;
@@ -36,13 +39,13 @@ final class Leads {
         queue.clear();
     }
 
-    /** The floor is cut to the range of an int. From above it is still a floor, and from below it makes the lead due. */
-    void add(long floor, int lead) {
+    /** The lower bound is cut to the range of an int. From above it is still a lower bound, and from below it makes the lead due. */
+    void add(long lowerBound, int lead) {
         allowance.list(queue.size());
-        queue.enqueue((long) Math.clamp(floor, Integer.MIN_VALUE, Integer.MAX_VALUE) << Integer.SIZE | lead);
+        queue.enqueue((long) Math.clamp(lowerBound, Integer.MIN_VALUE, Integer.MAX_VALUE) << Integer.SIZE | lead);
     }
 
-    /** Whether the lowest floor is at most the bar. */
+    /** Whether the least lower bound is at most the bar. */
     boolean isDue() {
         return !queue.isEmpty() && queue.firstLong() >> Integer.SIZE <= Math.max(ranking.bar(), Integer.MIN_VALUE);
     }

@@ -6,7 +6,7 @@ import io.tailwatch.roads.city.Cities;
 import io.tailwatch.roads.city.Walls;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
-/** Goes through the {@link LoosePaths} for one search, and gives it those that no floor rules out. One thread at a time. */
+/** Goes through the {@link LoosePaths} for one search, and gives it those that no lower bound rules out. One thread at a time. */
 final class LooseWalk {
     /** A city is swept again through its gates if it has so many rows, and one more for each gate. */
     private static final int FEWEST_ROWS = 32;
@@ -66,7 +66,7 @@ final class LooseWalk {
         for (int i = 0; i < count; i++) {
             int slot = sweep.slot(i);
             if (gated.isEmpty() || !gated.contains(loose.cityOf(slot))) {
-                addLead(parts.decimetres(sweep.floor(i), parts.slack), slot);
+                addLead(parts.decimetres(sweep.lowerBound(i), parts.slack), slot);
             }
         }
     }
@@ -102,16 +102,16 @@ final class LooseWalk {
         }
         for (int i = 0; own < rows && i < count; i++) {
             if (loose.cityOf(gateSweep.slot(i)) == city) {
-                addLead(approach + view.parts.decimetres(gateSweep.floor(i), view.parts.slack), gateSweep.slot(i));
+                addLead(approach + view.parts.decimetres(gateSweep.lowerBound(i), view.parts.slack), gateSweep.slot(i));
             }
         }
         return own < rows;
     }
 
-    private void addLead(long rowFloor, int slot) {
-        long floor = Math.max(rowFloor, scores.need(slot));
-        if (floor <= ranking.bar()) {
-            leads.add(floor, Leads.PATH | slot);
+    private void addLead(long rowLowerBound, int slot) {
+        long lowerBound = Math.max(rowLowerBound, scores.need(slot));
+        if (lowerBound <= ranking.bar()) {
+            leads.add(lowerBound, Leads.PATH | slot);
         }
     }
 }

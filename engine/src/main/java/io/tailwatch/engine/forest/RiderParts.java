@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A rider's {@link Stays} as a {@link BoxTree} compares them, in parts of at most 64 ticks. One thread at a time. */
+/** A rider's {@link DwellPoints} as a {@link BoxTree} compares them, in parts of at most 64 ticks. One thread at a time. */
 final class RiderParts {
     // A part has its readings, each in both halves of an int, and then these.
     static final int LOW_TICKS = LANDMARKS;
@@ -18,23 +18,23 @@ final class RiderParts {
 
     static final int PART = LANDMARKS + 4;
 
-    /** Floors in units are under this: 2^15 for each tick of the longest window. */
+    /** Lower bounds in units are under this: 2^15 for each tick of the longest window. */
     private static final int MOST_UNITS = 1 << 27;
 
     final int window;
     int[] parts = {};
     int end;
 
-    /** In units, what the rider's stays may overstate its gaps by. */
+    /** In units, what the rider's dwell points may overstate its gaps by. */
     int slack;
 
-    // See Stays.
+    // See DwellPoints.
     int spare;
     int radius;
 
     /**
-     * The same for gaps from one fixed point. A stay's gaps from that sum to at least their number times the gap from their mean, and
-     * rounding the mean costs a unit a tick.
+     * The same for gaps from one fixed point. A dwell point's gaps from that sum to at least their number times the gap from their
+     * mean, and rounding the mean costs a unit a tick.
      */
     final int slackFromPoint;
 
@@ -49,7 +49,7 @@ final class RiderParts {
         slackFromPoint = window;
     }
 
-    void take(Stays rider) {
+    void take(DwellPoints rider) {
         end = 0;
         for (int i = 0; i < rider.count * rider.words; i++) {
             if (rider.ticks[i] != 0) {
@@ -57,13 +57,13 @@ final class RiderParts {
             }
         }
         slack = rider.slack;
-        // Deviations need not cancel in a part of a stay.
+        // Deviations need not cancel in a part of a dwell point.
         spare = rider.words == 1 ? rider.spare : 0;
         radius = rider.radius;
         outlined = false;
     }
 
-    private void add(Stays rider, int word) {
+    private void add(DwellPoints rider, int word) {
         parts = IntArrays.grow(parts, end + PART);
         for (int landmark = 0; landmark < LANDMARKS; landmark++) {
             parts[end + landmark] = rider.means[word / rider.words * LANDMARKS + landmark] * 0x1_0001;
@@ -75,7 +75,7 @@ final class RiderParts {
         parts[end + LOW_TICKS] = (int) ticks;
         parts[end + HIGH_TICKS] = (int) (ticks >>> Integer.SIZE);
         parts[end + SIZE] = Long.bitCount(ticks);
-        parts[end + FIELD] = Rows.TICKS + 4 * word;
+        parts[end + FIELD] = PathRows.TICKS + 4 * word;
         end += PART;
     }
 
@@ -97,7 +97,7 @@ final class RiderParts {
             int size = 0;
             Arrays.fill(parts, first, first + LANDMARKS, 0);
             for (int part = 0; part < rider.end; part += PART) {
-                long ticks = half[(rider.parts[part + FIELD] - Rows.TICKS) / 4];
+                long ticks = half[(rider.parts[part + FIELD] - PathRows.TICKS) / 4];
                 int shared = Integer.bitCount(rider.parts[part + LOW_TICKS] & (int) ticks)
                         + Integer.bitCount(rider.parts[part + HIGH_TICKS] & (int) (ticks >>> Integer.SIZE));
                 size += shared;
@@ -115,13 +115,13 @@ final class RiderParts {
         }
     }
 
-    /** The highest floor in units that can belong to a score of at most this. Rounding takes under a unit a term. */
+    /** The greatest lower bound in units that can belong to a score of at most this. Rounding takes under a unit a term. */
     int units(long score, int ownSlack) {
-        return Math.clamp((score >> shift) + window + ownSlack, -MOST_UNITS, StayGaps.FAR);
+        return Math.clamp((score >> shift) + window + ownSlack, -MOST_UNITS, DwellGaps.FAR);
     }
 
-    /** The floor under a score that a tree's floor gives. */
-    long decimetres(int floor, int ownSlack) {
-        return ((long) floor - ownSlack - window) << shift;
+    /** The lower bound on a score that a tree's lower bound gives. */
+    long decimetres(int lowerBound, int ownSlack) {
+        return ((long) lowerBound - ownSlack - window) << shift;
     }
 }

@@ -1,4 +1,4 @@
-/** Matching for riders that leap or are far from all others, in trees that hold every path. */
+/** Matching for riders that jump or are far from all others, in trees that hold every path. */
 @NullMarked
 package io.tailwatch.engine.forest;
 

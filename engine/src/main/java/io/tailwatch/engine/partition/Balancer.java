@@ -75,7 +75,7 @@ public final class Balancer {
         MapBuilder builder = new MapBuilder(
                 corrected, current, servers, calibration, new Loading(corrected, calibration, tickNanos), pathRoom);
         if (lost > 0) {
-            Inheritance.share(builder, lost);
+            RangeReassignment.share(builder, lost);
         }
         if (joiners.length > 0) {
             new Leveller(builder).level();

@@ -7,7 +7,7 @@ import java.util.Arrays;
 final class Listing {
     int[] slots = {};
 
-    /** Each one's number among its owner's sleepers or pairs, where that is wanted. */
+    /** Each one's number among its owner's deferred or tracked candidates, where that is wanted. */
     int[] numbers = {};
 
     /** Room for their sketches' addresses. */

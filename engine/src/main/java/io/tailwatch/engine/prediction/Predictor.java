@@ -11,19 +11,19 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's means of answering watches by prediction. A search moves the pairs' scores on, which gives a k-th score that the true
- * one cannot pass. It then wakes the sleepers whose floors that reaches, and is done if it is under the guard. If not it collects
- * under a higher guard, so a bad guess costs only time.
+ * One thread's means of answering watches by prediction. A search moves the tracked candidates' scores on, which gives a k-th score
+ * that the true one cannot pass. It then promotes the deferred candidates whose lower bounds that reaches, and is done if it is under
+ * the threshold. If not it collects under a higher threshold, so a bad guess costs only time.
  *
  * <p>That suits a rider with neighbours, whose key holds most of every score. It gives way to the forest
- * for one that leaps, or whose k-th path is far away, or that has gathered too many pairs.
+ * for one that jumps, or whose k-th path is far away, or that has gathered too many tracked candidates.
  */
 public final class Predictor {
     /** As many forecasts as keep each other's state in the cache. */
     public static final int MOST_TOGETHER = 32;
 
-    /** A batch takes no more forecasts once it has so many sleepers, since none is charged to the budget until it ends. */
-    private static final int MOST_SLEEPERS_TOGETHER = 1 << 15;
+    /** A batch takes no more forecasts once it has so many deferred candidates, since none is charged to the budget until it ends. */
+    private static final int MOST_DEFERRED_TOGETHER = 1 << 15;
 
     /** The mean distance to the k-th path up to which prediction is used. */
     public static final long FARTHEST_DM = 15_000;
@@ -45,28 +45,28 @@ public final class Predictor {
 
     private final long stepDm;
     private final long farthest;
-    private final Predicate<Rider> leaps;
+    private final Predicate<Rider> jumps;
     private final Allowance allowance;
     private final TermReader reader;
     private final Forecaster forecaster;
-    private final Waker waker;
+    private final Promoter promoter;
     private final long[] bars = new long[MOST_TOGETHER];
     private final Forecast[] alone = new Forecast[1];
     /** The last k-th score that this thread found. Riders come in order of place, so it is a cold watch's best guess. */
     private long neighbourScore;
 
     /** With a negative distance it predicts nothing. */
-    public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> leaps, Allowance allowance) {
+    public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> jumps, Allowance allowance) {
         this.allowance = allowance;
-        this.leaps = leaps;
+        this.jumps = jumps;
         Horizon horizon = indexes.horizon;
         stepDm = STEP_DM * horizon.window();
         farthest = farthestDm * horizon.window();
         Distances distances = indexes.roads.newDistances();
         reader = new TermReader(indexes, distances);
         Sketcher sketcher = new Sketcher(indexes);
-        forecaster = new Forecaster(indexes, sketcher, new ThrongTerms(indexes, distances), allowance);
-        waker = new Waker(indexes, sketcher, reader);
+        forecaster = new Forecaster(indexes, sketcher, new HotspotTerms(indexes, distances), allowance);
+        promoter = new Promoter(indexes, sketcher, reader);
     }
 
     /** Between ticks, moves an {@link Forecast#ordinary} forecast to the newest index. */
@@ -76,14 +76,14 @@ public final class Predictor {
     }
 
     private void collectAsExpected(Forecast forecast) {
-        if (forecast.guard == Forecast.UNKNOWN && forecast.expected <= farthest) {
+        if (forecast.threshold == Forecast.UNKNOWN && forecast.expected <= farthest) {
             forecaster.widen(forecast, firstGuess(forecast));
         }
     }
 
     /**
      * Searches several {@link Forecast#ordinary} forecasts at once, step by step, so that their cache misses overlap.
-     * Says of each whether its {@link Forecast#best} are the k best, as they are if they are under its guard.
+     * Says of each whether its {@link Forecast#best} are the k best, as they are if they are under its threshold.
      */
     public void runTogether(Forecast[] forecasts, int offered, boolean[] settled) {
         int caughtUp = whileThereIsRoom(forecasts, offered, forecaster::catchUp);
@@ -91,35 +91,36 @@ public final class Predictor {
         int count = whileThereIsRoom(forecasts, caughtUp, this::collectAsExpected);
         Arrays.fill(settled, count, offered, false);
         for (int i = 0; i < count; i++) {
-            long bar = forecasts[i].pairs.bar();
-            bars[i] = bar <= forecasts[i].guard ? bar : Math.min(forecasts[i].guard, firstGuess(forecasts[i]));
+            long bar = forecasts[i].tracked.bar();
+            bars[i] = bar <= forecasts[i].threshold ? bar : Math.min(forecasts[i].threshold, firstGuess(forecasts[i]));
         }
-        wake(forecasts, count);
+        promote(forecasts, count);
         for (int i = 0; i < count; i++) {
-            settled[i] = forecasts[i].pairs.bar() <= Math.min(bars[i], forecasts[i].guard) && !forecasts[i].crowded;
+            settled[i] =
+                    forecasts[i].tracked.bar() <= Math.min(bars[i], forecasts[i].threshold) && !forecasts[i].crowded;
             if (settled[i]) {
                 conclude(forecasts[i], Forecast.HIGHEST);
             }
         }
     }
 
-    private void wake(Forecast[] forecasts, int count) {
+    private void promote(Forecast[] forecasts, int count) {
         int listed = 0;
         int tallied = 0;
         for (int i = 0; i < count; i++) {
-            listed += forecasts[i].sleepers.size();
+            listed += forecasts[i].deferred.size();
             tallied = Math.max(tallied, forecasts[i].tallied());
         }
         allowance.list(listed + tallied);
-        waker.wake(forecasts, bars, count);
+        promoter.promote(forecasts, bars, count);
     }
 
     /** Returns how many it got to. */
-    private static int whileThereIsRoom(Forecast[] forecasts, int count, Consumer<Forecast> addingSleepers) {
+    private static int whileThereIsRoom(Forecast[] forecasts, int count, Consumer<Forecast> addingDeferred) {
         int done = 0;
-        for (int sleepers = 0; done < count && sleepers < MOST_SLEEPERS_TOGETHER; done++) {
-            addingSleepers.accept(forecasts[done]);
-            sleepers += forecasts[done].sleepers.size();
+        for (int deferred = 0; done < count && deferred < MOST_DEFERRED_TOGETHER; done++) {
+            addingDeferred.accept(forecasts[done]);
+            deferred += forecasts[done].deferred.size();
         }
         return done;
     }
@@ -140,8 +141,8 @@ public final class Predictor {
     }
 
     /**
-     * A rider that leaps and still has close matches leaps with a crowd, as when a district's phones are misled, and prediction
-     * suits that. So a rider is inspected for leaps only once its k-th score is not close.
+     * A rider that jumps and still has close matches jumps with a crowd, as when a district's phones are misled, and prediction
+     * suits that. So a rider is inspected for jumps only once its k-th score is not close.
      */
     private @Nullable Matches searchAlone(Forecast forecast, long limit) {
         Rider rider = forecast.question.rider;
@@ -149,15 +150,15 @@ public final class Predictor {
         boolean newProbe = forecast.expected == Forecast.UNKNOWN && rider.slot() == Engine.ABSENT;
         boolean steady = forecast.ordinary();
         boolean inspected = !steady && !forecast.isClose(newProbe ? limit : guess);
-        if (guess > farthest || (inspected && leaps.test(rider))) {
+        if (guess > farthest || (inspected && jumps.test(rider))) {
             return null;
         }
         alone[0] = forecast;
         forecaster.catchUp(forecast);
         reader.advance(alone, 1);
-        Pairs pairs = forecast.pairs;
+        TrackedCandidates tracked = forecast.tracked;
         while (guess <= farthest && !forecast.crowded) {
-            if (Math.min(guess, pairs.bar()) > forecast.guard) {
+            if (Math.min(guess, tracked.bar()) > forecast.threshold) {
                 forecaster.widen(forecast, guess);
                 if (forecast.examined > LONG_COLLECTION) {
                     allowance.stopIfTold();
@@ -166,23 +167,24 @@ public final class Predictor {
             if (forecast.crowded) {
                 break;
             }
-            bars[0] = Math.min(Math.min(limit, pairs.bar()), forecast.guard);
-            wake(alone, 1);
-            long bar = Math.min(limit, pairs.bar());
-            if (bar <= forecast.guard && !forecast.crowded) {
+            bars[0] = Math.min(Math.min(limit, tracked.bar()), forecast.threshold);
+            promote(alone, 1);
+            long bar = Math.min(limit, tracked.bar());
+            if (bar <= forecast.threshold && !forecast.crowded) {
                 conclude(forecast, limit);
                 return forecast.best(limit);
             }
-            if (forecast.guard == Forecast.UNKNOWN) {
+            if (forecast.threshold == Forecast.UNKNOWN) {
                 guess = Math.min(bar, guess);
                 continue;
             }
             guess = Math.min(
-                    bar, step(forecast.examined > DEAR_COLLECTION ? step(step(forecast.guard)) : forecast.guard));
-            boolean jumped = steady && pairs.bar() <= limit && bar > guess;
+                    bar,
+                    step(forecast.examined > DEAR_COLLECTION ? step(step(forecast.threshold)) : forecast.threshold));
+            boolean jumped = steady && tracked.bar() <= limit && bar > guess;
             if (!inspected && !forecast.isClose(jumped ? bar : guess)) {
                 inspected = true;
-                if (leaps.test(rider)) {
+                if (jumps.test(rider)) {
                     break;
                 }
             }
@@ -191,7 +193,7 @@ public final class Predictor {
     }
 
     private void conclude(Forecast forecast, long limit) {
-        neighbourScore = Math.min(limit, forecast.pairs.bar());
+        neighbourScore = Math.min(limit, forecast.tracked.bar());
         forecast.succeed(neighbourScore);
         forecaster.narrow(forecast);
         forecaster.shed(forecast);

@@ -14,7 +14,7 @@ final class Costs {
     private static final float PATH = 65;
     private static final float PATH_IN_FOREST = 110;
     private static final float WATCH = 1000;
-    private static final float PAIR = 120;
+    private static final float TRACKED = 120;
     private static final float TERM = 30;
     private static final float DUE = 30;
     private static final float EXAMINED = 25;
@@ -69,13 +69,13 @@ final class Costs {
         if (cursor != null) {
             return cursor.nanos();
         }
-        float nanos = upkeep(tracker.forecast, horizon) + PAIR * tracker.forecast.pairCount();
+        float nanos = upkeep(tracker.forecast, horizon) + TRACKED * tracker.forecast.trackedCount();
         return nanos > MOST_ORDINARY + MOST_ORDINARY_A_MATCH * tracker.forecast.question.k ? (int) nanos : 0;
     }
 
     private static float upkeep(Forecast forecast, Horizon horizon) {
         return WATCH
-                + TERM * horizon.window() * forecast.newPairs()
+                + TERM * horizon.window() * forecast.newTracked()
                 + TALLIED * forecast.tallied()
                 + DUE * forecast.due()
                 + EXAMINED * forecast.examined() / horizon.period();
@@ -85,9 +85,9 @@ final class Costs {
     private static float charge(Tracker tracker, Horizon horizon, float[] costs) {
         Forecast forecast = tracker.forecast;
         ForestCursor cursor = tracker.cursor;
-        int count = cursor == null ? forecast.pairCount() : cursor.keptCount();
+        int count = cursor == null ? forecast.trackedCount() : cursor.keptCount();
         float upkeep = cursor == null ? upkeep(forecast, horizon) : cursor.nanos();
-        float each = cursor == null ? PAIR : 0;
+        float each = cursor == null ? TRACKED : 0;
         if (tracker.rider.slot() != Engine.ABSENT) {
             costs[tracker.rider.slot()] += upkeep;
         } else if (count == 0) {
@@ -96,7 +96,7 @@ final class Costs {
             each += (upkeep + PROBE) / count;
         }
         for (int i = 0; i < count; i++) {
-            costs[cursor == null ? forecast.slotOfPair(i) : cursor.keptSlot(i)] += each;
+            costs[cursor == null ? forecast.slotOfCandidate(i) : cursor.keptSlot(i)] += each;
         }
         return 0;
     }

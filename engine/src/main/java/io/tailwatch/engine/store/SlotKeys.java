@@ -1,17 +1,17 @@
 package io.tailwatch.engine.store;
 
-/** A floor and a slot, or another small number, in one long that sorts by the floor. */
+/** A lower bound and a slot, or another small number, in one long that sorts by the lower bound. */
 public final class SlotKeys {
-    private static final long MAX_FLOOR = Long.MAX_VALUE >>> PathStore.SLOT_BITS;
+    private static final long MAX_LOWER_BOUND = Long.MAX_VALUE >>> PathStore.SLOT_BITS;
 
     private SlotKeys() {}
 
-    /** Capping leaves a floor a floor. */
-    public static long of(long floor, int slot) {
-        return Math.min(floor, MAX_FLOOR) << PathStore.SLOT_BITS | slot;
+    /** Capping leaves a lower bound a lower bound. */
+    public static long of(long lowerBound, int slot) {
+        return Math.min(lowerBound, MAX_LOWER_BOUND) << PathStore.SLOT_BITS | slot;
     }
 
-    public static long floor(long key) {
+    public static long lowerBound(long key) {
         return key >>> PathStore.SLOT_BITS;
     }
 

@@ -8,7 +8,7 @@ import java.util.function.LongPredicate;
 /**
  * The exact scores of some paths, for as long as a key serves. A term never changes while the path and the rider stay on their trips.
  * So a score is a <em>lasting</em> part, from the key's first tick on, which gains one term a tick, and the older terms, which leave one
- * by one. A path whose lasting part has passed the guard stays past it, and is dropped.
+ * by one. A path whose lasting part has passed the threshold stays past it, and is dropped.
  */
 final class Candidates {
     private static final int FIXED_BYTES = 160;
@@ -23,14 +23,23 @@ final class Candidates {
     /** Each one's place in every row of {@link #leavingDm}, whose rows are as long as this array. */
     private int[] columns;
 
-    /** Row r has the sums of the r + 1 terms before the key. One that puts its score over the guard may be too low, but still does that. */
+    /**
+     * Row r has the sums of the r + 1 terms before the key. One that puts its score over the threshold may be too low, but still does
+     * that.
+     */
     private int[] leavingDm;
 
     /** Reads these paths' terms. The trail must be followed from slot 0. */
-    Candidates(int[] collected, LongPredicate isLeftOut, Key key, int guardDm, PathStore paths, Desk desk) {
+    Candidates(
+            int[] collected,
+            LongPredicate isLeftOut,
+            Key key,
+            int thresholdDm,
+            PathStore paths,
+            SearchContext context) {
         int leaving = key.firstSlotAt(paths.tick());
         count = collected.length;
-        desk.allowance.hold(2L * count * (BYTES_EACH + (long) Integer.BYTES * leaving));
+        context.allowance.hold(2L * count * (BYTES_EACH + (long) Integer.BYTES * leaving));
         slots = collected;
         lastingDm = new int[count];
         newestTerms = new int[count];
@@ -46,16 +55,16 @@ final class Candidates {
                 drop(i);
             }
         }
-        read(0, leaving, guardDm, paths, desk);
-        trim(leaving, guardDm);
+        read(0, leaving, thresholdDm, paths, context);
+        trim(leaving, thresholdDm);
     }
 
     /** Gives back the room of the dropped ones, and adds up the others' leaving terms. */
-    private void trim(int leaving, int guardDm) {
+    private void trim(int leaving, int thresholdDm) {
         int[] sums = new int[leaving * count];
         for (int i = 0; i < count; i++) {
             for (int row = 0, sum = 0; row < leaving; row++) {
-                sum = Math.min(guardDm + 1, sum + leavingDm[row * columns.length + columns[i]]);
+                sum = Math.min(thresholdDm + 1, sum + leavingDm[row * columns.length + columns[i]]);
                 sums[row * count + i] = sum;
             }
             columns[i] = i;
@@ -68,24 +77,24 @@ final class Candidates {
         columns = Arrays.copyOf(columns, count);
     }
 
-    /** Adds the terms of that slot of the window and all later ones. The guard may fall from call to call, but not rise. */
-    void readFrom(int firstSlot, int guardDm, PathStore paths, Desk desk) {
-        read(firstSlot, 0, guardDm, paths, desk);
+    /** Adds the terms of that slot of the window and all later ones. The threshold may fall from call to call, but not rise. */
+    void readFrom(int firstSlot, int thresholdDm, PathStore paths, SearchContext context) {
+        read(firstSlot, 0, thresholdDm, paths, context);
     }
 
-    private void read(int firstSlot, int firstLasting, int guardDm, PathStore paths, Desk desk) {
+    private void read(int firstSlot, int firstLasting, int thresholdDm, PathStore paths, SearchContext context) {
         for (int slot = firstSlot; slot < paths.window() && count > 0; ) {
-            int stretch = desk.trail.turnTo(slot);
-            int batch = Desk.MOST_POINTS / stretch;
+            int stretch = context.trail.turnTo(slot);
+            int batch = SearchContext.MOST_POINTS / stretch;
             for (int from = 0; from < count; from += batch) {
                 int to = Math.min(count, from + batch);
-                long[] points = desk.pointsOf(slots, from, to, slot, stretch);
+                long[] points = context.pointsOf(slots, from, to, slot, stretch);
                 for (int i = from; i < to; i++) {
-                    add(i, points, (i - from) * stretch, stretch, firstLasting - slot, guardDm, desk.trail);
+                    add(i, points, (i - from) * stretch, stretch, firstLasting - slot, thresholdDm, context.trail);
                 }
             }
             for (int i = count - 1; i >= 0; i--) {
-                if (lastingDm[i] > guardDm) {
+                if (lastingDm[i] > thresholdDm) {
                     drop(i);
                 }
             }
@@ -94,16 +103,16 @@ final class Candidates {
     }
 
     /** Takes one's points in a stretch that starts so many slots before the key. */
-    private void add(int i, long[] points, int at, int stretch, int beforeKey, int guardDm, Trail trail) {
+    private void add(int i, long[] points, int at, int stretch, int beforeKey, int thresholdDm, Trail trail) {
         int older = Math.clamp(beforeKey, 0, stretch);
-        int sum = trail.read(points, at, older, guardDm - lastingDm[i]) ? lastingDm[i] : guardDm + 1;
-        for (int index = older; index < stretch && sum <= guardDm; index++) {
-            newestTerms[i] = trail.term(index, points[at + index], guardDm - sum);
+        int sum = trail.read(points, at, older, thresholdDm - lastingDm[i]) ? lastingDm[i] : thresholdDm + 1;
+        for (int index = older; index < stretch && sum <= thresholdDm; index++) {
+            newestTerms[i] = trail.term(index, points[at + index], thresholdDm - sum);
             sum += newestTerms[i];
         }
-        for (int index = 0; index < older && sum <= guardDm; index++) {
+        for (int index = 0; index < older && sum <= thresholdDm; index++) {
             leavingDm[(beforeKey - 1 - index) * columns.length + columns[i]] =
-                    trail.term(index, points[at + index], guardDm - sum);
+                    trail.term(index, points[at + index], thresholdDm - sum);
         }
         lastingDm[i] = sum;
     }
@@ -126,7 +135,7 @@ final class Candidates {
         columns[i] = columns[count];
     }
 
-    /** The ranking's limit must be at most the guard. So many terms before the key are still in the window. */
+    /** The ranking's limit must be at most the threshold. So many terms before the key are still in the window. */
     void offerTo(Ranking ranking, int leaving) {
         for (int i = 0; i < count; i++) {
             int olderDm = leaving == 0 ? 0 : leavingDm[(leaving - 1) * columns.length + columns[i]];

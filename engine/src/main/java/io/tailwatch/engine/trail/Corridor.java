@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Boxes round the places of a trail that a key's blocks are compared with. */
 final class Corridor {
-    /** Few trails are wider, unless their rider leaps. */
+    /** Few trails are wider, unless their rider jumps. */
     private static final int PART_DM = 20_000;
 
     /** A box takes places until it would be wider than this. */

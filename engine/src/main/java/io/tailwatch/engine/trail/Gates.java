@@ -15,14 +15,14 @@ final class Gates {
     static final int NO_STAND = -1;
 
     /** Each place can have a chain and two gates of its own. */
-    static final int BYTES_PER_PLACE = 3 * Numbering.BYTES_PER_KEY + 64;
+    static final int BYTES_PER_PLACE = 3 * KeyNumbering.BYTES_PER_KEY + 64;
 
     private static final int NO_END = -1;
 
     private final JunctionRuler ruler;
     private final int window;
-    private final Numbering chains;
-    private final Numbering gates;
+    private final KeyNumbering chains;
+    private final KeyNumbering gates;
     private long[] places = {};
 
     // By stand, which is consecutive equal places: its way from its chain's first junction, the first and last slots
@@ -53,8 +53,8 @@ final class Gates {
         this.ruler = ruler;
         this.window = window;
         int most = 2 * window;
-        chains = new Numbering(most);
-        gates = new Numbering(2 * most);
+        chains = new KeyNumbering(most);
+        gates = new KeyNumbering(2 * most);
         standWays = new int[most];
         firstSlots = new int[most];
         lastSlots = new int[most];
@@ -128,7 +128,7 @@ final class Gates {
 
     int latestStandOn(long chainName) {
         int chain = chains.find(chainName);
-        return chain == Numbering.UNKNOWN ? NO_STAND : latestStands[chain];
+        return chain == KeyNumbering.UNKNOWN ? NO_STAND : latestStands[chain];
     }
 
     private int way(int end, int stand) {

@@ -1,7 +1,7 @@
 package io.tailwatch.engine.trail;
 
 /**
- * The ticks that an index is made from: the newest four fifths of a window, in equal blocks. No term is negative, so a floor
+ * The ticks that an index is made from: the newest four fifths of a window, in equal blocks. No term is negative, so a lower bound
  * for their terms is one for the score, as long as they are all in the window.
  */
 record Key(long lastTick, int blocks, int blockTicks, int window) {

@@ -11,8 +11,8 @@ import java.util.Arrays;
  * end of that chain and in through any of the {@link Gates}. The paths near a trail keep passing the same few junctions, so each of
  * those gets one <em>row</em> for them all: its own term in each slot. One thread at a time.
  *
- * <p>A way counts twice its length. One that the near table lacks counts twice a floor, less one. So if the least is even, it is a real
- * way and no other is shorter. Only if it is odd, and the path is still of interest, are far distances read.
+ * <p>A way counts twice its length. One that the near table lacks counts twice a lower bound, less one. So if the least is even, it is
+ * a real way and no other is shorter. Only if it is odd, and the path is still of interest, are far distances read.
  */
 final class Trail {
     private static final int MOST_SLOTS = Long.SIZE;
@@ -30,7 +30,7 @@ final class Trail {
     private final int window;
     private final Gates gates;
     private final Road[] roads = new Road[ROADS];
-    private final Numbering junctions = new Numbering(MOST_ROWS);
+    private final KeyNumbering junctions = new KeyNumbering(MOST_ROWS);
     private final int[] rows = new int[ROW_CELLS + SlotLoops.SLACK];
     private final int[] depths = new int[DEPTH_CELLS + SlotLoops.SLACK];
     private final int[] ways;
@@ -41,7 +41,7 @@ final class Trail {
     private int slots;
     private long rowsTag;
 
-    // For floors: a place on the plane by each gate and the way to it, and the last point that was located.
+    // For lower bounds: a place on the plane by each gate and the way to it, and the last point that was located.
     private final long[] gatePlaces;
     private final int[] gateWays;
     private boolean gatesAreLocated;
@@ -68,7 +68,7 @@ final class Trail {
     static long bytesFor(int window) {
         return JunctionRuler.BYTES
                 + (long) ROADS * Road.BYTES
-                + (long) MOST_ROWS * Numbering.BYTES_PER_KEY
+                + (long) MOST_ROWS * KeyNumbering.BYTES_PER_KEY
                 + 2L * window * Gates.BYTES_PER_PLACE
                 + Integer.BYTES * (ROW_CELLS + DEPTH_CELLS + 16L * window);
     }
@@ -173,7 +173,7 @@ final class Trail {
                 ways[gate] = ruler.ifNear(gates.junction(gate), junction);
             }
             for (int gate = 0; gate < gates.count(); gate++) {
-                ways[gate] = ways[gate] >= 0 ? 2 * ways[gate] : 2 * floorTo(gate, point, wayDm) - 1;
+                ways[gate] = ways[gate] >= 0 ? 2 * ways[gate] : 2 * lowerBoundTo(gate, point, wayDm) - 1;
             }
             lookups += gates.count();
             loops.fillRow(number * slots, slots, ways);
@@ -182,7 +182,7 @@ final class Trail {
     }
 
     /** From a junction that is so far from the point. No coordinate changes faster than road distance, and the way between two points by the junction and the gate is a road. */
-    private int floorTo(int gate, long point, int wayDm) {
+    private int lowerBoundTo(int gate, long point, int wayDm) {
         if (!gatesAreLocated) {
             gatesAreLocated = true;
             for (int each = 0; each < gates.count(); each++) {
@@ -220,7 +220,7 @@ final class Trail {
             return ends;
         }
         int near = ruler.ifNear(gates.junction(gate), junction);
-        long way = ends + (near >= 0 ? near : floorTo(gate, point, wayDm));
+        long way = ends + (near >= 0 ? near : lowerBoundTo(gate, point, wayDm));
         lookups++;
         return near >= 0 || way > mostDm ? way : ends + ruler.between(junction, gates.junction(gate));
     }

@@ -13,8 +13,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One trail query's search of one region. Once for each key it collects the <em>candidates</em>: every path whose floor is at
- * most its <em>guard</em>. So a search whose k-th score is within the guard has missed nothing, and any other raises the guard.
+ * One trail query's search of one region. Once for each key it collects the <em>candidates</em>: every path whose lower bound is at
+ * most its pruning <em>threshold</em>. So a search whose k-th score is within the threshold has missed nothing, and any other raises
+ * the threshold.
  */
 final class TrailWatch implements Watch {
     // CPU nanoseconds. Only their ratios to the other searches' matter.
@@ -24,8 +25,8 @@ final class TrailWatch implements Watch {
 
     private static final int TERMS_A_CANDIDATE = 25;
 
-    /** A guard is a quarter above the last k-th score, and this part of the limit more. */
-    private static final int GUARD_PARTS = 16;
+    /** A threshold is a quarter above the last k-th score, and this part of the limit more. */
+    private static final int THRESHOLD_PARTS = 16;
 
     private static final long USUAL_BYTES = 64 * 1024;
     private static final long[] NO_TRAIL = {};
@@ -45,7 +46,7 @@ final class TrailWatch implements Watch {
     private @Nullable TrailIndex index;
     private @Nullable Corridor corridor;
     private int layersSeen;
-    private int guardDm;
+    private int thresholdDm;
     private int lastBarDm;
     private int nanos;
     private long keptBytes;
@@ -84,27 +85,27 @@ final class TrailWatch implements Watch {
         int unread = warm ? (int) (paths.tick() - tick) : 0;
         System.arraycopy(riderPlaces, 0, places, 0, places.length);
         tick = paths.tick();
-        Desk desk = trails.ownDesk();
-        desk.begin(stop);
+        SearchContext context = trails.ownContext();
+        context.begin(stop);
         int wantedDm = (int) Math.min(limitDm, mostDm);
         lastBarDm = Math.min(lastBarDm, wantedDm);
         if (index != null && index.serves()) {
-            catchUp(index, unread, desk);
+            catchUp(index, unread, context);
         } else {
-            collectAnew(newest, guardAbove(lastBarDm), desk);
+            collectAnew(newest, thresholdAbove(lastBarDm), context);
         }
-        rank(wantedDm, desk.ranking);
-        while (desk.ranking.vacancies() > 0 && guardDm < wantedDm) {
-            collectAnew(newest, guardAbove(guardDm + guardDm / 2), desk);
-            rank(wantedDm, desk.ranking);
+        rank(wantedDm, context.ranking);
+        while (context.ranking.vacancies() > 0 && thresholdDm < wantedDm) {
+            collectAnew(newest, thresholdAbove(thresholdDm + thresholdDm / 2), context);
+            rank(wantedDm, context.ranking);
         }
-        lastBarDm = (int) desk.ranking.bar();
-        guardDm = warm ? guardDm : Math.min(guardDm, guardAbove(lastBarDm));
-        Matches matches = withLags(desk);
+        lastBarDm = (int) context.ranking.bar();
+        thresholdDm = warm ? thresholdDm : Math.min(thresholdDm, thresholdAbove(lastBarDm));
+        Matches matches = withLags(context);
         // One that keeps its candidates still reads whole windows with every key, also of paths that it then drops.
-        long terms = keep() ? (long) TERMS_A_CANDIDATE * candidateCount() : desk.terms;
+        long terms = keep() ? (long) TERMS_A_CANDIDATE * candidateCount() : context.terms;
         nanos = nanosFor(terms);
-        desk.countLookups();
+        context.countLookups();
         return matches;
     }
 
@@ -116,12 +117,12 @@ final class TrailWatch implements Watch {
             breakOff();
             return null;
         } finally {
-            trails.ownDesk().allowance.release();
+            trails.ownContext().allowance.release();
         }
     }
 
     private void breakOff() {
-        nanos = Math.max(COSTLY_NANOS, nanosFor(trails.ownDesk().terms));
+        nanos = Math.max(COSTLY_NANOS, nanosFor(trails.ownContext().terms));
         release();
     }
 
@@ -129,7 +130,7 @@ final class TrailWatch implements Watch {
         return (int) Math.min(Integer.MAX_VALUE, SEARCH_NANOS + TERM_NANOS * terms);
     }
 
-    /** Whether every term and floor that it has was measured against places of this trail. */
+    /** Whether every term and lower bound that it has was measured against places of this trail. */
     private boolean continuesAs(long[] next) {
         if (places.length == 0 || paths.tick() < tick || paths.tick() - tick >= paths.window()) {
             return false;
@@ -138,45 +139,45 @@ final class TrailWatch implements Watch {
         return Arrays.equals(places, passed, places.length, next, 0, next.length - passed);
     }
 
-    private int guardAbove(int barDm) {
-        return Math.min(limitDm, barDm + barDm / 4 + limitDm / GUARD_PARTS);
+    private int thresholdAbove(int barDm) {
+        return Math.min(limitDm, barDm + barDm / 4 + limitDm / THRESHOLD_PARTS);
     }
 
     /** Reads the terms of so many ticks, and takes in the paths that have come. */
-    private void catchUp(TrailIndex current, int unread, Desk desk) {
+    private void catchUp(TrailIndex current, int unread, SearchContext context) {
         for (Candidates group : groups) {
             group.dropGone(paths, current, layersSeen);
         }
-        int[] newcomers = collect(current, desk);
+        int[] newcomers = collect(current, context);
         if (newcomers.length > 0 || candidateCount() > 0) {
-            desk.trail.follow(places, newcomers.length > 0 ? 0 : paths.window() - Math.max(1, unread));
+            context.trail.follow(places, newcomers.length > 0 ? 0 : paths.window() - Math.max(1, unread));
         }
         for (Candidates group : groups) {
-            group.readFrom(paths.window() - unread, guardDm, paths, desk);
+            group.readFrom(paths.window() - unread, thresholdDm, paths, context);
         }
-        admit(newcomers, current.key(), desk);
+        admit(newcomers, current.key(), context);
     }
 
-    private void collectAnew(TrailIndex current, int newGuardDm, Desk desk) {
+    private void collectAnew(TrailIndex current, int newThresholdDm, SearchContext context) {
         groups = NO_GROUPS;
         index = current;
-        corridor = desk.corridorOf(places, current.key());
-        guardDm = newGuardDm;
+        corridor = context.corridorOf(places, current.key());
+        thresholdDm = newThresholdDm;
         layersSeen = 0;
-        int[] collected = collect(current, desk);
+        int[] collected = collect(current, context);
         if (collected.length > 0) {
-            desk.trail.follow(places, 0);
+            context.trail.follow(places, 0);
         }
-        admit(collected, current.key(), desk);
+        admit(collected, current.key(), context);
     }
 
     /** From the layers that it has not seen. */
-    private int[] collect(TrailIndex current, Desk desk) {
+    private int[] collect(TrailIndex current, SearchContext context) {
         IntArrayList slots = new IntArrayList();
         for (; layersSeen < current.layers().size(); layersSeen++) {
             current.layers()
                     .get(layersSeen)
-                    .visit(Objects.requireNonNull(corridor), guardDm, desk.trail.loops, slot -> {
+                    .visit(Objects.requireNonNull(corridor), thresholdDm, context.trail.loops, slot -> {
                         if (current.layerOf(slot) == layersSeen && paths.holds(slot)) {
                             slots.add(slot);
                         }
@@ -185,8 +186,9 @@ final class TrailWatch implements Watch {
         return slots.toIntArray();
     }
 
-    private void admit(int[] slots, Key key, Desk desk) {
-        Candidates group = slots.length == 0 ? null : new Candidates(slots, this::isLeftOut, key, guardDm, paths, desk);
+    private void admit(int[] slots, Key key, SearchContext context) {
+        Candidates group =
+                slots.length == 0 ? null : new Candidates(slots, this::isLeftOut, key, thresholdDm, paths, context);
         if (group != null && group.count() > 0) {
             groups = Arrays.copyOf(groups, groups.length + 1);
             groups[groups.length - 1] = group;
@@ -194,7 +196,7 @@ final class TrailWatch implements Watch {
     }
 
     private void rank(int wantedDm, Ranking ranking) {
-        ranking.reset(k, Math.min(wantedDm, guardDm));
+        ranking.reset(k, Math.min(wantedDm, thresholdDm));
         for (Candidates group : groups) {
             group.offerTo(ranking, Objects.requireNonNull(index).key().firstSlotAt(tick));
         }
@@ -217,16 +219,16 @@ final class TrailWatch implements Watch {
         return false;
     }
 
-    private Matches withLags(Desk desk) {
-        Matches best = desk.ranking.matches();
+    private Matches withLags(SearchContext context) {
+        Matches best = context.ranking.matches();
         int[] lags = new int[best.size()];
         for (int i = 0; i < lags.length; i++) {
-            int slot = desk.ranking.slotAt(i);
+            int slot = context.ranking.slotAt(i);
             int term = -1;
             for (int group = 0; term < 0; group++) {
                 term = groups[group].newestTermOf(slot);
             }
-            lags[i] = desk.trail.lagOf(paths.latest(slot), term);
+            lags[i] = context.trail.lagOf(paths.latest(slot), term);
         }
         return new Matches(best.vehicles(), best.scoresDm(), best.silentTicks(), lags);
     }
@@ -238,17 +240,17 @@ final class TrailWatch implements Watch {
     /** Between ticks: collects by a new key, if it was searched in the loaded tick. */
     synchronized void moveTo(TrailIndex current, BooleanSupplier hurry) {
         if (index != null && tick == paths.tick()) {
-            Desk desk = trails.ownDesk();
-            desk.begin(hurry);
+            SearchContext context = trails.ownContext();
+            context.begin(hurry);
             try {
-                collectAnew(current, guardAbove(lastBarDm), desk);
+                collectAnew(current, thresholdAbove(lastBarDm), context);
                 keep();
             } catch (Allowance.BrokenOffException _) {
                 breakOff();
             } finally {
-                desk.allowance.release();
+                context.allowance.release();
             }
-            desk.countLookups();
+            context.countLookups();
         }
     }
 

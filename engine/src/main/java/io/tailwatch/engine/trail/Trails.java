@@ -36,7 +36,7 @@ public final class Trails {
     private final Set<TrailWatch> watches = Collections.synchronizedSet(new LinkedHashSet<>());
 
     /** Not a ThreadLocal, through which a pool's threads would keep a dropped engine's paths in memory. */
-    private final Map<Thread, Desk> desks = new ConcurrentHashMap<>();
+    private final Map<Thread, SearchContext> contexts = new ConcurrentHashMap<>();
 
     /** Those that serve, the newest last. */
     private final List<TrailIndex> indexes = new ArrayList<>();
@@ -74,7 +74,7 @@ public final class Trails {
         if (!indexes.isEmpty() && Math.abs(paths.tick() - searchedTick) > IDLE_TICKS) {
             indexes.forEach(TrailIndex::end);
             indexes.clear();
-            dropDesks(_ -> true);
+            dropContexts(_ -> true);
             List.copyOf(watches).forEach(TrailWatch::release);
         }
         if (indexes.isEmpty()) {
@@ -102,7 +102,7 @@ public final class Trails {
             return;
         }
         if (indexes.getLast().key().isHalfOverAt(paths.tick())) {
-            dropDesks(thread -> !thread.isAlive());
+            dropContexts(thread -> !thread.isAlive());
             addIndex(workers);
         }
         TrailIndex newest = indexes.getLast();
@@ -147,17 +147,17 @@ public final class Trails {
         return indexes.getLast();
     }
 
-    Desk ownDesk() {
-        return desks.computeIfAbsent(Thread.currentThread(), _ -> {
-            budget.take(Desk.bytesFor(paths.window()));
-            return new Desk(roads, paths, new Allowance(scratch));
+    SearchContext ownContext() {
+        return contexts.computeIfAbsent(Thread.currentThread(), _ -> {
+            budget.take(SearchContext.bytesFor(paths.window()));
+            return new SearchContext(roads, paths, new Allowance(scratch));
         });
     }
 
-    private void dropDesks(Predicate<Thread> isDone) {
-        int before = desks.size();
-        desks.keySet().removeIf(isDone);
-        budget.take((desks.size() - before) * Desk.bytesFor(paths.window()));
+    private void dropContexts(Predicate<Thread> isDone) {
+        int before = contexts.size();
+        contexts.keySet().removeIf(isDone);
+        budget.take((contexts.size() - before) * SearchContext.bytesFor(paths.window()));
     }
 
     void closed(TrailWatch watch) {

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class GateViewTest {
     @Test
-    void aFloorThroughTheGatesIsUnderTheDistanceAndErrsLessThanTheReadings() {
+    void aLowerBoundThroughTheGatesIsUnderTheDistanceAndErrsLessThanTheReadings() {
         RoadGraph graph = CountryGenerator.generate(12_000, 3);
         RoadIndex roads = RoadIndexes.build(graph);
         Walls walls = roads.cities().walls();
@@ -45,10 +45,11 @@ class GateViewTest {
             int city = walls.around(point);
             if (city != Cities.NONE) {
                 field.centreOn(rider, new FieldMemory());
-                long floor = view.take(rider, 0, walls, city) + gap(roads, view.stays.readings.points[0], point);
+                long lowerBound =
+                        view.take(rider, 0, walls, city) + gap(roads, view.dwellPoints.readings.points[0], point);
                 long distance = distances.between(rider[0], point);
-                assertThat(floor).isLessThanOrEqualTo(distance);
-                error += distance - floor;
+                assertThat(lowerBound).isLessThanOrEqualTo(distance);
+                error += distance - lowerBound;
                 plainError += distance - gap(roads, rider[0], point);
             }
         }

@@ -219,7 +219,7 @@ class PredictingEngineTest {
                         .toArray());
     }
 
-    /** More paths share one floor than a watch may collect. */
+    /** More paths share one lower bound than a watch may collect. */
     @ParameterizedTest
     @CsvSource({"1, 12", "4, 12", "2, 1", "3, 2"})
     void equalsTheOracleInAndBesideATrain(int seed, int window) {
@@ -247,10 +247,13 @@ class PredictingEngineTest {
         new Trial(TOWN, 24, traffic.riders(), seed).run(85, traffic::next);
     }
 
-    /** A pair's sums stop at an int's range. Each leap here is a tenth of that or more, and must leave the window without a trace. */
+    /**
+     * A tracked candidate's sums stop at an int's range. Each jump here is a tenth of that or more, and must leave the window without
+     * a trace.
+     */
     @ParameterizedTest
     @CsvSource({"12, 110000000", "12, 600000000", "30, 300000000", "6, 2000000000", "2, 1073740000", "2, 2000000000"})
-    void equalsTheOracleWhenNeighboursLeapFartherThanASumCanHold(int window, int lengthDm) {
+    void equalsTheOracleWhenNeighboursJumpFartherThanASumCanHold(int window, int lengthDm) {
         GraphBuilder road = new GraphBuilder();
         int middle = road.addNode(1, 0, 80);
         road.addEdge(0, road.addNode(0, 0, 0), middle, lengthDm);

@@ -78,7 +78,7 @@ class TrailSearchTest {
     }
 
     /** No outline rules out any of its paths, so a search reads every window. */
-    private static final class LeapingFleet {
+    private static final class JumpingFleet {
         static final int WINDOW = 20;
 
         final SplittableRandom random = new SplittableRandom(1);
@@ -88,7 +88,7 @@ class TrailSearchTest {
         final long[] trail;
         long tick;
 
-        LeapingFleet() {
+        JumpingFleet() {
             while (tick < WINDOW) {
                 advance();
             }
@@ -98,11 +98,11 @@ class TrailSearchTest {
         }
 
         void advance() {
-            PositionBatch.Builder leaping = new PositionBatch.Builder(tick++);
+            PositionBatch.Builder jumping = new PositionBatch.Builder(tick++);
             for (int vehicle = 0; vehicle < 5000; vehicle++) {
-                leaping.add(vehicle, graph.edgeId(random.nextInt(graph.edgeCount())), 0);
+                jumping.add(vehicle, graph.edgeId(random.nextInt(graph.edgeCount())), 0);
             }
-            regions.advance(leaping.build(), _ -> false);
+            regions.advance(jumping.build(), _ -> false);
         }
 
         void advanceWithRider() {
@@ -118,7 +118,7 @@ class TrailSearchTest {
     @Test
     @ExpectedToFail(value = "journal/bug-long-search-never-finishes.md", withExceptions = AssertionError.class)
     void aSearchThatNeedsTheTimeOfTwoTicksFinishesWithinTen() {
-        LeapingFleet fleet = new LeapingFleet();
+        JumpingFleet fleet = new JumpingFleet();
         AtomicInteger batches = new AtomicInteger();
         fleet.watch().searchUnless(() -> batches.incrementAndGet() < 0, fleet.trail.clone(), Watch.NO_LIMIT);
         Watch watch = fleet.watch();
@@ -133,7 +133,7 @@ class TrailSearchTest {
 
     @Test
     void aLongSearchStopsWhenToldAndTheNextIsExact() {
-        LeapingFleet fleet = new LeapingFleet();
+        JumpingFleet fleet = new JumpingFleet();
         long[] trail = fleet.trail;
         Watch stopped = fleet.watch();
 
@@ -194,11 +194,11 @@ class TrailSearchTest {
         return new Match(score, path.vehicle(), path.silentTicks(), lag);
     }
 
-    /** It leaps in one tick of so many, and now and then starts a new trip. */
-    private static void move(long[] trail, int ticksALeap, RoadGraph graph, SplittableRandom random) {
+    /** It jumps in one tick of so many, and now and then starts a new trip. */
+    private static void move(long[] trail, int ticksAJump, RoadGraph graph, SplittableRandom random) {
         long last = trail[trail.length - 1];
         System.arraycopy(trail, 1, trail, 0, trail.length - 1);
-        trail[trail.length - 1] = random.nextInt(ticksALeap) == 0 ? anyPoint(graph, random) : near(last, graph, random);
+        trail[trail.length - 1] = random.nextInt(ticksAJump) == 0 ? anyPoint(graph, random) : near(last, graph, random);
         if (random.nextInt(60) == 0) {
             Arrays.fill(trail, trail[trail.length - 1]);
         }

@@ -94,13 +94,13 @@ class TrailTest {
         return ways;
     }
 
-    /** It stands, moves on its edge, turns into a neighbouring one, and in one tick of so many leaps. */
-    private static long[] walk(RoadGraph graph, long start, int ticks, int ticksALeap, SplittableRandom random) {
+    /** It stands, moves on its edge, turns into a neighbouring one, and in one tick of so many jumps. */
+    private static long[] walk(RoadGraph graph, long start, int ticks, int ticksAJump, SplittableRandom random) {
         long[] points = new long[ticks];
         long point = start;
         for (int tick = 0; tick < ticks; tick++) {
             int edge = Point.edge(point);
-            if (random.nextInt(ticksALeap) == 0) {
+            if (random.nextInt(ticksAJump) == 0) {
                 edge = random.nextInt(graph.edgeCount());
             } else if (random.nextInt(10) == 0) {
                 int node = random.nextBoolean() ? graph.from(edge) : graph.to(edge);
@@ -136,16 +136,16 @@ class TrailTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 60, 3600})
-    void aDeskComesOutOfTheBudget(int window) {
+    void aContextComesOutOfTheBudget(int window) {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         PathStore paths = new PathStore(window);
         // The first loads the classes.
-        var _ = new Trails(CITY, paths, new MemoryBudget(0), new ScratchRoom(0)).ownDesk();
+        var _ = new Trails(CITY, paths, new MemoryBudget(0), new ScratchRoom(0)).ownContext();
         MemoryBudget budget = new MemoryBudget(0);
         Trails trails = new Trails(CITY, paths, budget, new ScratchRoom(0));
 
         long before = threads.getCurrentThreadAllocatedBytes();
-        var _ = trails.ownDesk();
+        var _ = trails.ownContext();
         long allocated = threads.getCurrentThreadAllocatedBytes() - before;
 
         assertThat(budget.used()).isBetween(allocated, 2 * allocated);

@@ -7,8 +7,8 @@ import java.util.NavigableMap;
 public final class Checker {
     private Checker() {}
 
-    public static Findings check(Evidence evidence, RoadGraph graph) {
-        Findings findings = new Findings();
+    public static CheckFindings check(HistoryEvidence evidence, RoadGraph graph) {
+        CheckFindings findings = new CheckFindings();
         NavigableMap<Long, PositionCheck.Tick> positions = new PositionCheck(evidence, graph, findings).run();
         Lives lives = new Lives();
         new QueryCheck(evidence, findings).run().values().forEach(lives::add);

@@ -3,7 +3,7 @@ package io.tailwatch.faults.check;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Minority;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.wire.PositionBatchCodec;
 import java.util.Arrays;
@@ -14,10 +14,10 @@ import java.util.stream.Stream;
 final class MajorityCheck {
     private static final long GRACE_MS = 2000;
 
-    private final Evidence evidence;
-    private final Findings findings;
+    private final HistoryEvidence evidence;
+    private final CheckFindings findings;
 
-    MajorityCheck(Evidence evidence, Findings findings) {
+    MajorityCheck(HistoryEvidence evidence, CheckFindings findings) {
         this.evidence = evidence;
         this.findings = findings;
     }
@@ -49,7 +49,7 @@ final class MajorityCheck {
 
     private static boolean refusesAll(Event.Sent sent) {
         int size = PositionBatchCodec.decode(sent.batch()).size();
-        return Arrays.stream(Replies.outcomes(sent.exchange(), size))
+        return Arrays.stream(RecordedReplies.outcomes(sent.exchange(), size))
                 .noneMatch(outcome -> outcome == Outcome.ACCEPTED || outcome == Outcome.UNKNOWN);
     }
 
@@ -63,12 +63,12 @@ final class MajorityCheck {
         }
     }
 
-    private void checkStream(Evidence.Connection connection, Minority minority) {
+    private void checkStream(HistoryEvidence.Connection connection, Minority minority) {
         Exchange head = connection.head();
         if (!head.isOk() || head.server() != minority.server() || connection.closedMs < minority.fromMs()) {
             return;
         }
-        long limitMs = Math.max(minority.fromMs() + GRACE_MS, head.repliedMs()) + Findings.SLACK_MS;
+        long limitMs = Math.max(minority.fromMs() + GRACE_MS, head.repliedMs()) + CheckFindings.SLACK_MS;
         if (limitMs < minority.toMs() && connection.closedMs > limitMs) {
             findings.breach(
                     Rule.MINORITY_STREAM,

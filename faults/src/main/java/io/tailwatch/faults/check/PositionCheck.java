@@ -2,7 +2,7 @@ package io.tailwatch.faults.check;
 
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.log.ShardHash;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
@@ -65,21 +65,21 @@ final class PositionCheck {
     /** What the API promises. The servers' own constant would agree with any mistake in it. */
     private static final int MAX_TICKS_AHEAD = 2;
 
-    private final Evidence evidence;
+    private final HistoryEvidence evidence;
     private final RoadGraph graph;
-    private final Findings findings;
+    private final CheckFindings findings;
     private final Schedule schedule;
     private final List<Event.TookOver> takeovers;
     private final Map<Long, Long> publishedMs = new HashMap<>();
 
-    PositionCheck(Evidence evidence, RoadGraph graph, Findings findings) {
+    PositionCheck(HistoryEvidence evidence, RoadGraph graph, CheckFindings findings) {
         this.evidence = evidence;
         this.graph = graph;
         this.findings = findings;
         schedule = evidence.schedule();
         takeovers = evidence.all(Event.TookOver.class);
-        for (Evidence.Connection connection : evidence.connections.values()) {
-            for (Evidence.Delivery delivery : connection.deliveries) {
+        for (HistoryEvidence.Connection connection : evidence.connections.values()) {
+            for (HistoryEvidence.Delivery delivery : connection.deliveries) {
                 if (delivery.event().results().stream().anyMatch(result -> result.status() != Status.INCOMPLETE)) {
                     publishedMs.merge(delivery.id(), delivery.atMs(), Math::min);
                 }
@@ -99,7 +99,7 @@ final class PositionCheck {
         for (Event.Sent sent : attempts) {
             PositionBatch batch = PositionBatchCodec.decode(sent.batch());
             Exchange exchange = sent.exchange();
-            Outcome[] outcomes = Replies.outcomes(exchange, batch.size());
+            Outcome[] outcomes = RecordedReplies.outcomes(exchange, batch.size());
             checkReply(exchange, outcomes);
             for (int i = 0; i < batch.size(); i++) {
                 Position position = new Position(batch.vehicles()[i], batch.edgeIds()[i], batch.offsetsDm()[i]);
@@ -124,7 +124,7 @@ final class PositionCheck {
         if (exchange.isOk()) {
             long accepted =
                     Arrays.stream(outcomes).filter(Outcome.ACCEPTED::equals).count();
-            if (Replies.json(exchange).path("accepted").asLong(-1) != accepted) {
+            if (RecordedReplies.json(exchange).path("accepted").asLong(-1) != accepted) {
                 findings.breach(Rule.WRONG_REASON, "%d positions are not listed as rejected: %s", accepted, exchange);
             }
         } else if (exchange.status() > 0 && exchange.status() != 429 && exchange.status() != 503) {
@@ -134,14 +134,14 @@ final class PositionCheck {
 
     /** Whether the outcome fits the position and the time, whatever else was sent. */
     private boolean isPossible(Outcome outcome, boolean valid, long tick, Exchange exchange) {
-        long earliest = schedule.tickAt(exchange.sentMs() - Findings.SLACK_MS);
-        long latest = schedule.tickAt(exchange.repliedMs() + Findings.SLACK_MS);
+        long earliest = schedule.tickAt(exchange.sentMs() - CheckFindings.SLACK_MS);
+        long latest = schedule.tickAt(exchange.repliedMs() + CheckFindings.SLACK_MS);
         return switch (outcome) {
             case INVALID -> !valid;
             case EARLY -> valid && tick > earliest + MAX_TICKS_AHEAD;
             case EXPIRED ->
                 (valid && latest - tick > 2L * evidence.setup().window()) || cannotTell(tick, valid, exchange);
-            case LATE -> valid && exchange.repliedMs() + Findings.SLACK_MS >= schedule.closeMillis(tick);
+            case LATE -> valid && exchange.repliedMs() + CheckFindings.SLACK_MS >= schedule.closeMillis(tick);
             case ACCEPTED, CONFLICT, UNKNOWN, UNAVAILABLE -> valid && tick <= latest + MAX_TICKS_AHEAD;
         };
     }
@@ -150,7 +150,7 @@ final class PositionCheck {
     private boolean cannotTell(long tick, boolean valid, Exchange exchange) {
         return takeovers.stream()
                 .anyMatch(takeover -> takeover.servers().contains(exchange.server())
-                        && exchange.repliedMs() + Findings.SLACK_MS >= takeover.atMs()
+                        && exchange.repliedMs() + CheckFindings.SLACK_MS >= takeover.atMs()
                         && tick < takeover.firstTick()
                         && (!takeover.alike() || (valid && tick < takeover.knownFrom())));
     }
@@ -229,7 +229,7 @@ final class PositionCheck {
                 && expired != null
                 && evidence.all(Event.WaitedOut.class).stream()
                         .anyMatch(wait -> wait.shards().contains(ShardHash.shardOf(vehicle, wait.ofShards()))
-                                && unknown.repliedMs() + Findings.SLACK_MS >= wait.fromMs()
+                                && unknown.repliedMs() + CheckFindings.SLACK_MS >= wait.fromMs()
                                 && expired.repliedMs() > wait.fromMs()
                                 && tick <= schedule.tickAt(wait.toMs()) + MAX_TICKS_AHEAD);
     }
@@ -243,7 +243,7 @@ final class PositionCheck {
         }
         if (story.firstChanceMs > publishedMs.getOrDefault(tick, Long.MAX_VALUE)) {
             findings.breach(Rule.SAVED_AFTER_RESULT, "tick %d %s: %s", tick, position, accepted);
-        } else if (story.firstChanceMs > schedule.closeMillis(tick) + Findings.SLACK_MS) {
+        } else if (story.firstChanceMs > schedule.closeMillis(tick) + CheckFindings.SLACK_MS) {
             findings.count("positions saved after the scheduled close, before any result of their tick", 1);
         }
     }

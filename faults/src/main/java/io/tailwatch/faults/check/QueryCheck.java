@@ -2,7 +2,7 @@ package io.tailwatch.faults.check;
 
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Query;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,11 +41,11 @@ final class QueryCheck {
 
     private static final int MAX_START_TICKS = 2;
 
-    private final Evidence evidence;
-    private final Findings findings;
+    private final HistoryEvidence evidence;
+    private final CheckFindings findings;
     private final Map<Long, Life> lives = new HashMap<>();
 
-    QueryCheck(Evidence evidence, Findings findings) {
+    QueryCheck(HistoryEvidence evidence, CheckFindings findings) {
         this.evidence = evidence;
         this.findings = findings;
     }
@@ -86,12 +86,12 @@ final class QueryCheck {
             life.hasLoosePut |= !exchange.isRefusal();
             return;
         }
-        long first = Replies.json(exchange).required("first_tick").asLong();
+        long first = RecordedReplies.json(exchange).required("first_tick").asLong();
         if (life.firstTick != Long.MAX_VALUE && life.firstTick != first) {
             findings.breach(
                     Rule.LOST_QUERY, "query %d had first tick %d: %s", life.query.id(), life.firstTick, exchange);
         }
-        if (first > evidence.schedule().tickAt(exchange.repliedMs() + Findings.SLACK_MS) + MAX_START_TICKS) {
+        if (first > evidence.schedule().tickAt(exchange.repliedMs() + CheckFindings.SLACK_MS) + MAX_START_TICKS) {
             findings.breach(Rule.LATE_START, "query %d: %s", life.query.id(), exchange);
         }
         life.firstTick = Math.min(life.firstTick, first);
@@ -104,7 +104,7 @@ final class QueryCheck {
         }
         expect(exchange, 200, exchange.status() == 404 ? Rule.LOST_QUERY : Rule.UNEXPECTED, id);
         if (exchange.isOk()) {
-            life.lastTick = Replies.json(exchange).required("last_tick").asLong();
+            life.lastTick = RecordedReplies.json(exchange).required("last_tick").asLong();
             life.sureUntil = life.lastTick;
         } else if (!exchange.isRefusal()) {
             deletedUnseen.add(id);

@@ -3,7 +3,7 @@ package io.tailwatch.faults.check;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Fault;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.Status;
 import java.util.Collection;
@@ -18,15 +18,15 @@ import java.util.TreeMap;
 final class RecoveryCheck {
     private static final String ROW = "%-46s %10s %6s %6s %9s %8s %8s %5s %9s";
 
-    private final Evidence evidence;
+    private final HistoryEvidence evidence;
     private final NavigableMap<Long, PositionCheck.Tick> positions;
-    private final Findings findings;
+    private final CheckFindings findings;
     private final Schedule schedule;
     private final NavigableMap<Long, Long> mapByTick = new TreeMap<>();
     /** By tick, then by server. */
     private final NavigableMap<Long, Map<Integer, Long>> migrated = new TreeMap<>();
 
-    RecoveryCheck(Evidence evidence, NavigableMap<Long, PositionCheck.Tick> positions, Findings findings) {
+    RecoveryCheck(HistoryEvidence evidence, NavigableMap<Long, PositionCheck.Tick> positions, CheckFindings findings) {
         this.evidence = evidence;
         this.positions = positions;
         this.findings = findings;
@@ -38,7 +38,7 @@ final class RecoveryCheck {
     }
 
     private void readStatus(Event.Exchange exchange) {
-        for (JsonNode tick : Replies.json(exchange).path("ticks")) {
+        for (JsonNode tick : RecordedReplies.json(exchange).path("ticks")) {
             long number = tick.path("tick").asLong();
             mapByTick.merge(number, tick.path("map").asLong(), Math::max);
             migrated.computeIfAbsent(number, _ -> new HashMap<>())

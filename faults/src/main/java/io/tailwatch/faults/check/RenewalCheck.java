@@ -2,7 +2,7 @@ package io.tailwatch.faults.check;
 
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Health;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Result;
 import io.tailwatch.model.Schedule;
@@ -19,11 +19,11 @@ import java.util.stream.Stream;
 
 /** No result is certain while it could need an earlier generation's ticks, and lost servers cost no more time than they may. */
 final class RenewalCheck {
-    private final Evidence evidence;
-    private final Findings findings;
+    private final HistoryEvidence evidence;
+    private final CheckFindings findings;
     private final Schedule schedule;
 
-    RenewalCheck(Evidence evidence, Findings findings) {
+    RenewalCheck(HistoryEvidence evidence, CheckFindings findings) {
         this.evidence = evidence;
         this.findings = findings;
         schedule = evidence.schedule();
@@ -40,7 +40,7 @@ final class RenewalCheck {
         evidence.all(Event.Goal.class).forEach(this::checkReached);
     }
 
-    private Stream<Evidence.Delivery> deliveries() {
+    private Stream<HistoryEvidence.Delivery> deliveries() {
         return evidence.connections.values().stream().flatMap(connection -> connection.deliveries.stream());
     }
 
@@ -59,7 +59,7 @@ final class RenewalCheck {
                 .filter(delivery -> !delivery.event().isLateAt(delivery.atMs()))
                 .filter(delivery ->
                         delivery.event().results().stream().anyMatch(result -> result.vehicles().length > 0))
-                .map(Evidence.Delivery::id)
+                .map(HistoryEvidence.Delivery::id)
                 .collect(Collectors.toSet());
         judge(goal, "matches", goal.limits().matchesSeconds(), withMatches::contains);
         judge(goal, "positions saved", goal.limits().savedSeconds(), this::savedAWholeBatch);
@@ -94,7 +94,7 @@ final class RenewalCheck {
     private boolean savedAWholeBatch(long tick) {
         return evidence.sentByTick.getOrDefault(tick, List.of()).stream()
                 .filter(sent -> sent.purpose() == Event.Purpose.TRAFFIC)
-                .map(sent -> Replies.outcomes(
+                .map(sent -> RecordedReplies.outcomes(
                         sent.exchange(), PositionBatchCodec.decode(sent.batch()).size()))
                 .anyMatch(outcomes -> Arrays.stream(outcomes)
                         .allMatch(outcome -> outcome == Outcome.ACCEPTED || outcome == Outcome.CONFLICT));

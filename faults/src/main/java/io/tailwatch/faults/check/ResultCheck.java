@@ -1,7 +1,7 @@
 package io.tailwatch.faults.check;
 
-import io.tailwatch.faults.check.Evidence.Connection;
-import io.tailwatch.faults.check.Evidence.Delivery;
+import io.tailwatch.faults.check.HistoryEvidence.Connection;
+import io.tailwatch.faults.check.HistoryEvidence.Delivery;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Result;
@@ -22,19 +22,19 @@ import java.util.stream.Stream;
 final class ResultCheck {
     private record Copy(Connection connection, Result result) {}
 
-    private final Evidence evidence;
+    private final HistoryEvidence evidence;
     private final NavigableMap<Long, PositionCheck.Tick> positions;
     private final Lives lives;
-    private final Findings findings;
+    private final CheckFindings findings;
     private final Oracle oracle;
     private final int window;
 
     ResultCheck(
-            Evidence evidence,
+            HistoryEvidence evidence,
             RoadGraph graph,
             NavigableMap<Long, PositionCheck.Tick> positions,
             Lives lives,
-            Findings findings) {
+            CheckFindings findings) {
         this.evidence = evidence;
         this.positions = positions;
         this.lives = lives;

@@ -1,7 +1,7 @@
 package io.tailwatch.faults.check;
 
-import io.tailwatch.faults.check.Evidence.Connection;
-import io.tailwatch.faults.check.Evidence.Delivery;
+import io.tailwatch.faults.check.HistoryEvidence.Connection;
+import io.tailwatch.faults.check.HistoryEvidence.Delivery;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Health;
 import io.tailwatch.model.Result;
@@ -27,7 +27,7 @@ final class ResumeCheck {
     private static final long NOTICE_MS = 2000;
 
     /** After its deadline, or the opening of its stream, an event has so long. It covers finding one server lost. */
-    private static final long PAST_MS = 1000 + Findings.SLACK_MS;
+    private static final long PAST_MS = 1000 + CheckFindings.SLACK_MS;
 
     /** A resume may be put off for so long more, while both holders of a result may have stalled. */
     private static final long STALL_MS = 3000;
@@ -65,8 +65,8 @@ final class ResumeCheck {
 
     private record Wanted(Event.Topic topic, long tick) {}
 
-    private final Evidence evidence;
-    private final Findings findings;
+    private final HistoryEvidence evidence;
+    private final CheckFindings findings;
     private final Schedule schedule;
     private final List<Absence> absences = new ArrayList<>();
     private final List<Absence> fromControl;
@@ -75,7 +75,7 @@ final class ResumeCheck {
     private final Map<Long, Long> firstGivenMs = new HashMap<>();
     private final Map<Integer, NavigableSet<Long>> readyMsByServer = new HashMap<>();
 
-    ResumeCheck(Evidence evidence, Findings findings) {
+    ResumeCheck(HistoryEvidence evidence, CheckFindings findings) {
         this.evidence = evidence;
         this.findings = findings;
         schedule = evidence.schedule();

@@ -5,7 +5,7 @@ import io.tailwatch.faults.check.QueryCheck.Life;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Health;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -20,14 +20,14 @@ final class ReuseCheck {
         }
     }
 
-    private final Evidence evidence;
-    private final Findings findings;
+    private final HistoryEvidence evidence;
+    private final CheckFindings findings;
     private final Lives lives;
     private final Map<Change, Long> firstSentMs = new HashMap<>();
     private final Map<Change, Event.Reused> unsettled = new HashMap<>();
     private final Map<Long, Life> standing = new HashMap<>();
 
-    ReuseCheck(Evidence evidence, Lives lives, Findings findings) {
+    ReuseCheck(HistoryEvidence evidence, Lives lives, CheckFindings findings) {
         this.evidence = evidence;
         this.lives = lives;
         this.findings = findings;
@@ -96,7 +96,7 @@ final class ReuseCheck {
         }
         // A change takes effect after the tick in which it is made. Any sooner, and an older one has done it.
         long madeTick = evidence.surelyBegunBy(firstSentMs.getOrDefault(Change.of(change), 0L));
-        JsonNode reply = Replies.json(exchange);
+        JsonNode reply = RecordedReplies.json(exchange);
         long firstTick = reply.required("first_tick").asLong();
         if (!change.ends()) {
             findings.count("uses of a query id that is used again", 1);

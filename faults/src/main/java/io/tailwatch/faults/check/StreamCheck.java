@@ -1,7 +1,7 @@
 package io.tailwatch.faults.check;
 
-import io.tailwatch.faults.check.Evidence.Connection;
-import io.tailwatch.faults.check.Evidence.Delivery;
+import io.tailwatch.faults.check.HistoryEvidence.Connection;
+import io.tailwatch.faults.check.HistoryEvidence.Delivery;
 import io.tailwatch.faults.check.QueryCheck.Life;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
@@ -16,14 +16,14 @@ import java.util.Set;
 
 /** Promises 3 and 4, for streams: one event a tick, with the right queries in it, and honest about its time. */
 final class StreamCheck {
-    private final Evidence evidence;
+    private final HistoryEvidence evidence;
     private final Lives lives;
-    private final Findings findings;
+    private final CheckFindings findings;
     private final Schedule schedule;
     private final List<Event.Paused> pauses;
     private final Map<Long, List<Life>> standingByTick = new HashMap<>();
 
-    StreamCheck(Evidence evidence, Lives lives, Findings findings) {
+    StreamCheck(HistoryEvidence evidence, Lives lives, CheckFindings findings) {
         this.evidence = evidence;
         this.lives = lives;
         this.findings = findings;
@@ -110,7 +110,7 @@ final class StreamCheck {
         long deadlineMs = schedule.manual() ? FeedEvent.NO_DEADLINE : schedule.deadlineMillis(tick);
         if (delivery.event().tick() != tick
                 || delivery.event().deadlineMillis() != deadlineMs
-                || delivery.atMs() + Findings.SLACK_MS < schedule.closeMillis(tick)) {
+                || delivery.atMs() + CheckFindings.SLACK_MS < schedule.closeMillis(tick)) {
             findings.breach(
                     Rule.WRONG_TIME,
                     "%s gave tick %d at %d, with deadline %d",
@@ -120,7 +120,7 @@ final class StreamCheck {
                     delivery.event().deadlineMillis());
         }
         long lateMs = schedule.manual() ? 0 : delivery.atMs() - deadlineMs;
-        if (lateMs <= Findings.SLACK_MS
+        if (lateMs <= CheckFindings.SLACK_MS
                 || delivery.event().results().stream().allMatch(r -> r.status().isStale())) {
             return;
         }
@@ -134,21 +134,21 @@ final class StreamCheck {
     /** Lateness is judged when the server writes, and something may have stopped between that and the receipt. */
     private boolean mayHaveBeenWrittenInTime(Connection connection, Delivery delivery) {
         long closeMs = schedule.closeMillis(delivery.id());
-        long limitMs = schedule.deadlineMillis(delivery.id()) + Findings.SLACK_MS;
+        long limitMs = schedule.deadlineMillis(delivery.id()) + CheckFindings.SLACK_MS;
         if (connection.head().sentMs() > limitMs) {
             return false;
         }
         long stalledMs = evidence.stalledMs(closeMs, delivery.atMs());
         boolean paused = pauses.stream()
                 .anyMatch(pause -> pause.server() == connection.head().server()
-                        && pause.fromMs() >= closeMs - Findings.SLACK_MS
+                        && pause.fromMs() >= closeMs - CheckFindings.SLACK_MS
                         && pause.fromMs() <= limitMs);
         // With unknown faults, the network may have held up any event since the last one that was in time.
         boolean heldUp = !evidence.setup().faultsKnown()
                 && connection.deliveries.stream()
                         .noneMatch(other -> other.id() < delivery.id()
                                 && other.atMs() > limitMs
-                                && other.atMs() < delivery.atMs() - Findings.SLACK_MS);
+                                && other.atMs() < delivery.atMs() - CheckFindings.SLACK_MS);
         return paused || heldUp || delivery.atMs() - stalledMs <= limitMs;
     }
 }

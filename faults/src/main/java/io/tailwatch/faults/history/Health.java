@@ -45,8 +45,8 @@ public final class Health implements Consumer<Event> {
             when opened.topic().wholeFeed() && opened.exchange().isOk() -> note(opened);
             case Event.Received received -> note(received);
             case Event.Sent sent
-            when sent.purpose() == Event.Purpose.PROBE && Replies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED ->
-                note(sent);
+            when sent.purpose() == Event.Purpose.PROBE
+                    && RecordedReplies.outcomes(sent.exchange(), 1)[0] == Outcome.ACCEPTED -> note(sent);
             case Event.Renewed renewed -> renewals.add(renewed);
             default -> {}
         }

@@ -3,7 +3,7 @@ package io.tailwatch.faults.inject;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.load.Load;
 import io.tailwatch.faults.load.Wire;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,7 +64,7 @@ public final class Injector {
                 int server = roles.pick(fault.target());
                 current = fault + " (server " + server + ")";
                 long fromMs = System.currentTimeMillis();
-                Progress.note("%d  %s".formatted(fromMs, current));
+                ProgressBar.note("%d  %s".formatted(fromMs, current));
                 inject(fault.kind(), server, roles);
                 well = load.awaitRecovery(current, fromMs, fault.kind().mostStaleTicks());
                 if (!fault.kind().mayRenew()
@@ -189,7 +189,7 @@ public final class Injector {
 
     private void restartDamaged(int server, SplittableRandom own) throws IOException {
         bed.kill(List.of(server));
-        Disks.damage(bed.server(server).data(), own).forEach(done -> Progress.note("    " + done));
+        Disks.damage(bed.server(server).data(), own).forEach(done -> ProgressBar.note("    " + done));
         bed.start(server);
     }
 
@@ -282,7 +282,7 @@ public final class Injector {
 
     private void cut(List<Integer> from, List<Integer> to, boolean bothWays, List<Integer> cutOff)
             throws IOException, InterruptedException {
-        Progress.note("    losing packets from %s to %s%s".formatted(from, to, bothWays ? " and back" : ""));
+        ProgressBar.note("    losing packets from %s to %s%s".formatted(from, to, bothWays ? " and back" : ""));
         long fromMs = System.currentTimeMillis();
         bed.sandbox().drop(hosts(from), hosts(to), bothWays);
         holdMinority(cutOff, HOLD);

@@ -2,7 +2,7 @@ package io.tailwatch.faults.inject;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tailwatch.faults.history.Event.Exchange;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.faults.load.Wire;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
@@ -60,7 +60,7 @@ public final class Operator {
         if (unready.isPresent() || !exchange.isOk()) {
             return unready.or(() -> Optional.of(exchange.toString()));
         }
-        JsonNode status = Replies.json(exchange);
+        JsonNode status = RecordedReplies.json(exchange);
         if (!status.path("problems").isEmpty() || status.path("control_leader").asInt(-1) < 0) {
             return Optional.of(
                     "control leader %s, problems %s".formatted(status.path("control_leader"), status.path("problems")));
@@ -83,12 +83,14 @@ public final class Operator {
         Exchange status = wire.call(server, "GET", "/v1/status", TIMEOUT);
         return status.isOk()
                 && unready(server).isEmpty()
-                && Roles.ids(Replies.json(status).path("map").path("servers")).contains(server);
+                && Roles.ids(RecordedReplies.json(status).path("map").path("servers"))
+                        .contains(server);
     }
 
     boolean reports(int server, String problem) throws InterruptedException {
         Exchange status = wire.call(server, "GET", "/v1/status", TIMEOUT);
-        return status.isOk() && Replies.json(status).path("problems").toString().contains(problem);
+        return status.isOk()
+                && RecordedReplies.json(status).path("problems").toString().contains(problem);
     }
 
     /** Waits until the server's status passes the test, and gives that status. */
@@ -97,10 +99,10 @@ public final class Operator {
         List<JsonNode> passed = new ArrayList<>();
         await(goal, () -> {
             Exchange exchange = wire.call(server, "GET", "/v1/status", TIMEOUT);
-            if (!exchange.isOk() || !test.test(Replies.json(exchange))) {
+            if (!exchange.isOk() || !test.test(RecordedReplies.json(exchange))) {
                 return Optional.of(exchange.toString());
             }
-            passed.add(Replies.json(exchange));
+            passed.add(RecordedReplies.json(exchange));
             return Optional.empty();
         });
         return passed.getFirst();
@@ -124,7 +126,7 @@ public final class Operator {
         await("for server " + server + " to leave", () -> {
             Exchange status = wire.call(witness, "GET", "/v1/status", TIMEOUT);
             return failure(status)
-                    .or(() -> Replies.json(status)
+                    .or(() -> RecordedReplies.json(status)
                             .path("servers")
                             .valueStream()
                             .filter(listed -> listed.path("id").asInt() == server)

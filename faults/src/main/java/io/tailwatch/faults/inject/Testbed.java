@@ -6,9 +6,9 @@ import io.tailwatch.faults.inject.Fault.Kind;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.ClusterSettings;
+import io.tailwatch.tools.PlannedLoad;
 import io.tailwatch.tools.Ports;
 import io.tailwatch.tools.ServerProcess;
-import io.tailwatch.tools.Stint;
 import io.tailwatch.transport.Member;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -104,7 +104,7 @@ public final class Testbed implements AutoCloseable {
                     .forEach((name, value) -> environment.merge(name, value, (first, next) -> first + ":" + next));
         }
         environments.put(member.id(), environment);
-        servers.add(ServerProcess.of(folder, member, graph, MAX_SERVERS, THREADS, Stint.HEAVY));
+        servers.add(ServerProcess.of(folder, member, graph, MAX_SERVERS, THREADS, PlannedLoad.HEAVY));
         start(member.id());
         return server(member.id());
     }

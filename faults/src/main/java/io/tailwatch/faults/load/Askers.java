@@ -3,7 +3,7 @@ package io.tailwatch.faults.load;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import java.time.Duration;
@@ -24,16 +24,16 @@ final class Askers {
     /** Ends a brief query even if the test is stopped. */
     private static final int BRIEF_QUERY_TICKS = 900;
 
-    private final Crew crew;
+    private final LoadContext context;
     private final long[] riders;
     private final List<String> feeds;
     private final AtomicLong ids;
     private final List<Query> standing = new ArrayList<>();
 
-    Askers(Crew crew, long[] riders) {
-        this.crew = crew;
+    Askers(LoadContext context, long[] riders) {
+        this.context = context;
         this.riders = riders;
-        long run = crew.currentTick();
+        long run = context.currentTick();
         feeds = List.of("even-" + run, "odd-" + run);
         ids = new AtomicLong(run * IDS_A_TICK);
         for (int i = 0; i < riders.length; i++) {
@@ -72,9 +72,9 @@ final class Askers {
     /** Repeats a query until it is acknowledged, and returns its first tick. */
     long establish(Query query) throws InterruptedException {
         while (true) {
-            Exchange exchange = put(query, false, crew.wire.anyServer());
+            Exchange exchange = put(query, false, context.wire.anyServer());
             if (exchange.isOk()) {
-                return Replies.json(exchange).required("first_tick").asLong();
+                return RecordedReplies.json(exchange).required("first_tick").asLong();
             }
             Thread.sleep(500);
         }
@@ -83,11 +83,12 @@ final class Askers {
     /** Repeats a deletion until it is acknowledged, and returns the last tick if the query is still known. */
     OptionalLong delete(Query query) throws InterruptedException {
         while (true) {
-            Exchange exchange = crew.wire.call(crew.wire.anyServer(), "DELETE", "/v1/queries/" + query.id(), TIMEOUT);
-            crew.record(new Event.Deleted(query.id(), exchange));
+            Exchange exchange =
+                    context.wire.call(context.wire.anyServer(), "DELETE", "/v1/queries/" + query.id(), TIMEOUT);
+            context.record(new Event.Deleted(query.id(), exchange));
             if (exchange.isOk()) {
                 return OptionalLong.of(
-                        Replies.json(exchange).required("last_tick").asLong());
+                        RecordedReplies.json(exchange).required("last_tick").asLong());
             }
             if (exchange.status() == 404) {
                 return OptionalLong.empty();
@@ -98,14 +99,14 @@ final class Askers {
 
     /** Offers one server a brief query every tick, whatever state it is in. */
     void probe(int server, SplittableRandom random) throws InterruptedException {
-        for (long tick = crew.currentTick() + 1;
-                !crew.isFinishing() && crew.wire.servers().contains(server);
+        for (long tick = context.currentTick() + 1;
+                !context.isFinishing() && context.wire.servers().contains(server);
                 tick++) {
-            crew.sleepUntil(tick, random.nextDouble());
+            context.sleepUntil(tick, random.nextDouble());
             Query query = newQuery(riders[random.nextInt(riders.length)], tick + BRIEF_QUERY_TICKS);
             int lifeMs = random.nextInt(2000);
             boolean followed = random.nextInt(10) == 0;
-            crew.start(() -> liveBriefly(query, server, lifeMs, followed));
+            context.start(() -> liveBriefly(query, server, lifeMs, followed));
         }
     }
 
@@ -115,13 +116,19 @@ final class Askers {
             // Never sent again, so it must never show in its feed.
             return;
         }
-        long firstTick =
-                first.isOk() ? Replies.json(first).required("first_tick").asLong() : establish(query);
+        long firstTick = first.isOk()
+                ? RecordedReplies.json(first).required("first_tick").asLong()
+                : establish(query);
         AtomicLong lastTick = new AtomicLong(Long.MAX_VALUE);
         if (followed) {
             Topic topic = new Topic(query.feed(), query.id());
-            crew.start(new Subscriber(
-                    crew, topic, Subscriber.Habit.RESTLESS, crew.wire.anyServer(), firstTick, lastTick::get)::run);
+            context.start(new RecordingSubscriber(
+                    context,
+                    topic,
+                    RecordingSubscriber.Habit.RESTLESS,
+                    context.wire.anyServer(),
+                    firstTick,
+                    lastTick::get)::run);
         }
         Thread.sleep(lifeMs);
         lastTick.set(delete(query).orElse(Long.MIN_VALUE));
@@ -129,14 +136,14 @@ final class Askers {
 
     Reuser reuser(Reuser.Style style, int server, SplittableRandom random) {
         long id = ids.getAndIncrement();
-        return new Reuser(crew, style, server, id, feeds.get((int) (id % 2)), riders, random);
+        return new Reuser(context, style, server, id, feeds.get((int) (id % 2)), riders, random);
     }
 
     /** States standing queries again, unchanged and changed, which shows whether they are still known. */
     void audit(SplittableRandom random) throws InterruptedException {
-        while (!crew.isFinishing()) {
+        while (!context.isFinishing()) {
             Query query = standing.get(random.nextInt(standing.size()));
-            put(query, false, crew.wire.anyServer());
+            put(query, false, context.wire.anyServer());
             Query rival = new Query(
                     query.id(),
                     query.rider() + 1,
@@ -145,7 +152,7 @@ final class Askers {
                     query.exclude(),
                     Query.AT_ONCE,
                     Query.FOREVER);
-            put(rival, true, crew.wire.anyServer());
+            put(rival, true, context.wire.anyServer());
             Thread.sleep(1000);
         }
     }
@@ -163,8 +170,8 @@ final class Askers {
     }
 
     private Exchange put(Query query, boolean rival, int server) throws InterruptedException {
-        Exchange exchange = crew.wire.call(server, "PUT", "/v1/queries/" + query.id(), body(query), TIMEOUT);
-        crew.record(new Event.Put(query, rival, exchange));
+        Exchange exchange = context.wire.call(server, "PUT", "/v1/queries/" + query.id(), body(query), TIMEOUT);
+        context.record(new Event.Put(query, rival, exchange));
         return exchange;
     }
 }

@@ -6,8 +6,8 @@ import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
 import io.tailwatch.faults.history.Health;
 import io.tailwatch.faults.history.History;
-import io.tailwatch.faults.history.Replies;
-import io.tailwatch.faults.load.Subscriber.Habit;
+import io.tailwatch.faults.history.RecordedReplies;
+import io.tailwatch.faults.load.RecordingSubscriber.Habit;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
@@ -41,14 +41,14 @@ public final class Load implements AutoCloseable {
     private static final int REWIND_EVERY_TICKS = 12;
     private static final long STALL_MS = 100;
 
-    private final Crew crew;
+    private final LoadContext context;
     private final Health health = new Health();
     private final int window;
     private final long seed;
     private final SplittableRandom random;
     private final Senders senders;
     private final Askers askers;
-    private final List<Subscriber> steady = new ArrayList<>();
+    private final List<RecordingSubscriber> steady = new ArrayList<>();
 
     /** Waits for any server to tell the cluster's settings. */
     public Load(Wire wire, RoadGraph graph, Size size, long seed, boolean faultsKnown, Consumer<Event> history)
@@ -63,12 +63,12 @@ public final class Load implements AutoCloseable {
                 status.required("close_delay_ms").asLong());
         window = status.required("window").asInt();
         history.accept(new Event.Setup(History.FORMAT, schedule, window, faultsKnown));
-        crew = new Crew(wire, schedule, history.andThen(health));
+        context = new LoadContext(wire, schedule, history.andThen(health));
         this.seed = seed;
         random = new SplittableRandom(seed);
         ShiftingTraffic traffic = new ShiftingTraffic(graph, size, seed);
-        senders = new Senders(crew, window, traffic, random.split());
-        askers = new Askers(crew, traffic.riders());
+        senders = new Senders(context, window, traffic, random.split());
+        askers = new Askers(context, traffic.riders());
     }
 
     /** The status, from whichever server gives it first. */
@@ -77,7 +77,7 @@ public final class Load implements AutoCloseable {
         while (true) {
             Exchange exchange = wire.call(wire.anyServer(), "GET", "/v1/status", STATUS_TIMEOUT);
             if (exchange.isOk()) {
-                return Replies.json(exchange);
+                return RecordedReplies.json(exchange);
             }
             if (exchange.status() / 100 == 4 || System.currentTimeMillis() > giveUpMs) {
                 throw new IOException("cannot read the cluster's status: " + exchange);
@@ -87,30 +87,30 @@ public final class Load implements AutoCloseable {
     }
 
     public void start() throws IOException, InterruptedException {
-        crew.start(this::watchOwnStalls);
-        crew.start(this::observe);
-        crew.start(senders::sendTraffic);
+        context.start(this::watchOwnStalls);
+        context.start(this::observe);
+        context.start(senders::sendTraffic);
         Map<Query, Long> firstTicks = establishQueries();
         long firstTick = Collections.min(firstTicks.values());
         for (String feed : askers.feeds()) {
-            steady.add(subscribe(Topic.ofFeed(feed), Habit.STEADY, crew.wire.anyServer(), firstTick));
+            steady.add(subscribe(Topic.ofFeed(feed), Habit.STEADY, context.wire.anyServer(), firstTick));
         }
         for (Query query : askers.standing().stream().limit(SINGLE_STREAMS).toList()) {
             long from = Objects.requireNonNull(firstTicks.get(query));
-            subscribe(new Topic(query.feed(), query.id()), Habit.RESTLESS, crew.wire.anyServer(), from);
+            subscribe(new Topic(query.feed(), query.id()), Habit.RESTLESS, context.wire.anyServer(), from);
         }
-        crew.wire.servers().forEach(this::watch);
+        context.wire.servers().forEach(this::watch);
         SplittableRandom forAudits = random.split();
-        crew.start(() -> askers.audit(forAudits));
+        context.start(() -> askers.audit(forAudits));
         SplittableRandom forRewinds = random.split();
-        crew.start(() -> rewind(firstTick, forRewinds));
+        context.start(() -> rewind(firstTick, forRewinds));
     }
 
     private Map<Query, Long> establishQueries() throws IOException, InterruptedException {
         Map<Query, Long> firstTicks = new ConcurrentHashMap<>();
         CountDownLatch left = new CountDownLatch(askers.standing().size());
         for (Query query : askers.standing()) {
-            crew.start(() -> {
+            context.start(() -> {
                 firstTicks.put(query, askers.establish(query));
                 left.countDown();
             });
@@ -123,48 +123,50 @@ public final class Load implements AutoCloseable {
 
     /** Starts the probes of one server, and a stream that stays with it. */
     public void watch(int server) {
-        crew.start(() -> senders.probe(server));
-        crew.start(() -> watchReadiness(server));
+        context.start(() -> senders.probe(server));
+        context.start(() -> watchReadiness(server));
         SplittableRandom own = random.split();
-        crew.start(() -> askers.probe(server, own));
+        context.start(() -> askers.probe(server, own));
         // Seeded apart, so that the other clients' draws do not depend on these.
         SplittableRandom forReuse = new SplittableRandom(seed + server);
         for (Reuser.Style style : Reuser.Style.values()) {
-            crew.start(askers.reuser(style, server, forReuse.split())::run);
+            context.start(askers.reuser(style, server, forReuse.split())::run);
         }
-        subscribe(Topic.ofFeed(askers.feeds().get(server % 2)), Habit.PINNED, server, crew.currentTick());
+        subscribe(Topic.ofFeed(askers.feeds().get(server % 2)), Habit.PINNED, server, context.currentTick());
     }
 
-    private Subscriber subscribe(Topic topic, Habit habit, int server, long firstTick) {
-        Subscriber subscriber = new Subscriber(crew, topic, habit, server, firstTick, crew::lastTick);
-        crew.start(subscriber::run);
+    private RecordingSubscriber subscribe(Topic topic, Habit habit, int server, long firstTick) {
+        RecordingSubscriber subscriber =
+                new RecordingSubscriber(context, topic, habit, server, firstTick, context::lastTick);
+        context.start(subscriber::run);
         return subscriber;
     }
 
     /** Now and then, reads ticks again from as far back as real results are promised. */
     private void rewind(long firstTick, SplittableRandom own) throws InterruptedException {
-        for (long tick = crew.currentTick(); !crew.isFinishing(); tick++) {
-            crew.sleepUntil(tick, 0.1);
+        for (long tick = context.currentTick(); !context.isFinishing(); tick++) {
+            context.sleepUntil(tick, 0.1);
             if (own.nextInt(REWIND_EVERY_TICKS) == 0) {
                 long from = Math.max(
                         firstTick, tick - (own.nextBoolean() ? MAX_REWIND_TICKS : own.nextInt(MAX_REWIND_TICKS)));
                 long to = tick;
                 Topic topic = Topic.ofFeed(askers.feeds().get(own.nextInt(2)));
-                crew.start(new Subscriber(crew, topic, Habit.RESTLESS, crew.wire.anyServer(), from, () -> to)::run);
+                context.start(new RecordingSubscriber(
+                        context, topic, Habit.RESTLESS, context.wire.anyServer(), from, () -> to)::run);
             }
         }
     }
 
     private void observe() throws InterruptedException {
         Set<Event.Renewed> renewals = new HashSet<>();
-        while (!crew.isFinishing()) {
-            Exchange status = crew.wire.call(crew.wire.anyServer(), "GET", "/v1/status", STATUS_TIMEOUT);
-            crew.record(new Event.Observed(status));
+        while (!context.isFinishing()) {
+            Exchange status = context.wire.call(context.wire.anyServer(), "GET", "/v1/status", STATUS_TIMEOUT);
+            context.record(new Event.Observed(status));
             if (status.isOk()) {
                 Stream<JsonNode> voters =
-                        Replies.json(status).path("control_voters").valueStream();
-                crew.record(new Event.Voters(voters.map(JsonNode::asInt).toList(), status.repliedMs()));
-                Replies.json(status)
+                        RecordedReplies.json(status).path("control_voters").valueStream();
+                context.record(new Event.Voters(voters.map(JsonNode::asInt).toList(), status.repliedMs()));
+                RecordedReplies.json(status)
                         .path("shards")
                         .valueStream()
                         .map(shard -> new Event.Renewed(
@@ -172,28 +174,28 @@ public final class Load implements AutoCloseable {
                                 shard.path("generation").asInt(),
                                 shard.path("first_tick").asLong()))
                         .filter(renewed -> renewed.generation() > 0 && renewals.add(renewed))
-                        .forEach(crew::record);
+                        .forEach(context::record);
             }
             Thread.sleep(2000);
         }
     }
 
     private void watchReadiness(int server) throws InterruptedException {
-        while (!crew.isFinishing() && crew.wire.servers().contains(server)) {
-            Exchange readiness = crew.wire.call(server, "GET", "/readyz", STATUS_TIMEOUT);
+        while (!context.isFinishing() && context.wire.servers().contains(server)) {
+            Exchange readiness = context.wire.call(server, "GET", "/readyz", STATUS_TIMEOUT);
             if (readiness.isOk()) {
-                crew.record(new Event.Ready(server, readiness.sentMs()));
+                context.record(new Event.Ready(server, readiness.sentMs()));
             }
             Thread.sleep(500);
         }
     }
 
     private void watchOwnStalls() throws InterruptedException {
-        for (long before = System.currentTimeMillis(); crew.currentTick() - 3 < crew.lastTick(); ) {
+        for (long before = System.currentTimeMillis(); context.currentTick() - 3 < context.lastTick(); ) {
             Thread.sleep(10);
             long now = System.currentTimeMillis();
             if (now - before > STALL_MS) {
-                crew.record(new Event.Stalled(before, now));
+                context.record(new Event.Stalled(before, now));
             }
             before = now;
         }
@@ -207,23 +209,26 @@ public final class Load implements AutoCloseable {
     /** Records a fault that ends now, and waits until every server is well or the time for that has passed. */
     public boolean awaitRecovery(String fault, long fromMs, @Nullable Integer mostStaleTicks)
             throws InterruptedException {
-        List<Integer> servers = crew.wire.servers();
+        List<Integer> servers = context.wire.servers();
         var ended = new Event.Fault(fault, fromMs, System.currentTimeMillis(), servers, mostStaleTicks);
-        crew.record(ended);
+        context.record(ended);
         return awaitWell(
-                servers, crew.schedule.tickAt(ended.toMs()), () -> health.recoveryLimit(ended, crew.schedule, window));
+                servers,
+                context.schedule.tickAt(ended.toMs()),
+                () -> health.recoveryLimit(ended, context.schedule, window));
     }
 
     /** Records a goal, and waits until it is reached or the time for that has passed. */
     public void awaitGoal(long fromMs, List<Integer> servers, Event.Goal.Limits limits) throws InterruptedException {
-        crew.record(new Event.Goal(fromMs, servers, limits));
-        long last = crew.schedule.tickAt(fromMs + 1000L * limits.exactSeconds());
-        var _ = awaitWell(servers, crew.schedule.tickAt(fromMs) + 1, () -> last);
+        context.record(new Event.Goal(fromMs, servers, limits));
+        long last = context.schedule.tickAt(fromMs + 1000L * limits.exactSeconds());
+        var _ = awaitWell(servers, context.schedule.tickAt(fromMs) + 1, () -> last);
     }
 
     private boolean awaitWell(List<Integer> servers, long first, LongSupplier last) throws InterruptedException {
         while (health.firstWell(first, last.getAsLong(), servers).isEmpty()) {
-            if (System.currentTimeMillis() > crew.schedule.deadlineMillis(last.getAsLong() + Health.TICKS_IN_A_ROW)) {
+            if (System.currentTimeMillis()
+                    > context.schedule.deadlineMillis(last.getAsLong() + Health.TICKS_IN_A_ROW)) {
                 return false;
             }
             Thread.sleep(200);
@@ -233,13 +238,13 @@ public final class Load implements AutoCloseable {
 
     /** Ends the load, learns what is still unknown, and takes the queries away. */
     public void finish() throws InterruptedException {
-        crew.finish(Health.RECOVERY_LIMIT);
-        askers.standing().forEach(query -> crew.start(() -> askers.delete(query)));
-        crew.awaitJobs(Duration.ofSeconds(10));
+        context.finish(Health.RECOVERY_LIMIT);
+        askers.standing().forEach(query -> context.start(() -> askers.delete(query)));
+        context.awaitJobs(Duration.ofSeconds(10));
     }
 
     @Override
     public void close() {
-        crew.close();
+        context.close();
     }
 }

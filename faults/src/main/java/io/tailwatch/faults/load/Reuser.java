@@ -3,7 +3,7 @@ package io.tailwatch.faults.load;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Query;
 import java.net.http.HttpRequest;
 import java.time.Duration;
@@ -30,7 +30,7 @@ final class Reuser {
     private static final Duration LEFT_OPEN = Duration.ofSeconds(20);
     private static final int LONGEST_DELAY_MS = 5000;
 
-    private final Crew crew;
+    private final LoadContext context;
     private final Style style;
     private final int home;
     private final long id;
@@ -38,8 +38,8 @@ final class Reuser {
     private final long[] riders;
     private final SplittableRandom random;
 
-    Reuser(Crew crew, Style style, int home, long id, String feed, long[] riders, SplittableRandom random) {
-        this.crew = crew;
+    Reuser(LoadContext context, Style style, int home, long id, String feed, long[] riders, SplittableRandom random) {
+        this.context = context;
         this.style = style;
         this.home = home;
         this.id = id;
@@ -49,7 +49,7 @@ final class Reuser {
     }
 
     void run() throws InterruptedException {
-        for (int use = 0; !crew.isFinishing() && crew.wire.servers().contains(home); use++) {
+        for (int use = 0; !context.isFinishing() && context.wire.servers().contains(home); use++) {
             // Two uses in a row have one body, so that not even the body tells their changes apart.
             Query query = new Query(
                     id, riders[(use / 2 + home) % riders.length], 3, feed, List.of(), Query.AT_ONCE, Query.FOREVER);
@@ -58,12 +58,14 @@ final class Reuser {
             Thread.sleep(random.nextInt(12) == 0 ? random.nextInt(4000) : random.nextInt(100));
             Exchange ended = settle(query, use, true);
             if (added.isOk() && ended.isOk()) {
-                long first = Replies.json(added).required("first_tick").asLong();
-                long last = Replies.json(ended).required("last_tick").asLong();
+                long first = RecordedReplies.json(added).required("first_tick").asLong();
+                long last = RecordedReplies.json(ended).required("last_tick").asLong();
                 if (first < last) {
                     resume(
                             use,
-                            Replies.json(added).required("added_version").asLong(),
+                            RecordedReplies.json(added)
+                                    .required("added_version")
+                                    .asLong(),
                             first,
                             random.nextLong(first, last + 1),
                             last);
@@ -74,10 +76,16 @@ final class Reuser {
 
     /** Comes back to a query once its id has been taken over, and asks for a tick more than it has. */
     private void resume(int use, long addedVersion, long first, long from, long last) {
-        crew.start(() -> {
-            crew.sleepUntil(last + 2, 0);
+        context.start(() -> {
+            context.sleepUntil(last + 2, 0);
             Topic topic = new Topic(feed, id, first);
-            new Subscriber(crew, topic, Subscriber.Habit.RESTLESS, crew.wire.anyServer(), from, () -> last + 1)
+            new RecordingSubscriber(
+                            context,
+                            topic,
+                            RecordingSubscriber.Habit.RESTLESS,
+                            context.wire.anyServer(),
+                            from,
+                            () -> last + 1)
                     .knowing(addedVersion)
                     .run();
             if (use > 0) {
@@ -87,12 +95,12 @@ final class Reuser {
     }
 
     private void resumeWithNoVersion(int use, long after) throws InterruptedException {
-        int server = crew.wire.anyServer();
-        HttpRequest.Builder request = crew.wire
+        int server = context.wire.anyServer();
+        HttpRequest.Builder request = context.wire
                 .request(server, "/v1/queries/" + id + "/results")
                 .header("Last-Event-ID", Long.toString(after));
-        try (EventStream stream = new EventStream(crew.wire, server, request)) {
-            crew.record(new Event.NoVersion(id, use, "a resume after tick " + after, stream.awaitHead(PATIENT)));
+        try (EventStream stream = new EventStream(context.wire, server, request)) {
+            context.record(new Event.NoVersion(id, use, "a resume after tick " + after, stream.awaitHead(PATIENT)));
         }
     }
 
@@ -106,19 +114,19 @@ final class Reuser {
         BlockingQueue<Exchange> settled = new ArrayBlockingQueue<>(1);
         for (int attempt = 0; ; attempt++) {
             boolean hasty = attempt == 0 && random.nextBoolean();
-            int server = hasty ? home : crew.wire.anyServer();
+            int server = hasty ? home : context.wire.anyServer();
             Duration timeout = style == Style.VERSIONED ? LEFT_OPEN : hasty ? HASTY : PATIENT;
-            Crew.Job send = () -> {
+            LoadContext.Job send = () -> {
                 Exchange exchange = send(server, path, query, use, ends, timeout);
                 if (!namesVersion && use > 0) {
-                    crew.record(new Event.NoVersion(id, use, ends ? "DELETE" : "PUT", exchange));
+                    context.record(new Event.NoVersion(id, use, ends ? "DELETE" : "PUT", exchange));
                 }
                 if (exchange.isOk() || (exchange.status() / 100 == 4 && exchange.status() != 429)) {
                     var _ = settled.offer(exchange);
                 }
             };
             if (style == Style.VERSIONED) {
-                crew.start(send);
+                context.start(send);
             } else {
                 send.run();
             }
@@ -131,12 +139,12 @@ final class Reuser {
             if (exchange != null) {
                 if (style == Style.VERSIONED && random.nextInt(8) == 0) {
                     int delayMs = random.nextInt(LONGEST_DELAY_MS);
-                    crew.start(() -> {
+                    context.start(() -> {
                         Thread.sleep(delayMs);
-                        send(crew.wire.anyServer(), path, query, use, ends, PATIENT);
+                        send(context.wire.anyServer(), path, query, use, ends, PATIENT);
                     });
                 }
-                crew.record(new Event.Reused(query, use, ends, true, exchange));
+                context.record(new Event.Reused(query, use, ends, true, exchange));
                 return exchange;
             }
         }
@@ -145,18 +153,18 @@ final class Reuser {
     private Exchange send(int server, String path, Query query, int use, boolean ends, Duration timeout)
             throws InterruptedException {
         Exchange exchange = ends
-                ? crew.wire.call(server, "DELETE", path, timeout)
-                : crew.wire.call(server, "PUT", path, Askers.body(query), timeout);
-        crew.record(new Event.Reused(query, use, ends, false, exchange));
+                ? context.wire.call(server, "DELETE", path, timeout)
+                : context.wire.call(server, "PUT", path, Askers.body(query), timeout);
+        context.record(new Event.Reused(query, use, ends, false, exchange));
         return exchange;
     }
 
     private long version() throws InterruptedException {
         for (int attempt = 0; ; attempt++) {
-            Exchange exchange =
-                    crew.wire.call(crew.wire.anyServer(), "GET", "/v1/queries/version", attempt < 2 ? HASTY : PATIENT);
+            Exchange exchange = context.wire.call(
+                    context.wire.anyServer(), "GET", "/v1/queries/version", attempt < 2 ? HASTY : PATIENT);
             if (exchange.isOk()) {
-                return Replies.json(exchange).required("version").asLong();
+                return RecordedReplies.json(exchange).required("version").asLong();
             }
             Thread.sleep(attempt < 2 ? 0 : 500);
         }

@@ -3,7 +3,7 @@ package io.tailwatch.faults.load;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Purpose;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -20,14 +20,14 @@ final class Senders {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final long MAX_BACKOFF_MS = 3000;
 
-    private final Crew crew;
+    private final LoadContext context;
     private final int window;
     private final SplittableRandom random;
     private final ShiftingTraffic traffic;
     private volatile PositionBatch latest;
 
-    Senders(Crew crew, int window, ShiftingTraffic traffic, SplittableRandom random) {
-        this.crew = crew;
+    Senders(LoadContext context, int window, ShiftingTraffic traffic, SplittableRandom random) {
+        this.context = context;
         this.window = window;
         this.traffic = traffic;
         this.random = random;
@@ -35,10 +35,10 @@ final class Senders {
     }
 
     void sendTraffic() throws InterruptedException {
-        for (long tick = crew.currentTick() + 1; tick <= crew.lastTick(); tick++) {
+        for (long tick = context.currentTick() + 1; tick <= context.lastTick(); tick++) {
             PositionBatch all = traffic.next(tick);
             latest = all;
-            crew.sleepUntil(tick, 0);
+            context.sleepUntil(tick, 0);
             int parts = Math.max(PARTS, Math.ceilDiv(all.size(), PositionBatch.MAX_SIZE));
             for (int part = 0; part < parts; part++) {
                 int first = part;
@@ -48,9 +48,9 @@ final class Senders {
                 double share = 0.6 * random.nextDouble();
                 int auditAfter = random.nextInt(3, Math.max(4, 2 * window - 5));
                 // One part is never sent again once refused, to show that a refusal saved nothing.
-                crew.start(() -> {
-                    crew.sleepUntil(batch.tick(), share);
-                    settle(Purpose.TRAFFIC, batch, crew.wire.anyServer(), first > 0);
+                context.start(() -> {
+                    context.sleepUntil(batch.tick(), share);
+                    settle(Purpose.TRAFFIC, batch, context.wire.anyServer(), first > 0);
                     audit(batch, auditAfter);
                 });
             }
@@ -60,10 +60,10 @@ final class Senders {
 
     /** Sends a batch again long after its tick has closed. A position that was lost would now be refused as late. */
     private void audit(PositionBatch batch, int afterTicks) throws InterruptedException {
-        for (long tick = batch.tick(); tick < batch.tick() + afterTicks && tick <= crew.lastTick() + 2; tick++) {
-            crew.sleepUntil(tick + 1, 0.7);
+        for (long tick = batch.tick(); tick < batch.tick() + afterTicks && tick <= context.lastTick() + 2; tick++) {
+            context.sleepUntil(tick + 1, 0.7);
         }
-        settle(Purpose.RESEND, batch, crew.wire.anyServer(), false);
+        settle(Purpose.RESEND, batch, context.wire.anyServer(), false);
     }
 
     private void sendOddOnes(PositionBatch all) {
@@ -78,7 +78,7 @@ final class Senders {
         rivals.add(all.vehicles()[0], all.edgeIds()[0], Integer.MAX_VALUE);
         sendAt(tick, 0.6 * random.nextDouble(), rivals.build());
 
-        double close = (double) crew.schedule.closeMillis(tick) / crew.schedule.tickMillis() - tick;
+        double close = (double) context.schedule.closeMillis(tick) / context.schedule.tickMillis() - tick;
         sendAt(tick, close + random.nextDouble(-0.05, 0.02), shadows(all, tick, 0));
         sendAt(tick, close + random.nextDouble(0.02, 3), shadows(all, tick, 1));
         sendAt(tick, 0.5, shadows(all, tick + random.nextInt(1, 6), 2));
@@ -97,25 +97,25 @@ final class Senders {
     }
 
     private void sendAt(long tick, double share, PositionBatch batch) {
-        crew.start(() -> {
-            crew.sleepUntil(tick, share);
-            settle(Purpose.ODD, batch, crew.wire.anyServer(), false);
+        context.start(() -> {
+            context.sleepUntil(tick, share);
+            settle(Purpose.ODD, batch, context.wire.anyServer(), false);
         });
     }
 
     /** Offers one server a new position several times a tick, whatever state it is in. */
     void probe(int server) throws InterruptedException {
-        for (long tick = crew.currentTick() + 1; tick <= crew.lastTick(); tick++) {
-            for (int n = 0; n < PROBES_A_TICK && crew.wire.servers().contains(server); n++) {
-                crew.sleepUntil(tick, (double) n / PROBES_A_TICK);
+        for (long tick = context.currentTick() + 1; tick <= context.lastTick(); tick++) {
+            for (int n = 0; n < PROBES_A_TICK && context.wire.servers().contains(server); n++) {
+                context.sleepUntil(tick, (double) n / PROBES_A_TICK);
                 PositionBatch all = latest;
                 int place = (server * PROBES_A_TICK + n) % all.size();
                 PositionBatch.Builder one = new PositionBatch.Builder(tick);
                 long vehicle = ShiftingTraffic.spareVehicle(1000L * (server + 1) + n);
                 one.add(vehicle, all.edgeIds()[place], all.offsetsDm()[place]);
-                crew.start(() -> settle(Purpose.PROBE, one.build(), server, false));
+                context.start(() -> settle(Purpose.PROBE, one.build(), server, false));
             }
-            crew.sleepUntil(tick + 1, 0);
+            context.sleepUntil(tick + 1, 0);
         }
     }
 
@@ -129,7 +129,7 @@ final class Senders {
         boolean[] doubtful = new boolean[batch.size()];
         int[] open = IntStream.range(0, batch.size()).toArray();
         for (long backoffMs = 20; ; backoffMs = Math.min(MAX_BACKOFF_MS, backoffMs * 3 / 2)) {
-            boolean inTime = System.currentTimeMillis() < crew.schedule.closeMillis(batch.tick());
+            boolean inTime = System.currentTimeMillis() < context.schedule.closeMillis(batch.tick());
             IntStream.Builder again = IntStream.builder();
             for (int i = 0; i < open.length; i++) {
                 doubtful[open[i]] |= outcomes[i] == Outcome.UNKNOWN;
@@ -145,7 +145,7 @@ final class Senders {
                 return;
             }
             Thread.sleep(backoffMs);
-            outcomes = send(Purpose.RESEND, batch.select(open), crew.wire.anyServer(), TIMEOUT);
+            outcomes = send(Purpose.RESEND, batch.select(open), context.wire.anyServer(), TIMEOUT);
         }
     }
 
@@ -153,8 +153,8 @@ final class Senders {
             throws InterruptedException {
         byte[] bytes = PositionBatchCodec.encode(batch);
         Exchange exchange =
-                crew.wire.call(server, "POST", "/v1/positions", PositionBatchCodec.MEDIA_TYPE, bytes, timeout);
-        crew.record(new Event.Sent(purpose, bytes, exchange));
-        return Replies.outcomes(exchange, batch.size());
+                context.wire.call(server, "POST", "/v1/positions", PositionBatchCodec.MEDIA_TYPE, bytes, timeout);
+        context.record(new Event.Sent(purpose, bytes, exchange));
+        return RecordedReplies.outcomes(exchange, batch.size());
     }
 }

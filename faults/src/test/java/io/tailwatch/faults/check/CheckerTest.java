@@ -109,7 +109,7 @@ class CheckerTest {
         try (History history = new History(file)) {
             events.forEach(history);
         }
-        Evidence evidence = new Evidence();
+        HistoryEvidence evidence = new HistoryEvidence();
         History.read(file, evidence);
         return Checker.check(evidence, ONE_ROAD).broken();
     }

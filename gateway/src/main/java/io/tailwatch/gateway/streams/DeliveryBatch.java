@@ -29,7 +29,7 @@ final class DeliveryBatch {
     private static final long PATIENCE_MILLIS = 2000;
 
     private final Streams.Parts parts;
-    private final Outbox outbox;
+    private final StreamOutbox outbox;
     private final EventRoom room;
     private final NameLookups names;
     private final long startMillis;
@@ -47,7 +47,7 @@ final class DeliveryBatch {
     /** @param onEnd is run when all of the batch's writes have begun */
     DeliveryBatch(
             Streams.Parts parts,
-            Outbox outbox,
+            StreamOutbox outbox,
             EventRoom room,
             NameLookups names,
             Executor workers,

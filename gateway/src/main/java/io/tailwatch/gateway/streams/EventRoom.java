@@ -10,7 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Reserves the heap for large events before they are collected and encoded. The {@link Outbox} counts them only afterwards, when
+ * Reserves the heap for large events before they are collected and encoded. The {@link StreamOutbox} counts them only afterwards, when
  * any number may have been begun. On the loop, but for {@link #isTooLarge}.
  */
 final class EventRoom {
@@ -27,7 +27,7 @@ final class EventRoom {
 
     private record Turn(long bytes, Runnable start) {}
 
-    private final Outbox outbox;
+    private final StreamOutbox outbox;
     private final Loop loop;
     private final QueryBook book;
     private final long mostEventBytes;
@@ -35,11 +35,12 @@ final class EventRoom {
     private final Map<Order.Kind, Long> tooLargeAt = new ConcurrentHashMap<>();
     private long reserved;
 
-    EventRoom(Streams.Parts parts, Outbox outbox) {
+    EventRoom(Streams.Parts parts, StreamOutbox outbox) {
         this.outbox = outbox;
         loop = parts.loop();
         book = parts.book();
-        mostEventBytes = Math.clamp(parts.platform().heapBytes() / HEAP_DIVISOR, Outbox.MAX_BYTES, MOST_EVENT_BYTES);
+        mostEventBytes =
+                Math.clamp(parts.platform().heapBytes() / HEAP_DIVISOR, StreamOutbox.MAX_BYTES, MOST_EVENT_BYTES);
     }
 
     /** Those with an event that no turn would ever have room for. Streams that would need it are then refused for a while. */
@@ -70,7 +71,7 @@ final class EventRoom {
     }
 
     /** A feed that was too large long ago is no reason to refuse its present. */
-    boolean isTooLarge(Subscription subscription) {
+    boolean isTooLarge(SubscriptionRequest subscription) {
         Long tick = tooLargeAt.get(Order.Kind.of(subscription));
         return tick != null && subscription.fromTick().orElse(book.fixedThrough() - RECENT_TICKS) <= tick;
     }
@@ -101,7 +102,7 @@ final class EventRoom {
 
     /** An event that is over the bound by itself goes when it is nearly alone. */
     private boolean fits(long bytes) {
-        return reserved + outbox.bytes() + bytes <= Outbox.MAX_BYTES
-                || (reserved == 0 && outbox.bytes() <= Outbox.MAX_BYTES / 4);
+        return reserved + outbox.bytes() + bytes <= StreamOutbox.MAX_BYTES
+                || (reserved == 0 && outbox.bytes() <= StreamOutbox.MAX_BYTES / 4);
     }
 }

@@ -51,7 +51,7 @@ record Order(int ticks, WantedQueries queries, List<Share> shares, long bytes) {
 
     /** Streams of one kind share their events. */
     record Kind(int hash, Subject subject, Format format, boolean namesVehicles) {
-        static Kind of(Subscription subscription) {
+        static Kind of(SubscriptionRequest subscription) {
             return new Kind(
                     subscription.subject().hashCode(),
                     subscription.subject(),

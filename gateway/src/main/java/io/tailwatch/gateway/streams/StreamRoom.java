@@ -93,7 +93,7 @@ public final class StreamRoom {
     private void review(int self, int most, int survived) {
         Liveness liveness = parts.liveness();
         Told own = new Told(most, places.get(), resumes.get());
-        liveness.mention(SUBJECT, own.encode());
+        liveness.gossip(SUBJECT, own.encode());
         Map<Integer, Told> up = new HashMap<>(Map.of(self, own));
         Map<Integer, Long> limits = new HashMap<>();
         List<Member> members = liveness.counted();

@@ -52,7 +52,7 @@ public final class Streams {
     private static final int MOST_SWEEPS_OF_A_MOVE = 40;
 
     private final Parts parts;
-    private final Outbox outbox;
+    private final StreamOutbox outbox;
     private final EventRoom room;
     private final NameLookups names;
     private final Dispatcher dispatcher;
@@ -76,7 +76,7 @@ public final class Streams {
             MeterRegistry registry) {
         StreamMeters meters = new StreamMeters(registry, schedule, platform.trace(), this::unsentBytes);
         parts = new Parts(platform, loop, schedule, liveness, book, source, meters);
-        outbox = new Outbox(parts, this);
+        outbox = new StreamOutbox(parts, this);
         room = new EventRoom(parts, outbox);
         names = new NameLookups(parts, log, shards);
         Gauge.builder("tailwatch.name.cache.bytes", this::nameBytes)
@@ -104,7 +104,7 @@ public final class Streams {
     }
 
     /** Whether such a stream has just been ended, because one of its events would not fit this server's heap. */
-    public boolean isTooLarge(Subscription subscription) {
+    public boolean isTooLarge(SubscriptionRequest subscription) {
         return room.isTooLarge(subscription);
     }
 
@@ -132,7 +132,7 @@ public final class Streams {
     }
 
     /** Empty if no tick is left to send. The sink is then not used. */
-    public Optional<Handle> open(Subscription subscription, Sink sink) {
+    public Optional<Handle> open(SubscriptionRequest subscription, Sink sink) {
         long now = parts.liveness().nowMillis();
         OptionalLong wanted = subscription.fromTick().isPresent() ? subscription.fromTick() : nextTick();
         long firstTick = Math.max(wanted.orElse(0), subscription.subject().firstTick());

@@ -10,7 +10,7 @@ final class Subscriber {
     /** A low guess does no harm, since an {@link Order} takes fewer ticks if they prove heavy. */
     private static final int UNKNOWN_FEED_WEIGHT = 1 << 10;
 
-    final Subscription subscription;
+    final SubscriptionRequest subscription;
     final Subject subject;
     final Order.Kind kind;
     final Sink sink;
@@ -35,7 +35,7 @@ final class Subscriber {
     long lastWriteMillis;
     boolean ended;
 
-    Subscriber(Subscription subscription, Sink sink, long nextTick, long nowMillis) {
+    Subscriber(SubscriptionRequest subscription, Sink sink, long nextTick, long nowMillis) {
         this.subscription = subscription;
         this.sink = sink;
         this.nextTick = nextTick;

@@ -676,7 +676,7 @@ class DeliveryTest {
         Client reader = gateway.feed("b", START - 4);
         for (long tick = START + 1; tick <= START + 5; tick++) {
             gateway.tick(tick, 0, 1, 2);
-            assertThat(gateway.streams.unsentBytes()).isLessThan(Outbox.MAX_BYTES + (1 << 20));
+            assertThat(gateway.streams.unsentBytes()).isLessThan(StreamOutbox.MAX_BYTES + (1 << 20));
         }
         assertThat(reader.ticks()).hasSize(10);
         assertThat(stalled).allMatch(client -> client.writes == 1).anyMatch(client -> client.aborted);

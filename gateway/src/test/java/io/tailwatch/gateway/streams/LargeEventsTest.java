@@ -51,7 +51,7 @@ class LargeEventsTest {
         gateway.pass(50);
         assertThat(json.ended).isTrue();
         Function<Format, Boolean> isRefused = format -> gateway.streams.isTooLarge(
-                new Subscription(new Subject.Feed("a"), format, OptionalLong.empty(), 15_000));
+                new SubscriptionRequest(new Subject.Feed("a"), format, OptionalLong.empty(), 15_000));
         assertThat(isRefused.apply(Format.FEED_EVENTS)).isTrue();
         assertThat(isRefused.apply(Format.BINARY)).isFalse();
         gateway.pass(10_000);
@@ -64,7 +64,7 @@ class LargeEventsTest {
         gateway.add("a", 100, LongStream.range(0, 1000));
         gateway.begin(0);
         var subscription =
-                new Subscription(new Subject.Feed("a"), Format.FEED_EVENTS, OptionalLong.of(START - 12), 15_000);
+                new SubscriptionRequest(new Subject.Feed("a"), Format.FEED_EVENTS, OptionalLong.of(START - 12), 15_000);
         List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), START - 12, 0));
         assertThat(Order.of(gateway.cluster.book, stream, START - 12, 8, false).ticks())
                 .isOne();
@@ -78,8 +78,8 @@ class LargeEventsTest {
         SteppedGateway.Client old = gateway.jsonFeed("a", START - 50);
         gateway.pass(50);
         assertThat(old.ended).isTrue();
-        Predicate<OptionalLong> isRefused = from ->
-                gateway.streams.isTooLarge(new Subscription(new Subject.Feed("a"), Format.FEED_EVENTS, from, 15_000));
+        Predicate<OptionalLong> isRefused = from -> gateway.streams.isTooLarge(
+                new SubscriptionRequest(new Subject.Feed("a"), Format.FEED_EVENTS, from, 15_000));
         assertThat(isRefused)
                 .accepts(OptionalLong.of(START - 50))
                 .rejects(OptionalLong.of(START), OptionalLong.empty());
@@ -88,7 +88,7 @@ class LargeEventsTest {
     @Test
     void emptyTicksThatAreSlowToLookUpAreTakenAFewAtATime() {
         var gateway = new SteppedGateway(ON_HEAP);
-        var subscription = new Subscription(new Subject.Feed("a"), Format.BINARY, OptionalLong.of(0), 15_000);
+        var subscription = new SubscriptionRequest(new Subject.Feed("a"), Format.BINARY, OptionalLong.of(0), 15_000);
         List<Subscriber> stream = List.of(new Subscriber(subscription, gateway.new Client(), 0, 0));
         assertThat(Order.of(gateway.cluster.book, stream, START - 600, 512, true)
                         .ticks())

@@ -216,7 +216,7 @@ class NamedDeliveryTest {
         Client phone = gateway.new Client();
         var subject = Subject.Single.of(gateway.cluster.book.find(1).orElseThrow());
         var _ = gateway.streams.open(
-                new Subscription(subject, Format.BINARY_V3, OptionalLong.of(START + 1), 15_000), phone);
+                new SubscriptionRequest(subject, Format.BINARY_V3, OptionalLong.of(START + 1), 15_000), phone);
         gateway.run(START + 1, START + 1);
 
         assertThat(feed.statuses()).isEqualTo("nee");
@@ -275,8 +275,8 @@ class NamedDeliveryTest {
 
         assertThat(feed.ended).isTrue();
         assertThat(feed.events).isEmpty();
-        assertThat(gateway.streams.isTooLarge(
-                        new Subscription(new Subject.Feed("a"), Format.BINARY, OptionalLong.empty(), 15_000, true)))
+        assertThat(gateway.streams.isTooLarge(new SubscriptionRequest(
+                        new Subject.Feed("a"), Format.BINARY, OptionalLong.empty(), 15_000, true)))
                 .isTrue();
         assertThat(rider.statuses()).isEqualTo("e");
     }

@@ -43,7 +43,8 @@ class StalledResumeTest {
         SteppedGateway.Client client = gateway.new Client();
 
         var _ = streams.open(
-                        new Subscription(new Subject.Feed("a"), Format.BINARY, OptionalLong.of(START - 5), 15_000),
+                        new SubscriptionRequest(
+                                new Subject.Feed("a"), Format.BINARY, OptionalLong.of(START - 5), 15_000),
                         client)
                 .orElseThrow();
         gateway.pass(100);

@@ -300,7 +300,8 @@ final class SteppedGateway {
         Client client = new Client();
         client.reads = false;
         client.handle = streams.open(
-                        new Subscription(new Subject.Feed(name), Format.FEED_EVENTS, OptionalLong.of(from), 15_000),
+                        new SubscriptionRequest(
+                                new Subject.Feed(name), Format.FEED_EVENTS, OptionalLong.of(from), 15_000),
                         client)
                 .orElseThrow();
         return client;
@@ -308,7 +309,8 @@ final class SteppedGateway {
 
     private Client open(Subject subject, long from) {
         Client client = new Client();
-        var _ = streams.open(new Subscription(subject, Format.BINARY, OptionalLong.of(from), 15_000, true), client)
+        var _ = streams.open(
+                        new SubscriptionRequest(subject, Format.BINARY, OptionalLong.of(from), 15_000, true), client)
                 .orElseThrow();
         return client;
     }

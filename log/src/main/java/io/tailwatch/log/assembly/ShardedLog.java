@@ -4,11 +4,11 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.consensus.Machine;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.VehicleRoom;
-import io.tailwatch.log.batch.LastWord;
 import io.tailwatch.log.batch.Outcomes;
 import io.tailwatch.log.batch.PackedPositions;
 import io.tailwatch.log.batch.Save;
 import io.tailwatch.log.batch.SaveRequest;
+import io.tailwatch.log.batch.Watermark;
 import io.tailwatch.log.forward.Forwarder;
 import io.tailwatch.log.forward.LeaderCalls;
 import io.tailwatch.log.leader.AwaitedGateways;
@@ -23,10 +23,10 @@ import io.tailwatch.log.read.PartReads;
 import io.tailwatch.log.read.PathQuestion;
 import io.tailwatch.log.read.PathReader;
 import io.tailwatch.log.read.PathService;
-import io.tailwatch.log.read.Standby;
+import io.tailwatch.log.read.ReadWarmer;
 import io.tailwatch.log.read.VehicleReads;
 import io.tailwatch.log.replica.LocalReplicas;
-import io.tailwatch.log.replica.Remains;
+import io.tailwatch.log.replica.LostGenerationFiles;
 import io.tailwatch.log.replica.ReplicaRoom;
 import io.tailwatch.log.replica.Retention;
 import io.tailwatch.log.replica.ScratchFiles;
@@ -177,26 +177,26 @@ public final class ShardedLog implements PositionLog {
             SaveRequest request = SaveRequest.read(message);
             return leaders.get(request.group()).offer(request).thenApply(Outcomes::writeAll);
         });
-        parts.peers().serve(Topic.LAST_WORD, (_, word) -> {
-            gateways.hear(LastWord.read(word));
+        parts.peers().serve(Topic.WATERMARK, (_, watermark) -> {
+            gateways.hear(Watermark.read(watermark));
             return CompletableFuture.completedFuture(new byte[0]);
         });
         parts.peers().serve(Topic.READ_PATHS, (_, request) -> service.serve(request));
         parts.peers().serve(Topic.READ_VEHICLE, (_, request) -> vehicleReads.serve(request));
         if (storage.dataDir() != null) {
-            partReads.serve(new Remains(
+            partReads.serve(new LostGenerationFiles(
                     storage.dataDir(),
                     config.clusterId(),
                     () -> new ShardMachine(
                             config, plane, Scratch.NONE, heap.newSpareShare(), parts.platform(), () -> {})));
         }
         parts.clock().onUnscheduledClose(() -> parts.loop().execute(this::tendSeals));
-        var standby = new Standby(parts, new Window(config.window()), () -> searchedThrough);
+        var warmer = new ReadWarmer(parts, new Window(config.window()), () -> searchedThrough);
         parts.loop().every(TEND_READS, () -> {
             absence.review();
             service.review();
             reader.tend();
-            standby.tend();
+            warmer.tend();
         });
         parts.platform()
                 .newDiskLoop("disk-watch")

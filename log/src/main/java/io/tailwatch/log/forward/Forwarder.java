@@ -33,8 +33,8 @@ public final class Forwarder {
 
     private final LogParts parts;
     private final Splitter splitter;
-    private final LastWords lastWords;
-    private final Lull lull = new Lull();
+    private final WatermarkSender watermarks;
+    private final IdleDetector idleDetector = new IdleDetector();
     private final ByGroup<LeaderCalls> leaders;
 
     // Requests share their messages' fate, so those for closed ticks travel apart. So do those that a seal waits for.
@@ -45,7 +45,7 @@ public final class Forwarder {
     public Forwarder(LogParts parts, ByGroup<LeaderCalls> leaders) {
         this.parts = parts;
         splitter = new Splitter(parts.shards());
-        lastWords = new LastWords(parts);
+        watermarks = new WatermarkSender(parts);
         this.leaders = leaders;
         timely = new Holding(true);
         closing = new Holding(true);
@@ -65,7 +65,7 @@ public final class Forwarder {
         }
         long now = parts.liveness().nowMillis();
         // A copy is a whole shard's tick, and its close waits for it.
-        long sendBy = sender == PositionLog.COPIER || lull.letsThrough(save.count(), now)
+        long sendBy = sender == PositionLog.COPIER || idleDetector.letsThrough(save.count(), now)
                 ? now
                 : parts.rounds().sendByMillis(save.tick(), now);
         Holding holding = save.tick() <= parts.clock().closed()
@@ -73,7 +73,7 @@ public final class Forwarder {
                 : sendBy < parts.rounds().endMillis(now) ? closing : timely;
         var held = new Held(sender, save, new CompletableFuture<>());
         holding.held.add(held, sendBy, now);
-        lastWords.notePositions(save.tick(), now);
+        watermarks.notePositions(save.tick(), now);
         return held.outcomes;
     }
 

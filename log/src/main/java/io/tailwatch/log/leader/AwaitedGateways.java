@@ -1,6 +1,6 @@
 package io.tailwatch.log.leader;
 
-import io.tailwatch.log.batch.LastWord;
+import io.tailwatch.log.batch.Watermark;
 import io.tailwatch.log.shards.LogParts;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,21 +12,21 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class AwaitedGateways {
     private final LogParts parts;
 
-    /** By gateway, the tick that it has promised a {@link LastWord} on. */
+    /** By gateway, the tick that it has promised a {@link Watermark} on. */
     private final Map<Integer, Long> promised = new ConcurrentHashMap<>();
 
     public AwaitedGateways(LogParts parts) {
         this.parts = parts;
     }
 
-    /** Call it after offering the positions that came before the word. */
-    public void hear(LastWord word) {
-        if (word.goesOn()
-                && parts.clock().millisSinceClose(word.tick())
-                        < parts.rounds().lastWordWait().toMillis()) {
-            promised.put(word.gateway(), word.tick() + 1);
+    /** Call it after offering the positions that came before the watermark. */
+    public void hear(Watermark watermark) {
+        if (watermark.goesOn()
+                && parts.clock().millisSinceClose(watermark.tick())
+                        < parts.rounds().watermarkWait().toMillis()) {
+            promised.put(watermark.gateway(), watermark.tick() + 1);
         } else {
-            promised.remove(word.gateway());
+            promised.remove(watermark.gateway());
         }
     }
 

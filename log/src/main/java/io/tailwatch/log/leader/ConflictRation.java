@@ -26,7 +26,7 @@ import java.util.function.Predicate;
  * <p>A conflict is <i>blind</i> if its sender has had no position accepted for that vehicle and tick. A device's conflicts
  * follow its own first report, and a stranger's never do, so blind ones have a second ration that hardly renews.
  *
- * <p>There is room for one account a vehicle. Past that, a sender's lightest accounts are folded into its <i>floor</i>,
+ * <p>There is room for one account a vehicle. Past that, a sender's lightest accounts are folded into its <i>baseline</i>,
  * which has spent as much as any of them, and stands for all its vehicles that have none. So no ration is renewed, and
  * no sender pays for another's conflicts. See journal/bug-rations-not-charged.md.
  */
@@ -48,7 +48,7 @@ final class ConflictRation {
     private final LongSupplier room;
     private final LongPredicate isInLog;
 
-    private final Map<Long, Ledger> ledgers = new HashMap<>();
+    private final Map<Long, SenderAccounts> bySender = new HashMap<>();
     private long accounts;
     private long newestTick;
     private long sweptAt;
@@ -66,20 +66,20 @@ final class ConflictRation {
         long sender = from & ~PositionLog.APART;
         long now = nanos.getAsLong();
         boolean stranger = sender != PositionLog.TRUSTED;
-        if (!found.any(ConflictRation::compares) && !(stranger && ledgers.containsKey(sender))) {
+        if (!found.any(ConflictRation::compares) && !(stranger && bySender.containsKey(sender))) {
             return found;
         }
         newestTick = Math.max(newestTick, batch.tick());
-        Ledger own = ledgers.computeIfAbsent(sender, _ -> new Ledger(now));
+        SenderAccounts own = bySender.computeIfAbsent(sender, _ -> new SenderAccounts(now));
         long[] vehicles = Save.unpack(batch).vehicles();
         byte[] codes = found.forEachOf(vehicles.length);
         for (int i = 0; i < codes.length; i++) {
             Account account = own.byVehicle.get(vehicles[i]);
             boolean told =
-                    Objects.requireNonNullElse(account, own.floor).mayTell(batch.tick(), codes[i], stranger, now);
+                    Objects.requireNonNullElse(account, own.baseline).mayTell(batch.tick(), codes[i], stranger, now);
             if (told && account == null && codes[i] == Outcome.CONFLICT.code()) {
                 account = new Account(now);
-                account.spendAsMuchAs(own.floor);
+                account.spendAsMuchAs(own.baseline);
                 own.byVehicle.put(vehicles[i], account);
                 accounts++;
             }
@@ -91,7 +91,7 @@ final class ConflictRation {
                     : codes[i] == PositionTable.REPEATED ? Outcome.ACCEPTED.code() : codes[i];
         }
         if (own.isWhole(now)) {
-            ledgers.remove(sender);
+            bySender.remove(sender);
         }
         keepToRoom(now);
         return Outcomes.decided(codes, codes.length);
@@ -109,13 +109,13 @@ final class ConflictRation {
     void sweep() {
         long now = nanos.getAsLong();
         if (now - sweptAt > SAVED_UP_NANOS) {
-            for (Ledger own : ledgers.values()) {
+            for (SenderAccounts own : bySender.values()) {
                 own.byVehicle
                         .long2ObjectEntrySet()
                         .removeIf(each -> each.getValue().isWhole(now) || !isInLog.test(each.getLongKey()));
                 own.byVehicle.trim();
             }
-            ledgers.values().removeIf(own -> own.isWhole(now));
+            bySender.values().removeIf(own -> own.isWhole(now));
             recount();
             keepToRoom(now);
             sweptAt = now;
@@ -126,33 +126,34 @@ final class ConflictRation {
     private void keepToRoom(long now) {
         while (accounts > Math.max(LEAST_ROOM, room.getAsLong())) {
             Predicate<Account> unreported = account -> !account.hasAcceptedNear(newestTick);
-            boolean many = ledgers.values().stream()
+            boolean many = bySender.values().stream()
                             .mapToLong(own -> own.count(unreported))
                             .sum()
                     > accounts / 8;
             Predicate<Account> spare = many ? unreported : _ -> true;
-            Collections.max(ledgers.values(), Comparator.comparingLong(own -> own.count(spare)))
+            Collections.max(bySender.values(), Comparator.comparingLong(own -> own.count(spare)))
                     .foldLighter(spare, now);
             recount();
         }
     }
 
     private void recount() {
-        accounts =
-                ledgers.values().stream().mapToLong(own -> own.byVehicle.size()).sum();
+        accounts = bySender.values().stream()
+                .mapToLong(own -> own.byVehicle.size())
+                .sum();
     }
 
     /** One sender's accounts, each from a conflict until both rations are whole again. */
-    private static final class Ledger {
+    private static final class SenderAccounts {
         final Long2ObjectOpenHashMap<Account> byVehicle = new Long2ObjectOpenHashMap<>();
-        final Account floor;
+        final Account baseline;
 
-        Ledger(long now) {
-            floor = new Account(now);
+        SenderAccounts(long now) {
+            baseline = new Account(now);
         }
 
         boolean isWhole(long now) {
-            return byVehicle.isEmpty() && floor.isWhole(now);
+            return byVehicle.isEmpty() && baseline.isWhole(now);
         }
 
         long count(Predicate<Account> test) {
@@ -168,7 +169,7 @@ final class ConflictRation {
                             .average()
                             .orElse(0);
             Predicate<Account> light = spare.and(account -> account.shareSpent(now) <= most);
-            byVehicle.values().stream().filter(light).forEach(floor::spendAsMuchAs);
+            byVehicle.values().stream().filter(light).forEach(baseline::spendAsMuchAs);
             byVehicle.values().removeIf(light);
             byVehicle.trim();
         }

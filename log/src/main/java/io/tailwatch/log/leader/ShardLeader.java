@@ -363,7 +363,7 @@ public final class ShardLeader {
             noticedCloseNanos = parts.nanos();
         }
         sealIsPutOff = parts.nanos() - sealFromNanos < 0
-                || (parts.nanos() - noticedCloseNanos < rounds.lastWordWait().toNanos() && gateways.anyFor(closed));
+                || (parts.nanos() - noticedCloseNanos < rounds.watermarkWait().toNanos() && gateways.anyFor(closed));
         leading = leads();
         return leading
                 && !parts.liveness().mayBeAhead()

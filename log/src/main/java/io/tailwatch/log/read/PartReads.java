@@ -5,8 +5,8 @@ import io.tailwatch.consensus.LogPlace;
 import io.tailwatch.log.PositionLog.AwayException;
 import io.tailwatch.log.PositionLog.TickPositions;
 import io.tailwatch.log.batch.PackedPositions;
-import io.tailwatch.log.replica.Remains;
-import io.tailwatch.log.replica.Remains.Part;
+import io.tailwatch.log.replica.LostGenerationFiles;
+import io.tailwatch.log.replica.LostGenerationFiles.Part;
 import io.tailwatch.log.shards.LogParts;
 import io.tailwatch.log.shards.Shards;
 import io.tailwatch.model.wire.ByteReader;
@@ -24,7 +24,7 @@ import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Both sides of reading a lost generation's {@link Remains}. Every server is asked, since only a leader knows who has files. */
+/** Both sides of reading {@link LostGenerationFiles}. Every server is asked, since only a leader knows who has files. */
 public final class PartReads {
     private static final Logger LOG = LoggerFactory.getLogger(PartReads.class);
 
@@ -44,7 +44,7 @@ public final class PartReads {
         this.parts = parts;
     }
 
-    public void serve(Remains remains) {
+    public void serve(LostGenerationFiles lostFiles) {
         Executor disk = parts.platform().newDiskLoop("log-remains");
         parts.peers().serve(Topic.READ_REMAINS, (_, request) -> {
             var in = new ByteReader(request);
@@ -57,15 +57,15 @@ public final class PartReads {
             return CompletableFuture.supplyAsync(
                     () -> {
                         places.release();
-                        return write(parts.nanos() - deadline > 0 ? Part.NONE : readHere(remains, group, tick));
+                        return write(parts.nanos() - deadline > 0 ? Part.NONE : readHere(lostFiles, group, tick));
                     },
                     disk);
         });
     }
 
-    private Part readHere(Remains remains, int group, long tick) {
+    private Part readHere(LostGenerationFiles lostFiles, int group, long tick) {
         try {
-            return remains.read(group, tick, parts.shards().generations());
+            return lostFiles.read(group, tick, parts.shards().generations());
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot read tick {} in the files of {}: {}", tick, Groups.name(group), e.toString());
             return Part.NONE;

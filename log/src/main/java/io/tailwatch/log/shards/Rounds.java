@@ -52,12 +52,12 @@ public record Rounds(Schedule schedule) {
     }
 
     /** When a gateway says that it has answered the last call. */
-    public long lastWordMillis(long tick) {
+    public long watermarkMillis(long tick) {
         return schedule.closeMillis(tick) - LAST_CALL_MILLIS * 4 / 5;
     }
 
     /** The longest that a seal waits for that. It outlasts a collection, which holds up that server's region as long. */
-    public Duration lastWordWait() {
+    public Duration watermarkWait() {
         return Duration.ofMillis(lengthMillis());
     }
 

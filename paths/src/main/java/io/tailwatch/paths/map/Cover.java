@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * Finds the regions that a query must visit. Thread-safe.
  *
- * <p>The floor. The key ticks are slots of the window and no term is negative, so a score is at least the sum of their
+ * <p>The lower bound. The key ticks are slots of the window and no term is negative, so a score is at least the sum of their
  * distances. Each distance is at least |x(rider) - x(vehicle)|, so that sum is at least keyTicks times the difference
  * of the mean x; likewise y. A path scoring at most L therefore has true means within L / keyTicks of the rider's. Both
  * centres are rounded down by less than {@link PathKeys#ROUNDING_DM}, which the square searched here adds.
@@ -101,7 +101,7 @@ public final class Cover {
     }
 
     private int[] reached(long west, long east, long south, long north, long limitDm) {
-        // With no key ticks there is no floor.
+        // With no key ticks there is no lower bound.
         long radius = keyTicks == 0 ? side : Math.clamp(limitDm / keyTicks, 0, side) + PathKeys.ROUNDING_DM;
         Box box = new Box(cell(west - radius), cell(east + radius), cell(south - radius), cell(north + radius));
         int straddled = (box.west ^ box.east) | (box.south ^ box.north);

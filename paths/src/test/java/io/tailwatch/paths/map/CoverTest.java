@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class CoverTest {
     private static final int[] SERVERS = IntStream.range(0, 12).map(i -> 9 * i).toArray();
 
-    /** Distance is the least that the plane allows, and paths agree outside the key ticks, so the floor is tight. */
+    /** Distance is the least that the plane allows, and paths agree outside the key ticks, so the lower bound is tight. */
     @Test
     void reachesTheOwnerOfEveryPathWithinTheLimit() {
         for (int seed = 0; seed < 1500; seed++) {
@@ -63,7 +63,7 @@ class CoverTest {
     }
 
     @Test
-    void reachesNoFurtherThanTheFloorAllows() {
+    void reachesNoFurtherThanTheLowerBoundAllows() {
         Cover cover = new Cover(new Window(60), new Samples.Grid(1024), RegionMap.even(0, new int[] {0, 1, 2, 3}));
         long centre = Point.of(412, 100);
         assertThat(cover.reached(centre, 48 * 97)).containsExactly(0);

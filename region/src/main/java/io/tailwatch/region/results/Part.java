@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Some of the results of one search. A large or long search has several, and each leaves as soon as it is made. */
 final class Part {
-    static final long NO_TWIN = 0;
+    static final long NO_BACKUP_HOLDER = 0;
 
     /** In the place of a search's number, for a tick with no live vehicle. */
     static final long SILENCE = 0;
@@ -74,7 +74,7 @@ final class Part {
     long storedNanos;
 
     /** The names of the other stores that were last known to hold it, the next to be replaced first. */
-    final List<Long> twins = new ArrayList<>(1);
+    final List<Long> backupHolders = new ArrayList<>(1);
 
     /** Whether this store sees to it that there are enough copies. One that was sent a copy does once its sender is gone. */
     boolean isTended;
@@ -84,12 +84,12 @@ final class Part {
     /** The servers that have been sent a copy and have not answered, in the order of sending. */
     final List<Integer> sentTo = new ArrayList<>(0);
 
-    Part(Label label, PackedResults results, long twin) {
+    Part(Label label, PackedResults results, long backupHolder) {
         this.label = label;
         this.results = results;
-        isTended = twin == NO_TWIN;
+        isTended = backupHolder == NO_BACKUP_HOLDER;
         if (!isTended) {
-            twins.add(twin);
+            backupHolders.add(backupHolder);
             wasCopied = true;
         }
     }

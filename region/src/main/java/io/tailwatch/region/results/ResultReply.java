@@ -43,7 +43,7 @@ final class ResultReply {
                 sections.add(section);
                 size += section.head.length + section.records.size() + ResultRun.LENGTH_BYTES;
             } catch (Scratch.DamagedException _) {
-                // Its twin has it.
+                // Its backup holder has it.
             }
         }
         ByteWriter out = ByteWriter.ofSize(size).raw(opening.array(), 0, opening.size());

@@ -64,7 +64,7 @@ public final class ResultStore {
     private final int self;
     private final Liveness liveness;
     private final Loop loop;
-    private final Archive archive;
+    private final PartCache cache;
     private final ResultCopies copies;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
@@ -81,13 +81,13 @@ public final class ResultStore {
     }
 
     /** Its results survive the loss of so many servers, since each goes to as many others. */
-    public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space, int twins) {
+    public ResultStore(Platform platform, Peers peers, Liveness liveness, ResultSpace space, int backupHolders) {
         this.platform = platform;
         this.liveness = liveness;
         self = peers.self();
         loop = platform.newLoop("results");
-        archive = new Archive(platform, loop, space);
-        copies = new ResultCopies(platform, loop, peers, liveness, archive, twins, this::answerWaiters);
+        cache = new PartCache(platform, loop, space);
+        copies = new ResultCopies(platform, loop, peers, liveness, cache, backupHolders, this::answerWaiters);
         peers.serve(Topic.RESULTS, (_, request) -> {
             var reply = new CompletableFuture<byte[]>();
             ResultRequest decoded = ResultRequest.decode(request);
@@ -147,15 +147,15 @@ public final class ResultStore {
     }
 
     public List<String> problems() {
-        return archive.problems().toList();
+        return cache.problems().toList();
     }
 
     public long heapBytes() {
-        return archive.heapBytes();
+        return cache.heapBytes();
     }
 
     public long fileBytes() {
-        return archive.fileBytes();
+        return cache.fileBytes();
     }
 
     /** A request for a list that is not here gets no parts, and so its gateway sends the list again. */
@@ -210,7 +210,7 @@ public final class ResultStore {
     private List<Part> partsFor(ResultRequest request) {
         List<Part> parts = new ArrayList<>();
         for (long tick = request.fromTick(); tick < request.fromTick() + request.ticks(); tick++) {
-            parts.addAll(archive.at(tick));
+            parts.addAll(cache.at(tick));
             Map.Entry<Long, Silence> silence = silences.floorEntry(tick);
             if (silence != null && tick < silence.getValue().until) {
                 // Every region finds a silence for itself, so it needs no copy.
@@ -225,7 +225,7 @@ public final class ResultStore {
                         silence.getValue().isWhole.test(tick),
                         0,
                         false);
-                parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_TWIN));
+                parts.add(new Part(label, PackedResults.of(new byte[0], List.of(), 0), ~Part.NO_BACKUP_HOLDER));
             }
         }
         parts.removeIf(part -> !request.wants(part.label));
@@ -239,7 +239,7 @@ public final class ResultStore {
                 ? tick
                 : Objects.requireNonNullElse(silences.ceilingKey(tick), Long.MAX_VALUE);
         return Math.min(
-                Math.min(silent, archive.firstTickFrom(tick)), expectedTick >= tick ? expectedTick : Long.MAX_VALUE);
+                Math.min(silent, cache.firstTickFrom(tick)), expectedTick >= tick ? expectedTick : Long.MAX_VALUE);
     }
 
     static Set<Integer> missedServers(Liveness liveness) {
@@ -261,7 +261,7 @@ public final class ResultStore {
                                 .mapToLong(part -> part.results.bytes().length())
                                 .sum()
                         <= BRIEF_BYTES;
-        archive.read(
+        cache.read(
                 parts,
                 brief ? Runnable::run : platform.workers(Priority.LIVE),
                 results -> waiter.reply.complete(ResultReply.encode(waiter.queries, nextHeld, missed, parts, results)));

@@ -14,7 +14,7 @@ final class StalledHolders {
     StalledHolders(Liveness liveness, List<Integer> unheard) {
         this.liveness = liveness;
         this.unheard = unheard;
-        apart = Twins.zonesKeptApart(liveness.members());
+        apart = BackupHolders.zonesKeptApart(liveness.members());
     }
 
     /** For a tick that closed so long ago. A server that was cut off by then may have searched it, for as long as its lease lasted. */

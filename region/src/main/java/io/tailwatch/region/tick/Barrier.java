@@ -50,11 +50,11 @@ final class Barrier {
 
     private void ask(int host, byte[] request, CompletableFuture<Void> released) {
         if (!released.isDone()) {
-            loop.when(peers.call(host, Topic.REGION_DONE, request, Timing.BARRIER), (_, failure) -> {
+            loop.when(peers.call(host, Topic.REGION_DONE, request, TickTiming.BARRIER), (_, failure) -> {
                 if (failure == null) {
                     released.complete(null);
                 } else {
-                    loop.after(Timing.RECHECK, () -> ask(host, request, released));
+                    loop.after(TickTiming.RECHECK, () -> ask(host, request, released));
                 }
             });
         }

@@ -16,7 +16,7 @@ record CityDemands(Liveness liveness, int self) {
                 out.unsigned(city).unsigned(here[city]);
             }
         }
-        liveness.mention(SUBJECT, out.toArray());
+        liveness.gossip(SUBJECT, out.toArray());
         long[] all = here.clone();
         for (Member member : liveness.members()) {
             if (member.id() != self && liveness.isUp(member.id())) {

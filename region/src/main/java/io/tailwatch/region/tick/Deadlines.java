@@ -40,7 +40,7 @@ final class Deadlines {
     /** The region is stepped often, so an alarm is set only for a time that may come before it next is. */
     boolean hasCome(long millis) {
         long left = millis - parts.liveness().nowMillis();
-        if (left > 0 && left <= Timing.RECHECK.toMillis() && millis != alarmMillis) {
+        if (left > 0 && left <= TickTiming.RECHECK.toMillis() && millis != alarmMillis) {
             alarmMillis = millis;
             loop.after(Duration.ofMillis(left), wake);
         }

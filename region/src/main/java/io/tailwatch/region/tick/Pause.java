@@ -15,8 +15,8 @@ import java.util.function.Consumer;
  */
 final class Pause {
     private final TickParts parts;
-    private final Itinerary itinerary;
-    private final RegionFeed feed;
+    private final TickSequence tickSequence;
+    private final RegionInput input;
     private final Jobs jobs;
     private final Deadlines deadlines;
     private final TickMeter meter;
@@ -27,10 +27,16 @@ final class Pause {
     private long handoverMillis;
     private TickMeter.Timeline timeline = new TickMeter.Timeline(0, 0);
 
-    Pause(TickParts parts, Itinerary itinerary, RegionFeed feed, Jobs jobs, Deadlines deadlines, TickMeter meter) {
+    Pause(
+            TickParts parts,
+            TickSequence tickSequence,
+            RegionInput input,
+            Jobs jobs,
+            Deadlines deadlines,
+            TickMeter meter) {
         this.parts = parts;
-        this.itinerary = itinerary;
-        this.feed = feed;
+        this.tickSequence = tickSequence;
+        this.input = input;
         this.jobs = jobs;
         this.deadlines = deadlines;
         this.meter = meter;
@@ -57,11 +63,11 @@ final class Pause {
         }
         // Paths that came after the plan would undo it.
         startFetch(now);
-        if (feed.isReading() && !feed.hasReplies()) {
+        if (input.isReading() && !input.hasReplies()) {
             return;
         }
-        Consumer<Workers> handover = hasFetched() ? feed.takeLoad() : _ -> {};
-        Region region = feed.region();
+        Consumer<Workers> handover = hasFetched() ? input.takeLoad() : _ -> {};
+        Region region = input.region();
         QuerySet queries = queriesAfter(now);
         Runnable report = reportOnce();
         // Broken off at once for every probe, it would never get anywhere.
@@ -92,11 +98,11 @@ final class Pause {
                 : Math.min(
                         parts.liveness().nowMillis() + parts.timing().deliveryMillis(),
                         deadlines.latestFetchMillis(now.tick()));
-        if (feed.isReading()) {
+        if (input.isReading()) {
             return Phase.HANDING_OVER;
         }
-        Region region = feed.region();
-        RegionView later = itinerary.handoverAfter(now).orElse(null);
+        Region region = input.region();
+        RegionView later = tickSequence.handoverAfter(now).orElse(null);
         if (isOver(now) || later == null) {
             return plan(now);
         }
@@ -110,17 +116,17 @@ final class Pause {
             return Phase.DELIVERING;
         }
         startFetch(now);
-        return feed.isReading() ? Phase.HANDING_OVER : plan(now);
+        return input.isReading() ? Phase.HANDING_OVER : plan(now);
     }
 
     /** The next tick does not wait for a fetch, and one that has no room is dropped. What is missing comes in a later pause, or with the tick that needs it. */
     Phase awaitFetch(RegionView now) {
-        boolean replied = feed.hasReplies();
+        boolean replied = input.hasReplies();
         if (replied && hasFetched()) {
-            return plan(now, feed.takeLoad());
+            return plan(now, input.takeLoad());
         }
         if (replied || isOver(now)) {
-            feed.cancel();
+            input.cancel();
             return plan(now);
         }
         return Phase.HANDING_OVER;
@@ -142,13 +148,13 @@ final class Pause {
 
     /** Asks for paths that are about to change owner, so that they move while no result waits for them. */
     private void startFetch(RegionView now) {
-        if (!feed.isReading() && !jobs.isChanging()) {
-            itinerary.handoverAfter(now).ifPresent(later -> feed.fetch(later, now.tick()));
+        if (!input.isReading() && !jobs.isChanging()) {
+            tickSequence.handoverAfter(now).ifPresent(later -> input.fetch(later, now.tick()));
         }
     }
 
     private boolean hasFetched() {
-        return feed.hasReplies() && feed.weigh() == RegionFeed.Fit.FITS;
+        return input.hasReplies() && input.weigh() == RegionInput.Fit.FITS;
     }
 
     private Phase plan(RegionView now) {
@@ -158,7 +164,7 @@ final class Pause {
 
     /** It runs at matching's priority: on a thread that can starve, it would keep the region from the next tick. */
     private Phase plan(RegionView now, Consumer<Workers> handover) {
-        Region region = feed.region();
+        Region region = input.region();
         region.keepAtMost(parts.queryBytes().getAsLong());
         QuerySet queries = queriesAfter(now);
         TickMeter.Timeline times = timeline;
@@ -189,7 +195,7 @@ final class Pause {
             return () -> {};
         }
         reported = true;
-        Region region = feed.region();
+        Region region = input.region();
         double stretch = jobs.takeStretch();
         return () -> meter.report(region, stretch);
     }

@@ -65,7 +65,7 @@ final class ProgressReporter {
         if (parts.clock().manual()) {
             parts.liveness().announce(Progress.SUBJECT, progress.encode());
         } else {
-            parts.liveness().mention(Progress.SUBJECT, progress.encode());
+            parts.liveness().gossip(Progress.SUBJECT, progress.encode());
         }
     }
 }

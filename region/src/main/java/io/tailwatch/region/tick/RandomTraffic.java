@@ -7,13 +7,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 
-/** Vehicles that drive at random in one district, as densely as in a city. Some park, miss a report, leap or flicker. */
+/** Vehicles that drive at random in one district, as densely as in a city. Some park, miss a report, jump or flicker. */
 final class RandomTraffic {
     private static final int VEHICLES_PER_NODE = 4;
     private static final int TOP_SPEED_DM = 150;
     private static final int ONE_PARKED_IN = 16;
     private static final int ONE_SILENT_IN = 50;
-    private static final int ONE_LEAP_IN = 500;
+    private static final int ONE_JUMP_IN = 500;
     private static final int ONE_FLICKERING_IN = 25;
 
     private final RoadGraph graph;
@@ -67,7 +67,7 @@ final class RandomTraffic {
             if (vehicle % ONE_PARKED_IN != 0) {
                 drive(vehicle, random.nextInt(TOP_SPEED_DM));
             }
-            int luck = random.nextInt(ONE_LEAP_IN * 2);
+            int luck = random.nextInt(ONE_JUMP_IN * 2);
             if (luck == 0) {
                 arcs[vehicle] = arcs[random.nextInt(arcs.length)];
                 drivenDm[vehicle] = 0;

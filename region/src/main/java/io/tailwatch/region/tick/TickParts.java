@@ -58,7 +58,7 @@ public record TickParts(
         return all;
     }
 
-    Timing timing() {
-        return new Timing(config.schedule().tickMillis());
+    TickTiming timing() {
+        return new TickTiming(config.schedule().tickMillis());
     }
 }

@@ -54,7 +54,7 @@ final class CoverOrder {
      */
     long[][] upwardArcs() {
         long[][] upward = new long[arcs.length][];
-        new Crew<>(() -> new Reached(arcs.length)).forEach(arcs.length, (climbed, node) -> {
+        new BuildPool<>(() -> new Reached(arcs.length)).forEach(arcs.length, (climbed, node) -> {
             LongArrayList own = new LongArrayList();
             climbed.clear();
             // A label ends with its own node.
@@ -78,14 +78,14 @@ final class CoverOrder {
     }
 
     private void chooseAll() {
-        Crew<Search> crew = new Crew<>(Search::new);
+        BuildPool<Search> pool = new BuildPool<>(Search::new);
         Search search = new Search();
         Random random = new Random(0);
         while (order.size() < arcs.length) {
             int[] rest = IntStream.range(0, arcs.length)
                     .filter(node -> !chosen[node])
                     .toArray();
-            Sample sample = new Sample(grow(IntArrays.shuffle(rest, random), crew), arcs.length);
+            Sample sample = new Sample(grow(IntArrays.shuffle(rest, random), pool), arcs.length);
             NodeHeap best = new NodeHeap();
             for (int node : rest) {
                 best.push(-sample.merit(node), node);
@@ -103,12 +103,12 @@ final class CoverOrder {
         }
     }
 
-    private List<Tree> grow(int[] roots, Crew<Search> crew) {
+    private List<Tree> grow(int[] roots, BuildPool<Search> pool) {
         List<Tree> trees = new ArrayList<>();
         for (long size = 0; trees.size() < roots.length && size < (long) SAMPLED * roots.length; ) {
             int first = trees.size();
             Tree[] more = new Tree[Math.min(roots.length - first, 8 + first / 8)];
-            crew.forEach(more.length, (search, i) -> more[i] = search.from(roots[first + i]));
+            pool.forEach(more.length, (search, i) -> more[i] = search.from(roots[first + i]));
             for (Tree tree : more) {
                 trees.add(tree);
                 size += tree.nodes().length;

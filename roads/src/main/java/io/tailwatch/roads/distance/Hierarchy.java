@@ -43,8 +43,8 @@ final class Hierarchy {
         depths = new int[count];
         costs = new float[count];
         shortcuts = new long[count][][];
-        Crew<Shortcuts> crew = new Crew<>(() -> new Shortcuts(arcs, leaving));
-        crew.forEach(count, (finder, junction) -> {
+        BuildPool<Shortcuts> pool = new BuildPool<>(() -> new Shortcuts(arcs, leaving));
+        pool.forEach(count, (finder, junction) -> {
             LongArrayList own = new LongArrayList();
             for (int arc = junctions.firstArc()[junction]; arc < junctions.firstArc()[junction + 1]; arc++) {
                 Arcs.add(own, junctions.heads()[arc], 1, junctions.lengths()[arc]);
@@ -55,8 +55,8 @@ final class Hierarchy {
         int[] remaining = IntStream.range(0, count).toArray();
         int[] changed = remaining;
         while (remaining.length > Math.min(count / TOP_SHARE, MOST_TOP)) {
-            refreshCosts(changed, crew);
-            changed = remove(chooseRound(remaining, crew), crew);
+            refreshCosts(changed, pool);
+            changed = remove(chooseRound(remaining, pool), pool);
             remaining =
                     Arrays.stream(remaining).filter(junction -> !left[junction]).toArray();
         }
@@ -94,8 +94,8 @@ final class Hierarchy {
         return arcs[junction];
     }
 
-    private void refreshCosts(int[] changed, Crew<Shortcuts> crew) {
-        crew.forEach(changed.length, (finder, i) -> {
+    private void refreshCosts(int[] changed, BuildPool<Shortcuts> pool) {
+        pool.forEach(changed.length, (finder, i) -> {
             if (arcs[changed[i]].length <= EAGER_DEGREE * Arcs.STRIDE) {
                 costs[changed[i]] = cost(changed[i], finder.around(changed[i]));
             }
@@ -103,11 +103,11 @@ final class Hierarchy {
     }
 
     /** A round can be empty, but then costs were refreshed, and there are only so many stale ones. */
-    private int[] chooseRound(int[] remaining, Crew<Shortcuts> crew) {
+    private int[] chooseRound(int[] remaining, BuildPool<Shortcuts> pool) {
         int[] candidates =
                 Arrays.stream(remaining).filter(this::isLeastAmongNeighbours).toArray();
         Arrays.stream(candidates).forEach(junction -> leaving[junction] = true);
-        crew.forEach(candidates.length, (finder, i) -> {
+        pool.forEach(candidates.length, (finder, i) -> {
             int junction = candidates[i];
             shortcuts[junction] = finder.around(junction);
             costs[junction] = Math.max(costs[junction], cost(junction, shortcuts[junction]));
@@ -155,7 +155,7 @@ final class Hierarchy {
     }
 
     /** Replaces the round's junctions by their shortcuts, and returns their neighbours. */
-    private int[] remove(int[] round, Crew<Shortcuts> crew) {
+    private int[] remove(int[] round, BuildPool<Shortcuts> pool) {
         LongArrayList links = new LongArrayList();
         List<long[]> added = new ArrayList<>();
         for (int junction : round) {
@@ -173,7 +173,7 @@ final class Hierarchy {
                 .filter(i -> i == 0 || i == byNeighbour.length || byNeighbour[i] >> 32 != byNeighbour[i - 1] >> 32)
                 .toArray();
         int[] neighbours = new int[starts.length - 1];
-        crew.forEach(neighbours.length, (finder, i) -> {
+        pool.forEach(neighbours.length, (finder, i) -> {
             int neighbour = (int) (byNeighbour[starts[i]] >> 32);
             LongArrayList merged = new LongArrayList();
             for (int at = 0; at < arcs[neighbour].length; at += Arcs.STRIDE) {

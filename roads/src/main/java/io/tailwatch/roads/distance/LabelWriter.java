@@ -77,7 +77,7 @@ final class LabelWriter {
     }
 
     private void writeAll(long fullBytes) {
-        Crew<Hubs> crew = new Crew<>(Hubs::new);
+        BuildPool<Hubs> pool = new BuildPool<>(Hubs::new);
         int written = 0;
         for (List<int[]> band : bands) {
             if (written < labels.fullCount() && linesWritten * LabelLines.BYTES > fullBytes) {
@@ -86,7 +86,7 @@ final class LabelWriter {
             for (int[] junctions : band) {
                 written += junctions.length;
                 Label[] batch = new Label[junctions.length];
-                crew.forEach(batch.length, (hubs, i) -> batch[i] = label(junctions[i], hubs));
+                pool.forEach(batch.length, (hubs, i) -> batch[i] = label(junctions[i], hubs));
                 for (int i = 0; i < batch.length; i++) {
                     append(junctions[i], batch[i]);
                 }

@@ -3,7 +3,7 @@ package io.tailwatch.roads.distance;
 /**
  * A few far-apart nodes. A point's <em>readings</em> are its road distances to them, but for
  * {@link Towns towns} and {@link LongRoads long roads}. Each reading f lies in {@code [0, 2^30]} and has
- * {@code |f(p) - f(q)| <= distance(p, q)} exactly, so over any ticks {@code |sum f(p) - sum f(q)|} is a floor for the
+ * {@code |f(p) - f(q)| <= distance(p, q)} exactly, so over any ticks {@code |sum f(p) - sum f(q)|} is a lower bound for the
  * summed distance. Thread-safe.
  */
 public interface Landmarks {

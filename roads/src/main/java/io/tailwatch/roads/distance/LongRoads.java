@@ -57,7 +57,10 @@ final class LongRoads {
         return chain == chains.chainOf(graph.arcEdge(last)) && chains.length(chain) > LONG_DM ? chain : NONE;
     }
 
-    /** A bit for each reading that rises. The farthest landmark's does, and the nearest's falls, which keeps floors towards town high. */
+    /**
+     * A bit for each reading that rises. The farthest landmark's does, and the nearest's falls, which keeps lower bounds towards town
+     * high.
+     */
     private static int pattern(int chain, int node, long[][] distances) {
         int farthest = 0;
         int nearest = 0;

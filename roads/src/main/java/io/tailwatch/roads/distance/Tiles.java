@@ -29,7 +29,7 @@ final class Tiles {
 
     Tiles(Junctions junctions) {
         neighbours = new int[Math.ceilDiv(junctions.count(), SIZE)][];
-        new Crew<>(() -> new NearSearch(junctions)).forEach(neighbours.length, (search, tile) -> {
+        new BuildPool<>(() -> new NearSearch(junctions)).forEach(neighbours.length, (search, tile) -> {
             int first = tile * SIZE;
             int[] met = search.nearest(first, Math.min(first + SIZE, junctions.count()), SURROUNDINGS);
             neighbours[tile] = distinctTiles(met);

@@ -23,7 +23,7 @@ final class Towns {
     /** So many pairs of nodes decide whether the new readings are better. */
     private static final int PAIRS = 4096;
 
-    /** Floors between towns get lower, so those within must rise by this factor. They do not in the districts of one city. */
+    /** Lower bounds between towns get lower, so those within must rise by this factor. They do not in the districts of one city. */
     private static final double LEAST_GAIN = 1.025;
 
     /** In each round a town gives way to its neighbours. After the last, one may have another's reading in part of it. */
@@ -52,11 +52,11 @@ final class Towns {
         }
         Towns towns = new Towns(graph, cities);
         long[][] local = towns.propose(distances);
-        return towns.sumOfFloors(local) > LEAST_GAIN * towns.sumOfFloors(readings) ? local : readings;
+        return towns.sumOfLowerBounds(local) > LEAST_GAIN * towns.sumOfLowerBounds(readings) ? local : readings;
     }
 
     /** Between nodes of one town, which are the same in every call. */
-    private long sumOfFloors(long[][] readings) {
+    private long sumOfLowerBounds(long[][] readings) {
         SplittableRandom random = new SplittableRandom(1);
         long sum = 0;
         for (int[] town : towns) {

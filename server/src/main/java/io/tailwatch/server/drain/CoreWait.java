@@ -8,8 +8,8 @@ import io.tailwatch.runtime.Priority;
  * process uses counts as got, so its own overload, compiling and collecting never make it wait. Other processes do.
  */
 final class CoreWait {
-    /** It waits {@link Waits#SLOW_MILLIS} when the process gets a quarter of what it wants. */
-    private static final double TASK_MILLIS = Waits.SLOW_MILLIS / 3;
+    /** It waits {@link RecentWaits#SLOW_MILLIS} when the process gets a quarter of what it wants. */
+    private static final double TASK_MILLIS = RecentWaits.SLOW_MILLIS / 3;
 
     private static final double FADE_MILLIS = 300;
 
@@ -44,7 +44,7 @@ final class CoreWait {
         long gotBefore = gotNanos;
         skip();
         double most = Math.min(platform.width(Priority.MATCHING), MOST_CORES_WANTED);
-        double weight = Waits.weight(Math.min(elapsedMillis, LONGEST_SAMPLE_MILLIS), FADE_MILLIS);
+        double weight = RecentWaits.weight(Math.min(elapsedMillis, LONGEST_SAMPLE_MILLIS), FADE_MILLIS);
         coresWanted +=
                 weight * (Math.min(most, (double) (wantedNanos - wantedBefore) / 1e6 / elapsedMillis) - coresWanted);
         coresGot += weight * ((double) (gotNanos - gotBefore) / 1e6 / elapsedMillis - coresGot);

@@ -24,7 +24,7 @@ final class LateWakes {
 
     void add(long lateNanos) {
         late = (late << 1 | (lateNanos > LATE_NANOS ? 1 : 0)) & ((1L << KEPT) - 1);
-        liveness.mention(SUBJECT, new byte[] {(byte) Math.max(1, Math.ceilDiv(10 * Long.bitCount(late), KEPT))});
+        liveness.gossip(SUBJECT, new byte[] {(byte) Math.max(1, Math.ceilDiv(10 * Long.bitCount(late), KEPT))});
     }
 
     /** Rounded down. */

@@ -34,7 +34,7 @@ final class Slowness {
     private static final double LONGEST_WAY_MILLIS = 300;
 
     /** So a third break within ten seconds makes a server slow, and two never do. */
-    private static final double MILLIS_A_BREAK = 0.45 * Waits.SLOW_MILLIS;
+    private static final double MILLIS_A_BREAK = 0.45 * RecentWaits.SLOW_MILLIS;
 
     /** Healthy disks stall now and then, and nobody waits for a follower's. */
     private static final double FOLLOWER_DISK_MILLIS = 1_500;
@@ -53,7 +53,8 @@ final class Slowness {
     private final Liveness liveness;
     private final LongSupplier diskWaitMillis;
     private final CoreWait coreWait;
-    private final List<Waits> waits = SYMPTOMS.stream().map(_ -> new Waits()).toList();
+    private final List<RecentWaits> waits =
+            SYMPTOMS.stream().map(_ -> new RecentWaits()).toList();
     private byte[] told = new byte[SYMPTOMS.size()];
     private long sampledNanos;
     private double diskWait;
@@ -90,7 +91,7 @@ final class Slowness {
                         "%s %.0f ms (others under %.0f)",
                         symptom.name().toLowerCase(Locale.ROOT),
                         waitsFor(symptom).mean(),
-                        Math.max(Waits.LEAST_TOLD_MILLIS, usualMillis(symptom))))
+                        Math.max(RecentWaits.LEAST_TOLD_MILLIS, usualMillis(symptom))))
                 .collect(Collectors.joining(", ", "it waits for its ", ""));
     }
 
@@ -98,7 +99,7 @@ final class Slowness {
         return platform.nanos() - startNanos < STARTING.toNanos();
     }
 
-    private Waits waitsFor(Symptom symptom) {
+    private RecentWaits waitsFor(Symptom symptom) {
         return waits.get(SYMPTOMS.indexOf(symptom));
     }
 
@@ -110,7 +111,8 @@ final class Slowness {
             coreWait.skip();
         } else if (elapsed > 0) {
             // A write that was under way when this process stood still has not waited that long for the disk.
-            diskWait = Math.min((double) diskWaitMillis.getAsLong(), diskWait + Math.min(elapsed, Waits.SLOW_MILLIS));
+            diskWait = Math.min(
+                    (double) diskWaitMillis.getAsLong(), diskWait + Math.min(elapsed, RecentWaits.SLOW_MILLIS));
             for (int i = 0; i < SYMPTOMS.size(); i++) {
                 double wait = switch (SYMPTOMS.get(i)) {
                     case LINK -> Math.min((double) liveness.roundTripMillis(), 2 * LONGEST_WAY_MILLIS);
@@ -119,7 +121,7 @@ final class Slowness {
                     case LOSS -> MILLIS_A_BREAK * liveness.linkBreaks();
                 };
                 boolean brief = SYMPTOMS.get(i) == Symptom.DISK && isStarting();
-                waits.get(i).add(wait, elapsed, brief ? STARTING_DISK_PERIOD_MILLIS : Waits.PERIOD_MILLIS);
+                waits.get(i).add(wait, elapsed, brief ? STARTING_DISK_PERIOD_MILLIS : RecentWaits.PERIOD_MILLIS);
             }
         }
     }
@@ -135,14 +137,14 @@ final class Slowness {
         if (risen) {
             liveness.announce(SUBJECT, levels);
         } else if (!Arrays.equals(levels, told)) {
-            liveness.mention(SUBJECT, levels);
+            liveness.gossip(SUBJECT, levels);
         }
         told = levels;
     }
 
     private boolean isSlow(Symptom symptom, BooleanSupplier leads) {
-        Waits own = waitsFor(symptom);
-        double least = Waits.SLOW_MILLIS * (isStarting() ? STARTING_FACTOR : 1);
+        RecentWaits own = waitsFor(symptom);
+        double least = RecentWaits.SLOW_MILLIS * (isStarting() ? STARTING_FACTOR : 1);
         if (own.mean() < least) {
             return false;
         }

@@ -40,7 +40,7 @@ final class StolenTime {
         MachineTime first = readings.removeFirst();
         MachineTime last = readings.getLast();
         int tenths = Math.clamp(10 * (last.stolen() - first.stolen()) / Math.max(1, last.all() - first.all()), 0, 10);
-        liveness.mention(SUBJECT, new byte[] {(byte) tenths});
+        liveness.gossip(SUBJECT, new byte[] {(byte) tenths});
         excessive = tenths >= LEAST_TENTHS && tenths >= MORE_BY * (medianTenths() + 1);
     }
 

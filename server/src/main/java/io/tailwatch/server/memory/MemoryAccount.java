@@ -86,7 +86,7 @@ public final class MemoryAccount {
             refusingUntilMillis = liveness.nowMillis() + REFUSAL_MILLIS;
         }
         boolean refusing = liveness.nowMillis() < refusingUntilMillis;
-        liveness.mention(
+        liveness.gossip(
                 SUBJECT,
                 new ByteWriter(16)
                         .unsigned(heapBytes)

@@ -23,13 +23,13 @@ final class Copiers {
 
     private final Follower.Parts parts;
     private final Loop loop;
-    private final Supplier<Source> source;
+    private final Supplier<SourceCluster> source;
     private final LongAdder offTheMap = new LongAdder();
     private final LongAdder positions = new LongAdder();
     private final Map<Integer, ShardCopier> byShard = new TreeMap<>();
     private long reportedNanos;
 
-    Copiers(Follower.Parts parts, Loop loop, Supplier<Source> source) {
+    Copiers(Follower.Parts parts, Loop loop, Supplier<SourceCluster> source) {
         this.parts = parts;
         this.loop = loop;
         this.source = source;

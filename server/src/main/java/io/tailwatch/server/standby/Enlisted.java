@@ -66,7 +66,7 @@ record Enlisted(Follower.Parts parts) {
     }
 
     /** Only the operator can know that a silent standby has not been forced, and never will be. */
-    CompletableFuture<Report> release(Lookout lookout, Waits waits) {
+    CompletableFuture<Report> release(OtherClusterMonitor monitor, Waits waits) {
         Enlistment held = held().orElse(null);
         if (held == null
                 && parts.tenure().role() == Tenure.Role.FOLLOWING
@@ -89,7 +89,7 @@ record Enlisted(Follower.Parts parts) {
                         "servers %s have not said whether they reach standby %s"
                                 .formatted(words.awaited(), held.standby())));
             }
-            refuseIfItMayOwn(held, words, lookout);
+            refuseIfItMayOwn(held, words, monitor);
             return parts.control()
                     .submit(new Command.Release(held.standby(), held.number()))
                     .thenRun(this::refuseIfForced)
@@ -107,7 +107,7 @@ record Enlisted(Follower.Parts parts) {
         });
     }
 
-    private void refuseIfItMayOwn(Enlistment held, Poll words, Lookout lookout) {
+    private void refuseIfItMayOwn(Enlistment held, Poll words, OtherClusterMonitor monitor) {
         if (!words.saying(Reply.AS_OWNER).isEmpty()) {
             throw new BadInputException(takeoverBy(held));
         }
@@ -118,7 +118,7 @@ record Enlisted(Follower.Parts parts) {
         }
         List<Integer> refused = words.saying(Reply.FAULT);
         if (words.answered().isEmpty() && !refused.isEmpty()) {
-            String cause = lookout.trouble()
+            String cause = monitor.trouble()
                     .filter(_ -> refused.contains(parts.peers().self()))
                     .orElse("servers %s get an error there".formatted(refused));
             throw new BadInputException(("something answers at an address of standby %s, which may have taken over: %s."

@@ -119,13 +119,13 @@ public final class Follower {
     private final Parts parts;
     private final Loop loop;
     private final Copiers copiers;
-    private final Lookout lookout;
+    private final OtherClusterMonitor monitor;
     private final LastTicks lastTicks;
     private final MissingRoads missingRoads;
     private Loop.@Nullable Timer steps;
 
-    private volatile @Nullable Source source;
-    private volatile @Nullable Succession leading;
+    private volatile @Nullable SourceCluster source;
+    private volatile @Nullable StandbyDriver leading;
     private volatile @Nullable String objection;
     private volatile Arrival arrival = new Arrival(-1, 0);
 
@@ -135,7 +135,7 @@ public final class Follower {
     public Follower(Parts parts, MeterRegistry registry) {
         this.parts = parts;
         loop = parts.platform.newLoop("follower");
-        lookout = new Lookout(parts, loop, this::hear);
+        monitor = new OtherClusterMonitor(parts, loop, this::hear);
         lastTicks = new LastTicks(parts);
         missingRoads = new MissingRoads(parts);
         copiers = new Copiers(parts, loop, () -> Objects.requireNonNull(source));
@@ -168,12 +168,12 @@ public final class Follower {
     }
 
     CompletableFuture<Switch.Report> release() {
-        return new Enlisted(parts).release(lookout, new Waits(loop));
+        return new Enlisted(parts).release(monitor, new Waits(loop));
     }
 
     /** Whether this server cannot reach the source of the copies, though another can. For any thread. */
     public boolean cannotCopy() {
-        return lookout.lacksRoute() && parts.tenure().copies();
+        return monitor.lacksRoute() && parts.tenure().copies();
     }
 
     /** Empty unless the cluster is a standby. For any thread. */
@@ -184,7 +184,7 @@ public final class Follower {
             return Optional.empty();
         }
         long needed = ticksNeeded();
-        Source known = source;
+        SourceCluster known = source;
         Arrival last = arrival;
         if (copy.through() < 0) {
             return Optional.of(new Status(copy.source(), null, null, needed, 0, false));
@@ -222,7 +222,7 @@ public final class Follower {
 
     /** Null until the other cluster has answered. */
     @Nullable
-    Source source() {
+    SourceCluster source() {
         return source;
     }
 
@@ -242,8 +242,8 @@ public final class Follower {
     }
 
     Optional<String> lostRoute() {
-        return lookout.trouble()
-                .filter(_ -> lookout.lacksRoute())
+        return monitor.trouble()
+                .filter(_ -> monitor.lacksRoute())
                 .map(cause -> "server %d cannot reach the other cluster, though other servers can: %s"
                         .formatted(parts.peers.self(), cause));
     }
@@ -273,9 +273,9 @@ public final class Follower {
     }
 
     Optional<String> ownTrouble() {
-        return lookout.trouble()
+        return monitor.trouble()
                 .or(() -> Optional.ofNullable(objection))
-                .or(() -> Optional.ofNullable(leading).flatMap(Succession::trouble));
+                .or(() -> Optional.ofNullable(leading).flatMap(StandbyDriver::trouble));
     }
 
     Optional<String> stranding() {
@@ -301,7 +301,7 @@ public final class Follower {
 
     private void note(Progress[] reports) {
         Tenure.Copy copy = parts.tenure().copy();
-        Succession own = leading;
+        StandbyDriver own = leading;
         if (own != null && copy != null) {
             for (Progress report : reports) {
                 own.note(report, copy);
@@ -313,7 +313,7 @@ public final class Follower {
     private void step() {
         Tenure tenure = parts.tenure();
         Tenure.Copy copy = tenure.copy();
-        lookout.review(tenure);
+        monitor.review(tenure);
         lastTicks.review(tenure);
         if (copy == null || !tenure.copies()) {
             rest();
@@ -329,11 +329,11 @@ public final class Follower {
             firstKnownFrom = tenure.knownFrom();
         }
         if (source != null && copy.through() >= 0) {
-            copiers.review(copy.through(), lookout.withoutRoute());
+            copiers.review(copy.through(), monitor.withoutRoute());
         }
         if (parts.groups.leads(Groups.CONTROL) && parts.liveness.hasMajority()) {
-            Succession own = Objects.requireNonNullElseGet(
-                    leading, () -> new Succession(parts, loop, this::isWhole, this::step));
+            StandbyDriver own = Objects.requireNonNullElseGet(
+                    leading, () -> new StandbyDriver(parts, loop, this::isWhole, this::step));
             leading = own;
             own.step(tenure, copy, source);
         } else {
@@ -344,14 +344,14 @@ public final class Follower {
     private void hear(OtherCluster calls, LogDescription description) {
         objection = objectionTo(description);
         if (objection == null) {
-            source = new Source(calls, description);
+            source = new SourceCluster(calls, description);
         }
     }
 
     private @Nullable String objectionTo(LogDescription other) {
         Tenure.Copy copy = parts.tenure().copy();
         Tenure.Feed feed = copy == null ? null : copy.feed();
-        if (feed != null && !Source.isOfOneFounding(feed, other)) {
+        if (feed != null && !SourceCluster.isOfOneFounding(feed, other)) {
             return ("cluster %s has been founded again, and this standby keeps what it had copied before. To save those queries,"
                             + " stop it and run backup --data with its data folders. Then found a new standby")
                     .formatted(other.cluster());

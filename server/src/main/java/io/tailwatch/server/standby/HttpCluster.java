@@ -34,7 +34,7 @@ public final class HttpCluster implements OtherCluster {
     private static final Duration FOR_ALL_QUERIES = Duration.ofSeconds(16);
     private static final int MOST_BYTES_IN_HEAP = 1 << 20;
 
-    private final Envoy envoy;
+    private final OtherClusterTrust clusterTrust;
     private final List<URI> stored;
     private final Path scratch;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -45,8 +45,8 @@ public final class HttpCluster implements OtherCluster {
     private volatile Duration queryPatience = PATIENCE;
 
     /** @param scratch a folder for long replies */
-    public HttpCluster(Envoy envoy, List<String> urls, Path scratch) {
-        this.envoy = envoy;
+    public HttpCluster(OtherClusterTrust clusterTrust, List<String> urls, Path scratch) {
+        this.clusterTrust = clusterTrust;
         this.scratch = scratch;
         stored = urls.stream().map(URI::create).toList();
     }
@@ -61,9 +61,10 @@ public final class HttpCluster implements OtherCluster {
     }
 
     private LogDescription describe(URI server) throws IOException {
-        LogDescription found =
-                envoy.call(server, new Request("/v1/log", null, PATIENCE)).json(LogDescription.class);
-        if (!envoy.cluster.equals(found.cluster())) {
+        LogDescription found = clusterTrust
+                .call(server, new Request("/v1/log", null, PATIENCE))
+                .json(LogDescription.class);
+        if (!clusterTrust.cluster.equals(found.cluster())) {
             throw Exchange.ofAnotherCluster(server);
         }
         if (found.format() != ShardTickCodec.FORMAT) {
@@ -101,8 +102,8 @@ public final class HttpCluster implements OtherCluster {
 
     private InputStream fetch(LogDescription cluster, Request request) throws IOException, InterruptedException {
         Race.Attempt<Exchange> attempt = server -> {
-            Exchange exchange = envoy.call(server, request);
-            exchange.require(ApiNames.CLUSTER_HEADER, envoy.cluster);
+            Exchange exchange = clusterTrust.call(server, request);
+            exchange.require(ApiNames.CLUSTER_HEADER, clusterTrust.cluster);
             exchange.require(ApiNames.HISTORY_HEADER, cluster.history());
             return exchange;
         };
@@ -141,7 +142,8 @@ public final class HttpCluster implements OtherCluster {
     private <T> T post(String path, Object body, Class<T> reply) throws IOException, InterruptedException {
         try {
             return askAny(
-                    server -> envoy.call(server, new Request(path, body, PATIENCE))
+                    server -> clusterTrust
+                            .call(server, new Request(path, body, PATIENCE))
                             .json(reply),
                     _ -> {});
         } catch (Exchange.Refused refused) {
@@ -159,7 +161,7 @@ public final class HttpCluster implements OtherCluster {
         URI leader = known != null && cluster.servers().contains(known)
                 ? cluster.leaders().get(shard)
                 : null;
-        return new HttpFeed(envoy, cluster, serversFrom(leader), shard, fromTick);
+        return new HttpShardReader(clusterTrust, cluster, serversFrom(leader), shard, fromTick);
     }
 
     private <T> T askAny(Race.Attempt<T> attempt, Consumer<T> discard) throws IOException, InterruptedException {
@@ -172,7 +174,7 @@ public final class HttpCluster implements OtherCluster {
         return Stream.of(
                         Stream.ofNullable(first),
                         Stream.ofNullable(lastToAnswer),
-                        envoy.given.stream(),
+                        clusterTrust.given.stream(),
                         described.stream(),
                         stored.stream())
                 .flatMap(servers -> servers)

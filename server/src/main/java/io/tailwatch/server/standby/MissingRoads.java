@@ -28,7 +28,7 @@ final class MissingRoads {
     }
 
     /** Gives the objection to a switch, if there is one. A comparison that has failed is given once, and then begun again. */
-    synchronized CompletableFuture<Optional<String>> of(Source source) {
+    synchronized CompletableFuture<Optional<String>> of(SourceCluster source) {
         String graph = source.description().graph();
         if (graph.equals(parts.abroad().graph())) {
             return CompletableFuture.completedFuture(Optional.empty());

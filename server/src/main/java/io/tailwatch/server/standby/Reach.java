@@ -34,7 +34,7 @@ record Reach(String cluster, Reply reply, long sinceMillis, long askedMillis) {
     private static final long DIFFERS_MILLIS = 1500;
 
     void tell(Liveness liveness) {
-        liveness.mention(SUBJECT, Json.write(this));
+        liveness.gossip(SUBJECT, Json.write(this));
     }
 
     static Optional<Reach> of(Liveness liveness, int server, String cluster) {

@@ -37,7 +37,7 @@ final class ShardCopier {
 
     private final Follower.Parts parts;
     private final Loop loop;
-    private final Supplier<Source> source;
+    private final Supplier<SourceCluster> source;
     private final Runnable onProgress;
     private final Consumer<long[]> onPlaced;
     private Progress progress;
@@ -49,7 +49,7 @@ final class ShardCopier {
     ShardCopier(
             Follower.Parts parts,
             Loop loop,
-            Supplier<Source> source,
+            Supplier<SourceCluster> source,
             int shard,
             long from,
             Runnable onProgress,

@@ -176,7 +176,7 @@ public final class Switchover {
                     throw new BadInputException(why);
                 });
         Follower.Status status = follower.status().orElse(null);
-        Source source = follower.source();
+        SourceCluster source = follower.source();
         String problem = follower.problem().orElse(null);
         if (problem != null && !follower.hasJustCopied()) {
             return CompletableFuture.completedFuture(report(Stage.STUCK, problem));
@@ -218,7 +218,7 @@ public final class Switchover {
     }
 
     /** Empty once this graph is known to have all of the source's edges. */
-    private Optional<Switch.Report> compareMaps(Source source) {
+    private Optional<Switch.Report> compareMaps(SourceCluster source) {
         CompletableFuture<Optional<String>> objection = missingRoads.of(source);
         if (!objection.isDone()) {
             return Optional.of(report(Stage.STARTING, "it is comparing the two maps"));

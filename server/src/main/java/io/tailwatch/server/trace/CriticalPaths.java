@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 public final class CriticalPaths {
     private static final int KEPT_TICKS = 60;
 
-    /** A mention takes up to half of this to reach every server. */
+    /** Gossip takes up to half of this to reach every server. */
     private static final long NEWS_MILLIS = 1_000;
 
     private final int self;

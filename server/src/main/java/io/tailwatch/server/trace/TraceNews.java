@@ -18,7 +18,7 @@ public record TraceNews(TickTrace trace, Liveness liveness, Schedule schedule) {
     private static final Logger LOG = LoggerFactory.getLogger(TraceNews.class);
     private static final String SUBJECT = "trace";
 
-    /** Each tick is told with the next ones too, as a server may hear only the newest of several mentions. */
+    /** Each tick is told with the next ones too, as a server may hear only the newest of several gossiped values. */
     private static final int TOLD_TICKS = 3;
 
     private static final long NEVER = Short.MIN_VALUE;
@@ -46,7 +46,7 @@ public record TraceNews(TickTrace trace, Liveness liveness, Schedule schedule) {
         }
         if (out.size() > 0) {
             LOG.debug("Tick {}: {}", newest - 1, own(newest - 1));
-            liveness.mention(SUBJECT, out.toArray());
+            liveness.gossip(SUBJECT, out.toArray());
         }
     }
 

@@ -12,9 +12,9 @@ import io.tailwatch.model.wire.ShardTickCodec;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.tls.CertificateAuthority;
-import io.tailwatch.transport.tls.Credential;
 import io.tailwatch.transport.tls.KeyFiles;
 import io.tailwatch.transport.tls.Keys;
+import io.tailwatch.transport.tls.TlsCredential;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -77,7 +77,8 @@ class HttpClusterTest {
         var options = new HttpServerOptions();
         if (with != null) {
             options.setSsl(true)
-                    .setKeyCertOptions(Credential.read(with.cert(), with.key()).options());
+                    .setKeyCertOptions(
+                            TlsCredential.read(with.cert(), with.key()).options());
         }
         int port = vertx.createHttpServer(options)
                 .requestHandler(request -> {
@@ -131,8 +132,8 @@ class HttpClusterTest {
     }
 
     private HttpCluster reach(KeyFiles own, List<String> given, String... learnt) {
-        var credentials = new Envoy.Credentials(own, () -> tokens, System::currentTimeMillis);
-        return new HttpCluster(new Envoy("old", given, credentials), List.of(learnt), folder);
+        var credentials = new OtherClusterTrust.Credentials(own, () -> tokens, System::currentTimeMillis);
+        return new HttpCluster(new OtherClusterTrust("old", given, credentials), List.of(learnt), folder);
     }
 
     @Test

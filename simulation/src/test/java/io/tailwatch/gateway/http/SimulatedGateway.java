@@ -12,7 +12,7 @@ import io.tailwatch.gateway.streams.Format;
 import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.gateway.streams.Subject;
-import io.tailwatch.gateway.streams.Subscription;
+import io.tailwatch.gateway.streams.SubscriptionRequest;
 import io.tailwatch.log.Overload;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.model.AsOf;
@@ -155,7 +155,7 @@ public record SimulatedGateway(
 
     private Optional<Streams.Handle> open(Subject subject, Format format, long from, Sink sink) {
         ownership().requireStream(Math.max(from, subject.firstTick()));
-        return streams.open(new Subscription(subject, format, OptionalLong.of(from), 15_000), sink);
+        return streams.open(new SubscriptionRequest(subject, format, OptionalLong.of(from), 15_000), sink);
     }
 
     private CompletableFuture<Void> sync(boolean needed) {

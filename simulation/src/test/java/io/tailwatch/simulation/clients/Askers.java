@@ -3,7 +3,7 @@ package io.tailwatch.simulation.clients;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Exchange;
 import io.tailwatch.faults.history.Event.Topic;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.simulation.world.World;
@@ -29,7 +29,7 @@ final class Askers {
     }
 
     static long tickIn(Exchange exchange, String field) {
-        return Replies.json(exchange).required(field).asLong();
+        return RecordedReplies.json(exchange).required(field).asLong();
     }
 
     long newId() {

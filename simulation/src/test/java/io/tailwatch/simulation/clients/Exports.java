@@ -1,9 +1,9 @@
 package io.tailwatch.simulation.clients;
 
-import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.log.ShardHash;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
@@ -34,11 +34,11 @@ public final class Exports {
     }
 
     /** Every position that was ever accepted must be in each read of its shard and tick. */
-    public void check(List<Event> history, Findings findings) {
+    public void check(List<Event> history, CheckFindings findings) {
         for (Event event : history) {
             if (event instanceof Event.Sent sent) {
                 PositionBatch batch = PositionBatchCodec.decode(sent.batch());
-                Outcome[] outcomes = Replies.outcomes(sent.exchange(), batch.size());
+                Outcome[] outcomes = RecordedReplies.outcomes(sent.exchange(), batch.size());
                 for (int i = 0; i < outcomes.length; i++) {
                     if (outcomes[i] == Outcome.ACCEPTED) {
                         requireExported(batch.tick(), batch.vehicles()[i], findings);
@@ -48,7 +48,7 @@ public final class Exports {
         }
     }
 
-    private void requireExported(long tick, long vehicle, Findings findings) {
+    private void requireExported(long tick, long vehicle, CheckFindings findings) {
         for (Read read : readsByTick.getOrDefault(tick, List.of())) {
             if (read.shard == ShardHash.shardOf(vehicle, shards)
                     && LongStream.of(read.vehicles).noneMatch(exported -> exported == vehicle)) {

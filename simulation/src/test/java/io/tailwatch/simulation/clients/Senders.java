@@ -2,7 +2,7 @@ package io.tailwatch.simulation.clients;
 
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.Event.Purpose;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.wire.PositionBatchCodec;
@@ -83,7 +83,7 @@ final class Senders {
         double timeout = purpose == Purpose.TRAFFIC ? 700 : Crew.TIMEOUT_MILLIS;
         crew.call(server, timeout, running -> running.gateway().save(batch), exchange -> {
             crew.record(new Event.Sent(purpose, PositionBatchCodec.encode(batch), exchange));
-            Outcome[] outcomes = Replies.outcomes(exchange, batch.size());
+            Outcome[] outcomes = RecordedReplies.outcomes(exchange, batch.size());
             IntStream.Builder unknown = IntStream.builder();
             IntStream.Builder refused = IntStream.builder();
             for (int i = 0; i < outcomes.length; i++) {

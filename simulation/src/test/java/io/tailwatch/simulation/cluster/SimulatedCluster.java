@@ -116,9 +116,9 @@ public final class SimulatedCluster {
     }
 
     /**
-     * Empty once every server is ready, has a region, and knows exactly these members, and no seat is left free.
+     * Empty once every server is ready, has a region, and knows exactly these members, and no voter slot is left free.
      *
-     * @param resting those that may still be unready, and lack a region or a seat
+     * @param resting those that may still be unready, and lack a region or a voter slot
      */
     public Optional<String> unsettled(Set<Integer> resting) {
         List<Integer> working = ids.stream().filter(id -> !resting.contains(id)).toList();
@@ -131,12 +131,12 @@ public final class SimulatedCluster {
                         IntStream.concat(
                                         IntStream.of(Groups.CONTROL),
                                         IntStream.range(0, config.shards()).map(consensus::newestOf))
-                                .filter(group -> hasFreeSeat(consensus.votersOf(group), working))
+                                .filter(group -> hasFreeVoterSlot(consensus.votersOf(group), working))
                                 .mapToObj(group -> Groups.name(group) + " has only " + consensus.votersOf(group)))
                 .findFirst();
     }
 
-    private static boolean hasFreeSeat(List<Integer> voters, List<Integer> working) {
+    private static boolean hasFreeVoterSlot(List<Integer> voters, List<Integer> working) {
         return voters.size() % 2 == 0 && !voters.containsAll(working);
     }
 

@@ -21,7 +21,7 @@ final class Witness {
     private static final long DROP_MILLIS = 3000;
 
     /** For a returning or a spare server to be chosen and filled. */
-    private static final long SEAT_MILLIS = 12_000;
+    private static final long VOTER_SLOT_MILLIS = 12_000;
 
     /**
      * From the end of the last fault until lost files hold up no group. A leader steps down after 1.2 s, and the proof
@@ -38,7 +38,7 @@ final class Witness {
     private final SimulatedCluster cluster;
     private final Map<Integer, CutOff> cutOff = new TreeMap<>();
     final List<Disturbance> disturbances = new ArrayList<>();
-    private final List<Runnable> whenSeatsAreFull = new ArrayList<>();
+    private final List<Runnable> whenVoterSlotsAreFull = new ArrayList<>();
     private List<Integer> voters = List.of();
     private long lookedMillis;
 
@@ -131,17 +131,17 @@ final class Witness {
             }
         }
         lookedMillis = now;
-        lookAtSeats();
+        lookAtVoterSlots();
     }
 
-    /** A control voter that a fault has cost its seat is away until that is taken again, or should have been. */
-    private void lookAtSeats() {
+    /** A control voter that a fault has cost its slot is away until that is taken again, or should have been. */
+    private void lookAtVoterSlots() {
         List<Integer> now = cluster.consensus.votersOf(Groups.CONTROL);
-        if (now.size() % 2 == 1 || !hasHadAFault(SEAT_MILLIS)) {
-            whenSeatsAreFull.forEach(Runnable::run);
-            whenSeatsAreFull.clear();
+        if (now.size() % 2 == 1 || !hasHadAFault(VOTER_SLOT_MILLIS)) {
+            whenVoterSlotsAreFull.forEach(Runnable::run);
+            whenVoterSlotsAreFull.clear();
         } else if (now.size() < voters.size() && hasHadAFault(DROP_MILLIS)) {
-            whenSeatsAreFull.add(
+            whenVoterSlotsAreFull.add(
                     outage(voters.stream().filter(id -> !now.contains(id)).toList()));
         }
         voters = now;

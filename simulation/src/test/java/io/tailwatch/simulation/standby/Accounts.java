@@ -1,8 +1,8 @@
 package io.tailwatch.simulation.standby;
 
+import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.check.Checker;
-import io.tailwatch.faults.check.Evidence;
-import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.check.HistoryEvidence;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
 import io.tailwatch.faults.history.History;
@@ -47,9 +47,9 @@ final class Accounts {
     }
 
     /** @param switches the first tick of each tenure after the first */
-    Findings check(int cluster, List<Event> history, List<Long> switches) {
+    CheckFindings check(int cluster, List<Event> history, List<Long> switches) {
         var config = clusters.get(cluster).config;
-        Evidence evidence = new Evidence();
+        HistoryEvidence evidence = new HistoryEvidence();
         evidence.accept(new Event.Setup(History.FORMAT, config.schedule(), config.window(), true));
         own.get(cluster).forEach(evidence);
         Set<Long> streams = new HashSet<>();
@@ -69,7 +69,7 @@ final class Accounts {
                 }
             }
         }
-        Findings findings = Checker.check(evidence, SimulatedCluster.ROADS.graph());
+        CheckFindings findings = Checker.check(evidence, SimulatedCluster.ROADS.graph());
         if (config.window() != clusters.get(1 - cluster).config.window()) {
             ofOthersTicks.stream()
                     .filter(Accounts::hasCertainResult)

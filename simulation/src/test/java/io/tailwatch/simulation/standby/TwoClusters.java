@@ -6,10 +6,10 @@ import io.tailwatch.consensus.Groups;
 import io.tailwatch.control.ClusterState;
 import io.tailwatch.control.QueryBook;
 import io.tailwatch.control.QueryLoad;
-import io.tailwatch.faults.check.Findings;
+import io.tailwatch.faults.check.CheckFindings;
 import io.tailwatch.faults.check.Rule;
 import io.tailwatch.faults.history.Event;
-import io.tailwatch.faults.history.Replies;
+import io.tailwatch.faults.history.RecordedReplies;
 import io.tailwatch.log.lease.Tenure;
 import io.tailwatch.log.lease.Tenure.Role;
 import io.tailwatch.model.Measure;
@@ -189,7 +189,7 @@ final class TwoClusters {
             Set<Rule> broken = EnumSet.noneOf(Rule.class);
             var report = new StringBuilder(plan.toString());
             for (int cluster = 0; cluster < run.clusters.size(); cluster++) {
-                Findings findings = run.accounts.check(cluster, run.history, run.switches);
+                CheckFindings findings = run.accounts.check(cluster, run.history, run.switches);
                 broken.addAll(findings.broken());
                 report.append("\nCluster ").append(cluster).append(findings.report());
             }
@@ -387,7 +387,7 @@ final class TwoClusters {
     }
 
     private static boolean isAccepted(Event.Sent sent) {
-        return List.of(Replies.outcomes(
+        return List.of(RecordedReplies.outcomes(
                         sent.exchange(), PositionBatchCodec.decode(sent.batch()).size()))
                 .contains(ACCEPTED);
     }

@@ -29,7 +29,7 @@ public final class Oracle {
 
     private record Match(long scoreDm, long vehicle, int column) {}
 
-    private record SameTick(Origin[] rider) implements Terms {
+    private record SameTick(RiderOrigin[] rider) implements Terms {
         @Override
         public long at(int slot, long point) {
             return rider[slot].distanceTo(point);
@@ -84,11 +84,11 @@ public final class Oracle {
             return Result.noPath(query.id(), tick);
         }
         Map<Integer, long[]> riderSearches = new HashMap<>();
-        LongFunction<Origin> origin =
-                point -> new Origin(graph, point, node -> riderSearches.computeIfAbsent(node, search));
+        LongFunction<RiderOrigin> origin =
+                point -> new RiderOrigin(graph, point, node -> riderSearches.computeIfAbsent(node, search));
         Terms terms = query.measure() == Measure.TRAIL
                 ? new TrailTerms(graph, window, past, origin)
-                : new SameTick(Arrays.stream(path).mapToObj(origin).toArray(Origin[]::new));
+                : new SameTick(Arrays.stream(path).mapToObj(origin).toArray(RiderOrigin[]::new));
 
         Set<Long> excluded = new HashSet<>(query.exclude());
         TreeSet<Match> best = new TreeSet<>(BEST_FIRST);

@@ -18,13 +18,13 @@ final class TrailTerms implements Terms {
     private final int window;
 
     /** r(u), for the 2W ticks that end with the result's. */
-    private final Origin[] places;
+    private final RiderOrigin[] places;
 
     /** Each node's distance from the nearest end of an edge that the rider has been on. */
     private final long[] fromEdges;
 
     /** The excerpt's wanted vehicle is the rider, and must be live. */
-    TrailTerms(RoadGraph graph, int window, Recording.Excerpt past, LongFunction<Origin> origin) {
+    TrailTerms(RoadGraph graph, int window, Recording.Excerpt past, LongFunction<RiderOrigin> origin) {
         this.graph = graph;
         this.window = window;
         NavigableMap<Long, Long> trip = currentTrip(past);
@@ -34,7 +34,7 @@ final class TrailTerms implements Terms {
             Map.Entry<Long, Long> latest = trip.floorEntry(first + i);
             return Objects.requireNonNullElse(latest, trip.firstEntry()).getValue();
         });
-        places = Arrays.stream(points).mapToObj(origin).toArray(Origin[]::new);
+        places = Arrays.stream(points).mapToObj(origin).toArray(RiderOrigin[]::new);
         int[] ends = Arrays.stream(points)
                 .mapToInt(Point::edge)
                 .flatMap(edge -> IntStream.of(graph.from(edge), graph.to(edge)))

@@ -45,13 +45,13 @@ public record Archive(Path path) {
     ArchiveFolder folderOf(LogDescription log) throws IOException {
         long firstTick = Objects.requireNonNull(log.tenure().firstTick());
         if (!first().exists()) {
-            first().write(Origin.of(log, firstTick, false));
+            first().write(ArchiveOrigin.of(log, firstTick, false));
             return first();
         }
         NavigableMap<Integer, ArchiveFolder> all = folders();
         boolean isFoundedAgain = false;
         for (ArchiveFolder folder : all.descendingMap().values()) {
-            Origin origin = folder.origin();
+            ArchiveOrigin origin = folder.origin();
             if (!origin.hasTenureOf(log)) {
                 continue;
             }
@@ -63,7 +63,7 @@ public record Archive(Path path) {
             isFoundedAgain = true;
         }
         ArchiveFolder next = new ArchiveFolder(path.resolve("history-" + (all.lastKey() + 1)));
-        next.write(Origin.of(log, isFoundedAgain ? log.fixedThrough() + 1 : firstTick, false));
+        next.write(ArchiveOrigin.of(log, isFoundedAgain ? log.fixedThrough() + 1 : firstTick, false));
         return next;
     }
 }

@@ -49,11 +49,12 @@ record ArchiveFolder(Path path) {
         return Files.exists(originFile());
     }
 
-    Origin origin() throws IOException {
+    ArchiveOrigin origin() throws IOException {
         if (!exists()) {
             throw new BadInputException(path + " holds no archive: it has no archive.json");
         }
-        return CheckedJson.read(originFile(), Origin.FIRST_WITH_A_CHECKSUM, Origin.FORMAT, Origin.class)
+        return CheckedJson.read(
+                        originFile(), ArchiveOrigin.FIRST_WITH_A_CHECKSUM, ArchiveOrigin.FORMAT, ArchiveOrigin.class)
                 .orElseThrow(() -> new BadInputException(originFile() + " is damaged"));
     }
 
@@ -64,9 +65,9 @@ record ArchiveFolder(Path path) {
         }
     }
 
-    void write(Origin origin) throws IOException {
+    void write(ArchiveOrigin origin) throws IOException {
         DurableFiles.createFolder(path);
-        CheckedJson.write(originFile(), Origin.FORMAT, origin);
+        CheckedJson.write(originFile(), ArchiveOrigin.FORMAT, origin);
     }
 
     Listing list() throws IOException {

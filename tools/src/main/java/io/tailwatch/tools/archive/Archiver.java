@@ -72,7 +72,7 @@ public final class Archiver {
         DurableFiles.createFolder(archive.path());
         try (FileChannel lock = FileChannel.open(
                         archive.path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                Lookout lookout = new Lookout(threads);
+                ClusterDiscovery discovery = new ClusterDiscovery(threads);
                 Closeable _ = this::stop) {
             if (lock.tryLock() == null) {
                 throw new BadInputException("another archive is being written in " + archive.path());
@@ -80,7 +80,7 @@ public final class Archiver {
             Expiry expiry = new Expiry(archive, kept, clock, report);
             while (true) {
                 given.read(archive.first().exists());
-                take(lookout.look(ways()), expiry);
+                take(discovery.look(ways()), expiry);
                 switch (failures.poll(ROUND.toMillis(), TimeUnit.MILLISECONDS)) {
                     case null -> {}
                     case IOException failure -> throw failure;
@@ -107,9 +107,9 @@ public final class Archiver {
         return ways;
     }
 
-    private void take(Lookout.Round round, Expiry expiry) throws IOException, InterruptedException {
-        List<Lookout.Sighting> withTicks = new ArrayList<>();
-        for (Lookout.Sighting seen : round.sightings()) {
+    private void take(ClusterDiscovery.Round round, Expiry expiry) throws IOException, InterruptedException {
+        List<ClusterDiscovery.Sighting> withTicks = new ArrayList<>();
+        for (ClusterDiscovery.Sighting seen : round.sightings()) {
             LogDescription log = seen.found().log();
             if (!archive.isOfLineage(log) && given.include(seen.server())) {
                 throw ofAnotherCluster(seen);
@@ -124,13 +124,13 @@ public final class Archiver {
         if (!withTicks.isEmpty()) {
             expiry.runIfDue(withTicks.getLast().found(), writers());
         }
-        for (Lookout.Sighting seen : withTicks) {
+        for (ClusterDiscovery.Sighting seen : withTicks) {
             if (!archive.isOfLineage(seen.found().log())) {
                 throw ofAnotherCluster(seen);
             }
             follow(seen);
         }
-        open.closeSettled(withTicks.stream().map(Lookout.Sighting::log).toList(), followed);
+        open.closeSettled(withTicks.stream().map(ClusterDiscovery.Sighting::log).toList(), followed);
         if (withTicks.stream().allMatch(seen -> hasStopped(seen.log()))) {
             waitOut(round);
         } else {
@@ -144,13 +144,13 @@ public final class Archiver {
         return log.tenure().hasHandedOver() || (lease != null && log.fixedThrough() >= lease.afterTick());
     }
 
-    private BadInputException ofAnotherCluster(Lookout.Sighting seen) {
+    private BadInputException ofAnotherCluster(ClusterDiscovery.Sighting seen) {
         return new BadInputException(
                 "%s is the archive of another cluster than the one at %s; give each a folder of its own"
                         .formatted(archive.path(), seen.server()));
     }
 
-    private void follow(Lookout.Sighting seen) throws IOException {
+    private void follow(ClusterDiscovery.Sighting seen) throws IOException {
         for (Following known : followed) {
             if (known.folder.origin().isOf(seen.log())) {
                 known.renew(seen);
@@ -171,7 +171,7 @@ public final class Archiver {
     }
 
     /** Silence may be an outage, which the archive must outlast. A lasting refusal is none. */
-    private void waitOut(Lookout.Round round) throws IOException {
+    private void waitOut(ClusterDiscovery.Round round) throws IOException {
         Map<URI, ClientException> refusals = new LinkedHashMap<>(round.failures());
         refusals.values()
                 .removeIf(failure -> failure.status() / 100 != 4 || failure.status() == 408 || failure.status() == 429);
@@ -186,7 +186,7 @@ public final class Archiver {
         long tickMs = followed.isEmpty()
                 ? Schedule.WALL.tickMillis()
                 : followed.getLast().contact.latest().log().tickMs();
-        if (refusal.isEmpty() || !Lookout.shutsOut(refusal.get())) {
+        if (refusal.isEmpty() || !ClusterDiscovery.shutsOut(refusal.get())) {
             admittedNanos = System.nanoTime();
         } else if (System.nanoTime() - admittedNanos
                 > Duration.ofMillis(Contact.MOST_UNREAD_TICKS * tickMs).toNanos()) {

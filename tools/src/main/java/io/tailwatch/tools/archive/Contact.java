@@ -24,7 +24,7 @@ final class Contact implements AutoCloseable {
     private Found latest;
     private long times;
 
-    Contact(Lookout.Sighting first, Report report) {
+    Contact(ClusterDiscovery.Sighting first, Report report) {
         this.report = report;
         way = first.wayThere();
         latest = new Found(way.newReader(), first.log());
@@ -34,7 +34,7 @@ final class Contact implements AutoCloseable {
         return latest;
     }
 
-    synchronized void renew(Lookout.Sighting seen) {
+    synchronized void renew(ClusterDiscovery.Sighting seen) {
         LogReader reader = latest.reader();
         if (!seen.wayThere().equals(way)) {
             way = seen.wayThere();

@@ -27,7 +27,7 @@ final class Evidence {
 
     /** A tick that the history lacks is read in an earlier one that owned it, or in a later one's copy. */
     Evidence(Lineage lineage, History history, Run ticks, Measure measure, boolean allowsGaps) throws IOException {
-        Origin origin = history.origin();
+        ArchiveOrigin origin = history.origin();
         Run needed = new Run(origin.oldestNeededBy(ticks.first(), measure), ticks.last());
         lacking = TickRanges.of(needed.first(), needed.last());
         take(history, lacking);

@@ -94,7 +94,7 @@ final class Expiry {
 
     /** Each series' oldest first. Ticks that are no times are as old as their file. */
     static List<Path> filesBefore(ArchiveFolder folder, long millis) throws IOException {
-        Origin origin = folder.origin();
+        ArchiveOrigin origin = folder.origin();
         List<Path> old = new ArrayList<>();
         for (Series series : folder.list().byName().values()) {
             for (Map.Entry<Long, Path> file : series.files().entrySet()) {

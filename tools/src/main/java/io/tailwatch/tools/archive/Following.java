@@ -27,11 +27,11 @@ final class Following {
     final ArchiveFolder folder;
     private final AtomicInteger endedTasks = new AtomicInteger();
 
-    Following(Archive archive, Lookout.Sighting seen, Report report, InstantSource clock) throws IOException {
+    Following(Archive archive, ClusterDiscovery.Sighting seen, Report report, InstantSource clock) throws IOException {
         folder = archive.folderOf(seen.log());
         note(seen);
         contact = new Contact(seen, report);
-        Origin origin = folder.origin();
+        ArchiveOrigin origin = folder.origin();
         boolean isLater = !folder.equals(archive.first());
         if (isLater) {
             report.say("Cluster %s is kept in %s".formatted(origin.clusterId(), folder.path()));
@@ -60,14 +60,14 @@ final class Following {
         return endedTasks.get() == tasks.size();
     }
 
-    void renew(Lookout.Sighting seen) throws IOException {
+    void renew(ClusterDiscovery.Sighting seen) throws IOException {
         note(seen);
         contact.renew(seen);
     }
 
-    private void note(Lookout.Sighting seen) throws IOException {
-        Origin origin = folder.origin();
-        Origin newer = origin.updatedBy(seen.log());
+    private void note(ClusterDiscovery.Sighting seen) throws IOException {
+        ArchiveOrigin origin = folder.origin();
+        ArchiveOrigin newer = origin.updatedBy(seen.log());
         if (!origin.isClosed() || origin.handover() == null) {
             newer = newer.at(Stream.concat(Stream.of(seen.server()), seen.log().servers().stream())
                     .distinct()

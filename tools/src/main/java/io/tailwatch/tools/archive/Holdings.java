@@ -29,11 +29,11 @@ final class Holdings {
         }
     }
 
-    private final Origin origin;
+    private final ArchiveOrigin origin;
     private final List<OfShard> shards;
     private final Map<Long, Integer> positions = new HashMap<>();
 
-    Holdings(Origin origin, ArchiveFolder.Listing files, long fromTick, long untilTick) throws IOException {
+    Holdings(ArchiveOrigin origin, ArchiveFolder.Listing files, long fromTick, long untilTick) throws IOException {
         this.origin = origin;
         long from = Math.max(fromTick, origin.wholeFrom());
         // The ticks that were open at a stop have positions, so it shows only after them.
@@ -51,7 +51,7 @@ final class Holdings {
         series.readPositions(from, until, frame -> {
             found.held().add(frame.tick(), frame.tick());
             found.positions().put(frame.tick(), TickCodec.size(frame.contents()));
-            if (frame.kind() == Frame.LEAPT) {
+            if (frame.kind() == ArchiveFrame.LEAPT) {
                 found.leapt().add(frame.tick(), frame.tick());
             }
         });

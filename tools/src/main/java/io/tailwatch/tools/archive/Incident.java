@@ -10,7 +10,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.roads.GraphFolder;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.roads.distance.RoadIndexes;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.archive.TickRanges.Run;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +32,7 @@ public final class Incident {
     private static final int HEAP_PER_FILE_BYTE = 16;
 
     /** The ticks that one cluster served, with its roads and window. */
-    private record Part(Run ticks, Evidence evidence, Origin origin, RoadGraph graph) {}
+    private record Part(Run ticks, Evidence evidence, ArchiveOrigin origin, RoadGraph graph) {}
 
     /** The paths that some results were made from, and every vehicle that they list, the longest listed first, the holes in the ticks that they depend on, and the fewest positions in one of those. */
     public record Findings(byte[] geoJson, List<Sighting> sightings, List<Hole> holes, int fewest) {}
@@ -61,7 +61,11 @@ public final class Incident {
             long untilTick,
             boolean allowsGaps)
             throws IOException {
-        this(archive, Ride.find(archive, history, id, new Run(fromTick, untilTick), allowsGaps), true, graphFolders);
+        this(
+                archive,
+                ArchivedRide.find(archive, history, id, new Run(fromTick, untilTick), allowsGaps),
+                true,
+                graphFolders);
     }
 
     /** What this query would have given in those ticks, had it stood. */
@@ -76,19 +80,19 @@ public final class Incident {
             throws IOException {
         this(
                 archive,
-                Ride.supposing(archive, history, query, new Run(fromTick, untilTick), allowsGaps),
+                ArchivedRide.supposing(archive, history, query, new Run(fromTick, untilTick), allowsGaps),
                 false,
                 graphFolders);
     }
 
-    private Incident(Archive archive, Ride ride, boolean stood, List<Path> graphFolders) throws IOException {
+    private Incident(Archive archive, ArchivedRide ride, boolean stood, List<Path> graphFolders) throws IOException {
         this.archive = archive;
         this.stood = stood;
         Map<String, Path> graphs = new HashMap<>();
         graphFolders.forEach(folder -> graphs.put(GraphFolder.fingerprint(folder), folder));
         query = ride.query();
-        for (Ride.Leg leg : ride.legs()) {
-            Origin origin = leg.folder().origin();
+        for (ArchivedRide.Leg leg : ride.legs()) {
+            ArchiveOrigin origin = leg.folder().origin();
             Path graph = graphs.get(origin.graph());
             if (graph == null) {
                 graphs.keySet()
@@ -119,7 +123,7 @@ public final class Incident {
     public List<Result> results() throws IOException {
         List<Result> results = new ArrayList<>();
         AtomicLong done = new AtomicLong();
-        try (Progress progress = new Progress("Matching", untilTick() - fromTick() + 1)) {
+        try (ProgressBar progress = new ProgressBar("Matching", untilTick() - fromTick() + 1)) {
             for (Part part : parts) {
                 List<Run> stretches = stretches(part, part.ticks());
                 Parallel.map(
@@ -212,7 +216,7 @@ public final class Incident {
             first = part.ticks().last() + 1;
         }
         int[] counts = positions.build().toArray();
-        Census around = new Census(archive, needed);
+        PositionCounts around = new PositionCounts(archive, needed);
         return new Findings(
                 paths.toGeoJson(parts.getLast().origin(), stood),
                 paths.sightings(),

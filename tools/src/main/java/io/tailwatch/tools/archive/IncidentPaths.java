@@ -134,7 +134,7 @@ final class IncidentPaths {
     }
 
     /** Ticks get their length only if the origin says that they are times, and the query its id only if it stood. */
-    byte[] toGeoJson(Origin origin, boolean stood) {
+    byte[] toGeoJson(ArchiveOrigin origin, boolean stood) {
         ObjectNode collection = Json.MAPPER.createObjectNode().put("type", "FeatureCollection");
         if (stood) {
             collection.put("query", query.id()).put("query_text", Long.toString(query.id()));

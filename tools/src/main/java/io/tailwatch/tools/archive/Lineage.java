@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** How an archive's histories follow each other, as of one moment. It may never have met some clusters between them. */
 record Lineage(List<History> histories) {
-    record History(int number, ArchiveFolder folder, Origin origin) {
+    record History(int number, ArchiveFolder folder, ArchiveOrigin origin) {
         Holdings holdings(Run ticks) throws IOException {
             return new Holdings(origin, folder.list(), ticks.first(), ticks.last());
         }
@@ -36,7 +36,7 @@ record Lineage(List<History> histories) {
         return line;
     }
 
-    private Optional<History> justBefore(Origin origin) {
+    private Optional<History> justBefore(ArchiveOrigin origin) {
         List<History> earlier = histories.stream()
                 .filter(other -> other.origin().servedFrom() < origin.firstTick()
                         && other.origin().firstTick() < origin.firstTick())
@@ -53,13 +53,13 @@ record Lineage(List<History> histories) {
 
     /** The ticks for which its copies give what subscribers had, since their owners had its roads and window. */
     TickRanges standsInFor(History copier) {
-        Origin origin = copier.origin();
+        ArchiveOrigin origin = copier.origin();
         boolean isAlike = origin.copies() != null && origin.copies().alike();
         long from = origin.firstTick();
-        Origin later = origin;
+        ArchiveOrigin later = origin;
         List<History> line = before(copier);
         for (History history : line) {
-            Origin owner = history.origin();
+            ArchiveOrigin owner = history.origin();
             if (!isAlike && !later.succeeds(owner)) {
                 break;
             } else if (!owner.graph().equals(origin.graph()) || owner.window() != origin.window()) {

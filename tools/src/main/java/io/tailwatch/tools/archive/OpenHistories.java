@@ -33,11 +33,11 @@ final class OpenHistories {
 
     /** Of each one's cluster, and of each successor that has none of its own yet. */
     List<List<URI>> addresses() throws IOException {
-        Collection<Origin> all = origins().values();
-        List<Origin> withAddresses =
+        Collection<ArchiveOrigin> all = origins().values();
+        List<ArchiveOrigin> withAddresses =
                 all.stream().filter(origin -> origin.addresses() != null).toList();
         List<List<URI>> addresses = new ArrayList<>();
-        for (Origin origin : all) {
+        for (ArchiveOrigin origin : all) {
             if (origin.addresses() != null) {
                 addresses.add(origin.addresses());
             }
@@ -51,13 +51,13 @@ final class OpenHistories {
 
     /** @param heard the clusters that have just answered */
     void closeSettled(List<LogDescription> heard, List<Following> followed) throws IOException {
-        Map<ArchiveFolder, Origin> all = origins();
+        Map<ArchiveFolder, ArchiveOrigin> all = origins();
         Optional<LogDescription> owner = heard.reversed().stream()
                 .filter(log -> !log.tenure().hasHandedOver())
                 .findFirst();
-        for (Map.Entry<ArchiveFolder, Origin> history : all.entrySet()) {
+        for (Map.Entry<ArchiveFolder, ArchiveOrigin> history : all.entrySet()) {
             ArchiveFolder folder = history.getKey();
-            Origin origin = history.getValue();
+            ArchiveOrigin origin = history.getValue();
             boolean isDone = origin.handover() != null
                     && followed.stream().anyMatch(each -> each.folder.equals(folder) && each.isDone());
             Optional<Limit> unfound = unfoundSuccessor(origin, all.values());
@@ -84,7 +84,7 @@ final class OpenHistories {
         return owner.fixedThrough() - silence.sinceTick() > PATIENCE_TICKS;
     }
 
-    private void reportMissed(ArchiveFolder folder, Origin origin, TickRanges unreported) throws IOException {
+    private void reportMissed(ArchiveFolder folder, ArchiveOrigin origin, TickRanges unreported) throws IOException {
         ArchiveFolder.Listing files = folder.list();
         long whole = folder.reached(files);
         TickRanges missed = new TickRanges();
@@ -94,7 +94,7 @@ final class OpenHistories {
                     .runs()
                     .forEach(run -> missed.add(run.first(), run.last()));
         }
-        Stream<Origin> itsTenures =
+        Stream<ArchiveOrigin> itsTenures =
                 origins().values().stream().filter(other -> other.clusterId().equals(origin.clusterId()));
         missed.add(whole + 1, Math.min(origin.lastTick(), lastBeforeAnyOf(itsTenures, origin.firstTick())));
         for (Run run : uncopied(missed.within(unreported))) {
@@ -104,7 +104,7 @@ final class OpenHistories {
         }
     }
 
-    private void reportUnfound(Limit handover, Collection<Origin> all) throws IOException {
+    private void reportUnfound(Limit handover, Collection<ArchiveOrigin> all) throws IOException {
         long last = lastBeforeAnyOf(all.stream(), handover.tick());
         for (Run run : uncopied(TickRanges.of(handover.tick(), last))) {
             report.say("Missed the ticks of cluster %s, from tick %d%s, since it was never found"
@@ -115,8 +115,8 @@ final class OpenHistories {
         }
     }
 
-    private static long lastBeforeAnyOf(Stream<Origin> tenures, long fromTick) {
-        return tenures.mapToLong(Origin::firstTick)
+    private static long lastBeforeAnyOf(Stream<ArchiveOrigin> tenures, long fromTick) {
+        return tenures.mapToLong(ArchiveOrigin::firstTick)
                         .filter(first -> first > fromTick)
                         .reduce(Long.MAX_VALUE, Math::min)
                 - 1;
@@ -133,15 +133,15 @@ final class OpenHistories {
         return rest.runs();
     }
 
-    private static Optional<Limit> unfoundSuccessor(Origin origin, Collection<Origin> all) {
+    private static Optional<Limit> unfoundSuccessor(ArchiveOrigin origin, Collection<ArchiveOrigin> all) {
         return Optional.ofNullable(origin.handover())
                 .filter(handover -> all.stream()
                         .noneMatch(other -> other.clusterId().equals(handover.successor())
                                 && other.firstTick() == handover.tick()));
     }
 
-    private Map<ArchiveFolder, Origin> origins() throws IOException {
-        Map<ArchiveFolder, Origin> origins = new LinkedHashMap<>();
+    private Map<ArchiveFolder, ArchiveOrigin> origins() throws IOException {
+        Map<ArchiveFolder, ArchiveOrigin> origins = new LinkedHashMap<>();
         for (ArchiveFolder folder : archive.folders().values()) {
             if (folder.exists()) {
                 origins.put(folder, folder.origin());

@@ -24,7 +24,7 @@ final class Parts {
         }
         DurableFiles.replace(
                 file,
-                new Frame(Frame.POSITIONS, part.tick(), new TickCodec().encode(part))
+                new ArchiveFrame(ArchiveFrame.POSITIONS, part.tick(), new TickCodec().encode(part))
                         .bytes()
                         .array());
         return true;

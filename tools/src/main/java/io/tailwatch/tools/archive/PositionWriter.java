@@ -16,7 +16,7 @@ final class PositionWriter {
     long append(byte kind, PositionBatch tick) throws IOException {
         return files.append(tick.tick(), beginsFile -> {
             codec = beginsFile ? new TickCodec() : codec;
-            return new Frame(kind, tick.tick(), codec.encode(tick));
+            return new ArchiveFrame(kind, tick.tick(), codec.encode(tick));
         });
     }
 }

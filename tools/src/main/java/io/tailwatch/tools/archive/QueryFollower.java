@@ -75,7 +75,7 @@ final class QueryFollower {
     }
 
     private static long lastTick(LogDescription log) {
-        return Origin.of(log, 0, false).lastTick();
+        return ArchiveOrigin.of(log, 0, false).lastTick();
     }
 
     /** A query can still be ended in the newest fixed tick, so that one is asked for again. */

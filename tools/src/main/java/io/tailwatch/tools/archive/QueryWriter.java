@@ -44,7 +44,7 @@ final class QueryWriter {
                 // An end in the tick before may be news.
                 queries.values().removeIf(query -> query.standing().lastTick() < fromTick - 1);
             }
-            return Frame.ofQueries(untilTick, beginsFile ? queries.values() : unwritten);
+            return ArchiveFrame.ofQueries(untilTick, beginsFile ? queries.values() : unwritten);
         });
         unwritten.clear();
     }

@@ -6,7 +6,7 @@ import io.tailwatch.model.Result;
 import io.tailwatch.model.Status;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.ShortestPaths;
-import io.tailwatch.simulator.oracle.Origin;
+import io.tailwatch.simulator.oracle.RiderOrigin;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class RunningScores implements Scorer {
     private final long[][] slots;
 
     /** The rider's path, likewise. Empty while no scores are kept. */
-    private final List<Origin> rider = new ArrayList<>();
+    private final List<RiderOrigin> rider = new ArrayList<>();
 
     private long[] vehicles = {};
     private long[] reportedAt = {};
@@ -76,13 +76,13 @@ final class RunningScores implements Scorer {
         if (riderColumn < 0 || newTrips.contains(riderColumn) || !isLive(riderColumn)) {
             rider.clear();
         }
-        moveOn(rider.isEmpty() ? null : new Origin(graph, reported[riderColumn], this::search));
+        moveOn(rider.isEmpty() ? null : new RiderOrigin(graph, reported[riderColumn], this::search));
     }
 
     /** The newest slot takes the oldest one's row, and holds each vehicle's latest position. */
-    private void moveOn(@Nullable Origin newest) {
+    private void moveOn(@Nullable RiderOrigin newest) {
         int row = Math.floorMod(tick, window);
-        Origin oldest = newest == null ? null : rider.set(row, newest);
+        RiderOrigin oldest = newest == null ? null : rider.set(row, newest);
         long[] points = slots[row];
         for (int column = 0; column < columns; column++) {
             if (vehicles[column] != UNUSED && !isLive(column)) {
@@ -168,7 +168,7 @@ final class RunningScores implements Scorer {
     private void scoreAfresh(int riderColumn) {
         Arrays.fill(scores, 0);
         for (long[] points : slots) {
-            Origin origin = new Origin(graph, points[riderColumn], this::search);
+            RiderOrigin origin = new RiderOrigin(graph, points[riderColumn], this::search);
             rider.add(origin);
             forEachVehicle(column -> scores[column] += origin.distanceTo(points[column]));
         }

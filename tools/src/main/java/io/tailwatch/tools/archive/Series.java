@@ -37,7 +37,7 @@ record Series(NavigableMap<Long, Path> files) {
     }
 
     interface FrameVisitor {
-        void visit(Frame frame) throws IOException;
+        void visit(ArchiveFrame frame) throws IOException;
     }
 
     /** Those that can hold any of these ticks. */
@@ -53,9 +53,9 @@ record Series(NavigableMap<Long, Path> files) {
     /** Visits a file's whole frames, up to that tick. */
     static void read(Path file, long untilTick, FrameVisitor visitor) throws IOException {
         try (InputStream in = open(file)) {
-            for (var frame = Frame.read(in);
+            for (var frame = ArchiveFrame.read(in);
                     frame.isPresent() && frame.get().tick() <= untilTick;
-                    frame = Frame.read(in)) {
+                    frame = ArchiveFrame.read(in)) {
                 visitor.visit(frame.get());
             }
         }

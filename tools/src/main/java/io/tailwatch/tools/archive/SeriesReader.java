@@ -27,7 +27,7 @@ final class SeriesReader implements Closeable {
             openedTick = file.getKey();
             codec = new TickCodec();
         }
-        for (var frame = Frame.read(in); frame.isPresent(); frame = Frame.read(in)) {
+        for (var frame = ArchiveFrame.read(in); frame.isPresent(); frame = ArchiveFrame.read(in)) {
             if (frame.get().hasPositions()) {
                 PositionBatch batch =
                         codec.decode(frame.get().tick(), frame.get().contents());

@@ -34,7 +34,7 @@ final class SeriesWriter implements Closeable {
      *
      * @param frame makes the frame of the ticks from that one through its own, and is told whether it begins a file
      */
-    synchronized long append(long fromTick, Function<Boolean, Frame> frame) throws IOException {
+    synchronized long append(long fromTick, Function<Boolean, ArchiveFrame> frame) throws IOException {
         FileChannel out = file;
         boolean begins = out == null
                 || fromTick != nextTick
@@ -45,7 +45,7 @@ final class SeriesWriter implements Closeable {
             // One that a crash left without a whole frame would hide the rest of this file.
             Files.deleteIfExists(folder.file(series, fromTick));
         }
-        Frame made = frame.apply(begins);
+        ArchiveFrame made = frame.apply(begins);
         long bytes = made.writeTo(out);
         nextTick = made.tick() + 1;
         if (System.nanoTime() - syncedNanos >= SYNC_EVERY.toNanos()) {

@@ -56,7 +56,7 @@ final class ShardFollower {
         holes = new PositionWriter(folder, shard);
         long last = Math.max(series.lastTick(true).orElse(-1), heldThrough);
         last = awaited.runs().stream().mapToLong(Run::last).reduce(last, Math::max);
-        Origin origin = folder.origin();
+        ArchiveOrigin origin = folder.origin();
         next = Math.max(last + 1, origin.wholeFrom());
         ownFrom = origin.firstTick();
         hasBegun = last >= 0 || shared.succeedsAnother();
@@ -133,7 +133,7 @@ final class ShardFollower {
             throws IOException, InterruptedException {
         PositionBatch all = PositionBatch.join(tick.tick(), tick.batches());
         boolean isSuspect = tick.mark() == Mark.LEAPT && !stops.explain(found, tick.tick());
-        long bytes = writer.append(isSuspect ? Frame.LEAPT : Frame.POSITIONS, all);
+        long bytes = writer.append(isSuspect ? ArchiveFrame.LEAPT : ArchiveFrame.POSITIONS, all);
         report.wrote(found.log().window(), tick.tick(), all.size(), bytes);
         onTick.accept(tick.tick());
     }

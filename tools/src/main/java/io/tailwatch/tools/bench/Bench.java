@@ -13,7 +13,7 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.paths.Window;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.tools.Faults;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.TickCosts;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ public final class Bench {
     private final List<Tally> tallies;
     private final Faults faults = new Faults();
     private final SentPositions sent = new SentPositions();
-    private final ResultLedger ledger;
+    private final ResultChecker checker;
     private final Samples samples;
     private final Resender resender;
     private final Surge surge;
@@ -102,7 +102,7 @@ public final class Bench {
         tallies = Stream.generate(Tally::new).limit(workload.allTicks()).toList();
         // Positions from before this run are not in the oracle. One can fill a path for two windows.
         firstKnowableTick = plan.firstTick() + (costs.hasSeenPaths() ? 2L * window : 0);
-        ledger = new ResultLedger(plan, faults, firstKnowableTick);
+        checker = new ResultChecker(plan, faults, firstKnowableTick);
         samples = new Samples(plan, workload.samples(), workload.seed());
         surge = new Surge(plan);
         cityShares = new CityShares(plan, graph, traffic.cities());
@@ -136,7 +136,7 @@ public final class Bench {
                             client.subscribeToFeed(feed, plan.firstTick(), plan.lastTick(), this::received)));
             for (Query query : plan.streamed()) {
                 subscriptions.add(client.subscribeToQuery(
-                        query.id(), ledger.firstTickOf(query), query.untilTick(), this::received));
+                        query.id(), checker.firstTickOf(query), query.untilTick(), this::received));
             }
             accompany(load, unstarted, threads);
             load.get();
@@ -145,7 +145,7 @@ public final class Bench {
             bookkeeper.submit(() -> {}).get();
             resender.awaitAll(LAST_RESULTS_PATIENCE);
             costs.awaitTick(plan.lastTick(), Duration.ofSeconds(3));
-            long[] due = ledger.close();
+            long[] due = checker.close();
             for (int i = 0; i < due.length; i++) {
                 tallies.get(i).due = due[i];
             }
@@ -173,7 +173,7 @@ public final class Bench {
     /** Once for each tick: starts the queries that are due, gathers costs and shows progress. */
     private void accompany(Future<?> load, NavigableMap<Long, List<Query>> unstarted, Executor threads)
             throws InterruptedException {
-        try (Progress progress = new Progress("Tick", workload.allTicks())) {
+        try (ProgressBar progress = new ProgressBar("Tick", workload.allTicks())) {
             // It may be ticks behind when the load ends, and a query that was never added must not count as unanswered.
             for (long tick = plan.firstTick() - QUERY_LEAD_TICKS;
                     tick <= plan.lastTick() && load.state() != Future.State.FAILED;
@@ -223,7 +223,7 @@ public final class Bench {
     }
 
     private void start(Map<Long, List<Query>> due) throws InterruptedException {
-        client.addQueries(due.values().stream().flatMap(List::stream).toList()).forEach(ledger::acknowledged);
+        client.addQueries(due.values().stream().flatMap(List::stream).toList()).forEach(checker::acknowledged);
         due.clear();
     }
 
@@ -232,7 +232,7 @@ public final class Bench {
     }
 
     private void book(FeedEvent event, long receivedMillis) {
-        ledger.received(event);
+        checker.received(event);
         samples.received(event);
         cityShares.received(event);
         if (workload.hasSurge()) {
@@ -283,7 +283,7 @@ public final class Bench {
                 plan.firstTick(),
                 tallies,
                 costs,
-                ledger.mostStaleTicks(),
+                checker.mostStaleTicks(),
                 clock);
     }
 

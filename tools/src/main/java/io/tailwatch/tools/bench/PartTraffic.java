@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The traffic that one {@link Part} sends: the riders that all parts share, then its own vehicles. */
+/** The traffic that one {@link BenchPart} sends: the riders that all parts share, then its own vehicles. */
 public final class PartTraffic {
     /** One core generates this many in well under a tick. A larger fleet is several, generated side by side. */
     private static final int MOST_IN_A_FLEET = 2_000_000;
@@ -56,7 +56,7 @@ public final class PartTraffic {
             throw new BadInputException("--surge-city is %d, but the graph's last city is number %d"
                     .formatted(workload.surgeCity(), cities.count()));
         }
-        Part part = workload.part();
+        BenchPart part = workload.part();
         int riders = part.sharedRiders();
         CompletableFuture<List<Fleet>> sharing = CompletableFuture.supplyAsync(() -> part.isWhole()
                 ? List.of()

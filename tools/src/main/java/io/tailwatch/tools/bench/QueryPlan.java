@@ -106,7 +106,7 @@ final class QueryPlan {
     }
 
     private long idOf(long index, boolean shared) {
-        Part part = workload.part();
+        BenchPart part = workload.part();
         return firstTick * IDS_PER_TICK + index * part.count() + (shared ? 0 : part.index());
     }
 
@@ -190,7 +190,7 @@ final class QueryPlan {
         return index >= 0 && (workload.part().isWhole() || index < sharedCount);
     }
 
-    Part part() {
+    BenchPart part() {
         return workload.part();
     }
 

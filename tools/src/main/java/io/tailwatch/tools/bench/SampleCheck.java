@@ -8,7 +8,7 @@ import io.tailwatch.model.Status;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.tools.Faults;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -46,7 +46,7 @@ final class SampleCheck {
         CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
         CompletableFuture<Void> storedEarlier = stored;
         Deque<CompletableFuture<Void>> answering = new ArrayDeque<>();
-        try (Progress progress = new Progress("Checking against the oracle", lastTick - plan.firstTick() + 1)) {
+        try (ProgressBar progress = new ProgressBar("Checking against the oracle", lastTick - plan.firstTick() + 1)) {
             for (long tick = plan.firstTick(); tick <= lastTick; tick++) {
                 PositionBatch positions = traffic.next(tick);
                 storedEarlier.join();

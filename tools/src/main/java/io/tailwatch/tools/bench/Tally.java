@@ -3,7 +3,7 @@ package io.tailwatch.tools.bench;
 import io.tailwatch.client.Receipt;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.Result;
-import io.tailwatch.tools.Outcomes;
+import io.tailwatch.tools.OutcomeCounts;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 
@@ -11,7 +11,7 @@ import org.HdrHistogram.Histogram;
 final class Tally {
     private static final int SIGNIFICANT_DIGITS = 2;
 
-    final Outcomes positions = new Outcomes();
+    final OutcomeCounts positions = new OutcomeCounts();
 
     /** From when a batch was due to be sent, so that a sender's own delay is not hidden. */
     final Histogram acknowledgement = new Histogram(SIGNIFICANT_DIGITS);

@@ -40,7 +40,7 @@ public record Workload(
         int surgeCity,
         boolean mobileDelay,
         int samples,
-        Part part,
+        BenchPart part,
         Measure measure,
         boolean names) {
     public static final int ANY_CITY = 0;

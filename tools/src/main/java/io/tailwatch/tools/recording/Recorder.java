@@ -7,7 +7,7 @@ import io.tailwatch.model.wire.PositionBatchCodec;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.Ride;
 import io.tailwatch.simulator.Traffic;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -50,7 +50,7 @@ public final class Recorder {
         }
         QueriesFile.write(queries, folder.resolve("queries.csv"));
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(folder.resolve(format.fileName())));
-                Progress progress = new Progress("Recording", ticks)) {
+                ProgressBar progress = new ProgressBar("Recording", ticks)) {
             if (format != Format.BIN) {
                 String header = format == Format.CSV ? "tick,vehicle,edge,offset_m\n" : "tick,vehicle,lat,lon\n";
                 out.write(header.getBytes(StandardCharsets.UTF_8));

@@ -11,7 +11,7 @@ import io.tailwatch.model.wire.ResultJson;
 import io.tailwatch.roads.RoadGraph;
 import io.tailwatch.simulator.oracle.Oracle;
 import io.tailwatch.tools.Faults;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,7 +83,7 @@ public final class ResultsCheck {
     private void compare(Oracle oracle, int window, Positions positions, List<Query> queries) throws IOException {
         Measure longest = Measure.longestOf(queries);
         Timeline timeline = new Timeline(positions.ticks(), queries);
-        try (Progress progress = new Progress("Checking", timeline.size())) {
+        try (ProgressBar progress = new ProgressBar("Checking", timeline.size())) {
             long done = 0;
             for (long tick = timeline.first(); tick != Timeline.END; tick = timeline.after(tick)) {
                 oracle.add(positions.read(tick));

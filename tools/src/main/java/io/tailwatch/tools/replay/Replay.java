@@ -5,8 +5,8 @@ import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.StandingQuery;
-import io.tailwatch.tools.Outcomes;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.OutcomeCounts;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.tools.TickCosts;
 import io.tailwatch.tools.recording.Positions;
 import io.tailwatch.tools.recording.Timeline;
@@ -54,7 +54,7 @@ public final class Replay {
     public record TickReport(
             long tick, double wallMs, long lookups, long migrated, double[] matchCpuMs, double[] processCpuMs) {}
 
-    public record Summary(Outcomes positions, long results, long staleResults, List<TickReport> ticks) {}
+    public record Summary(OutcomeCounts positions, long results, long staleResults, List<TickReport> ticks) {}
 
     /** Ticks in a row, among which only the first may start a stretch of queries. */
     private record Stride(long first, List<CompletableFuture<Void>> stored) {
@@ -67,7 +67,7 @@ public final class Replay {
     private final Positions positions;
     private final Timeline timeline;
     private final ArrayDeque<Query> waitingQueries;
-    private final Outcomes outcomes = new Outcomes();
+    private final OutcomeCounts outcomes = new OutcomeCounts();
     private final TickSender sender;
     private final ResultWriter writer;
     private final TickCosts costs;
@@ -92,7 +92,7 @@ public final class Replay {
 
     public Summary run() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        try (Progress progress = new Progress("Replaying", timeline.size())) {
+        try (ProgressBar progress = new ProgressBar("Replaying", timeline.size())) {
             long done = 0;
             for (long tick = timeline.first(), previous = -1; tick != Timeline.END; tick = timeline.after(previous)) {
                 if (previous >= 0 && tick > previous + 1) {

@@ -2,7 +2,7 @@ package io.tailwatch.tools.replay;
 
 import io.tailwatch.model.Query;
 import io.tailwatch.tools.ClusterSettings;
-import io.tailwatch.tools.Stint;
+import io.tailwatch.tools.PlannedLoad;
 import io.tailwatch.tools.recording.Positions;
 import java.util.List;
 
@@ -37,9 +37,9 @@ public record ReplaySize(double work, long positionsPerTick, boolean measured) {
                 measured);
     }
 
-    public Stint stint(ClusterSettings settings) {
+    public PlannedLoad plannedLoad(ClusterSettings settings) {
         long limit = measured ? LIGHT_WORK_IF_MEASURED : LIGHT_WORK_PER_SERVER * settings.serverCount();
-        return work <= limit ? Stint.LIGHT : Stint.RUSH;
+        return work <= limit ? PlannedLoad.LIGHT : PlannedLoad.RUSH;
     }
 
     /** Measured servers each get a shard, so that their shares of the log are alike. */

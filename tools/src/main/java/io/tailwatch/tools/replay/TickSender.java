@@ -5,7 +5,7 @@ import io.tailwatch.client.Receipt;
 import io.tailwatch.client.TailwatchClient;
 import io.tailwatch.model.Outcome;
 import io.tailwatch.model.PositionBatch;
-import io.tailwatch.tools.Outcomes;
+import io.tailwatch.tools.OutcomeCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,10 +31,10 @@ final class TickSender {
     private static final int LEAST_WEIGHT = PositionBatch.MAX_SIZE / 12;
 
     private final TailwatchClient client;
-    private final Outcomes outcomes;
+    private final OutcomeCounts outcomes;
     private final Semaphore inFlight;
 
-    TickSender(TailwatchClient client, Outcomes outcomes) {
+    TickSender(TailwatchClient client, OutcomeCounts outcomes) {
         this.client = client;
         this.outcomes = outcomes;
         inFlight = new Semaphore((client.servers().size() + SPARE_BATCHES_IN_FLIGHT) * PositionBatch.MAX_SIZE, true);

@@ -8,7 +8,7 @@ import io.tailwatch.model.BadInputException;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.tools.ClusterFolder;
 import io.tailwatch.tools.Predecessor;
-import io.tailwatch.tools.Progress;
+import io.tailwatch.tools.ProgressBar;
 import io.tailwatch.transport.ClusterConfig;
 import io.tailwatch.transport.Origin;
 import java.io.IOException;
@@ -65,7 +65,7 @@ public final class StandbyOf implements Predecessor {
                 throw new BadInputException(
                         old.path() + " runs a release that cannot be followed: upgrade it in place first");
             }
-            Progress.note("Warning: %s does not answer, so the standby will wait for it: %s"
+            ProgressBar.note("Warning: %s does not answer, so the standby will wait for it: %s"
                     .formatted(old.path(), e.getMessage()));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -85,6 +85,6 @@ public final class StandbyOf implements Predecessor {
 
     @Override
     public void started(ClusterFolder folder, ClientOptions successor) throws IOException, InterruptedException {
-        new Switching(folder.config().clusterId(), successor, Progress::note).startFollowing();
+        new Switching(folder.config().clusterId(), successor, ProgressBar::note).startFollowing();
     }
 }

@@ -31,10 +31,10 @@ final class EarlierArchive {
         for (long first = from; first <= until; first += Series.TICKS_A_FILE) {
             try (FileChannel file = FileChannel.open(
                     folder.file(Series.WHOLE_TICKS, first), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                Frame.ofQueries(first, List.of(queries)).writeTo(file);
+                ArchiveFrame.ofQueries(first, List.of(queries)).writeTo(file);
                 TickCodec codec = new TickCodec();
                 for (long tick = first; tick <= Math.min(until, first + Series.TICKS_A_FILE - 1); tick++) {
-                    new Frame(Frame.POSITIONS, tick, codec.encode(Town.traffic(tick))).writeTo(file);
+                    new ArchiveFrame(ArchiveFrame.POSITIONS, tick, codec.encode(Town.traffic(tick))).writeTo(file);
                 }
             }
         }

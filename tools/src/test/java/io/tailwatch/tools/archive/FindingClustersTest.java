@@ -141,8 +141,8 @@ class FindingClustersTest extends ArchiverFixture {
                 Way.of(optionsOf(List.of(address)).withCredentials(null, "new"), List.of()));
 
         try (var threads = Executors.newVirtualThreadPerTaskExecutor();
-                var lookout = new Lookout(threads)) {
-            Lookout.Round round = lookout.look(ways);
+                var discovery = new ClusterDiscovery(threads)) {
+            ClusterDiscovery.Round round = discovery.look(ways);
 
             assertThat(round.sightings()).hasSize(1);
             assertThat(round.failures()).isEmpty();

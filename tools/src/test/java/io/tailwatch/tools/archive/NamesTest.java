@@ -210,7 +210,7 @@ class NamesTest extends ArchiverFixture {
         first.givesNames = true;
         archiveThrough(19);
 
-        assertThat(archive.first().origin().format()).isEqualTo(Origin.FORMAT);
+        assertThat(archive.first().origin().format()).isEqualTo(ArchiveOrigin.FORMAT);
         List<String> names = new ArrayList<>();
         supposing(Query.of("0", "rider", 3), 9, 10)
                 .results()

@@ -50,34 +50,34 @@ class BenchChecksTest {
             Workload.ANY_CITY,
             false,
             32,
-            Part.WHOLE,
+            BenchPart.WHOLE,
             Measure.SAME_TICK,
             false);
 
     private final QueryPlan plan = new QueryPlan(WORKLOAD, WORKLOAD.newTraffic(GRAPH), FIRST);
     private final Query query = plan.queries().getFirst();
 
-    private List<String> ledgerFaults(long... ticks) {
+    private List<String> checkerFaults(long... ticks) {
         Faults faults = new Faults();
-        ResultLedger ledger = new ResultLedger(plan, faults, 0);
+        ResultChecker checker = new ResultChecker(plan, faults, 0);
         for (long tick : ticks) {
-            ledger.received(new FeedEvent(tick, 0, List.of(Result.noPath(query.id(), tick))));
+            checker.received(new FeedEvent(tick, 0, List.of(Result.noPath(query.id(), tick))));
         }
-        assertThat(ledger.close()).containsExactly(1, 1, 1, 1);
+        assertThat(checker.close()).containsExactly(1, 1, 1, 1);
         return faults.examples();
     }
 
     @Test
     void aSkippedRepeatedOrMissingTickIsAFault() {
-        assertThat(ledgerFaults(100, 101, 102, 103)).isEmpty();
-        assertThat(ledgerFaults(100, 102, 103)).singleElement().asString().contains("tick 102 after tick 100");
-        assertThat(ledgerFaults(100, 101, 101, 102, 103))
+        assertThat(checkerFaults(100, 101, 102, 103)).isEmpty();
+        assertThat(checkerFaults(100, 102, 103)).singleElement().asString().contains("tick 102 after tick 100");
+        assertThat(checkerFaults(100, 101, 101, 102, 103))
                 .singleElement()
                 .asString()
                 .contains("tick 101 after tick 101");
-        assertThat(ledgerFaults(101, 102, 103)).singleElement().asString().contains("got 101 to 103");
-        assertThat(ledgerFaults(100, 101, 102)).singleElement().asString().contains("got 100 to 102");
-        assertThat(ledgerFaults()).singleElement().asString().contains("got none");
+        assertThat(checkerFaults(101, 102, 103)).singleElement().asString().contains("got 101 to 103");
+        assertThat(checkerFaults(100, 101, 102)).singleElement().asString().contains("got 100 to 102");
+        assertThat(checkerFaults()).singleElement().asString().contains("got none");
     }
 
     @Test
@@ -85,7 +85,7 @@ class BenchChecksTest {
         Faults faults = new Faults();
         Result result = new Result(
                 query.id(), FIRST, Status.EXACT, 0, new long[] {1L << 41, 1L << 40}, new long[] {5, 5}, new int[2]);
-        new ResultLedger(plan, faults, 0).received(new FeedEvent(FIRST, 0, List.of(result)));
+        new ResultChecker(plan, faults, 0).received(new FeedEvent(FIRST, 0, List.of(result)));
         assertThat(faults.count()).isEqualTo(1);
     }
 
@@ -108,7 +108,7 @@ class BenchChecksTest {
                 Workload.ANY_CITY,
                 false,
                 32,
-                Part.WHOLE,
+                BenchPart.WHOLE,
                 Measure.SAME_TICK,
                 true);
         QueryPlan named = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
@@ -120,7 +120,7 @@ class BenchChecksTest {
             Faults faults = new Faults();
             Result result =
                     new Result(asked.id(), FIRST, status, 0, new long[] {Names.number("van")}, new long[1], new int[1]);
-            new ResultLedger(named, faults, 0).received(new FeedEvent(FIRST, 0, List.of(result.named(names))));
+            new ResultChecker(named, faults, 0).received(new FeedEvent(FIRST, 0, List.of(result.named(names))));
             return faults.count();
         };
         String[] van = {"van"};
@@ -195,7 +195,7 @@ class BenchChecksTest {
                 Workload.ANY_CITY,
                 false,
                 12,
-                Part.WHOLE,
+                BenchPart.WHOLE,
                 Measure.SAME_TICK,
                 false);
         QueryPlan wide = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);
@@ -241,7 +241,7 @@ class BenchChecksTest {
                 Workload.ANY_CITY,
                 false,
                 0,
-                Part.WHOLE,
+                BenchPart.WHOLE,
                 Measure.SAME_TICK,
                 false);
         QueryPlan surging = new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);

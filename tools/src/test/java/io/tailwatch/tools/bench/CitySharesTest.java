@@ -40,7 +40,7 @@ class CitySharesTest {
                 surgeCity,
                 false,
                 0,
-                Part.WHOLE,
+                BenchPart.WHOLE,
                 Measure.SAME_TICK,
                 false);
         return new QueryPlan(workload, workload.newTraffic(GRAPH), FIRST);

@@ -45,7 +45,7 @@ class SplitRunTest {
                 Workload.ANY_CITY,
                 false,
                 64,
-                new Part(index, PARTS, 1),
+                new BenchPart(index, PARTS, 1),
                 Measure.SAME_TICK,
                 false);
     }
@@ -118,7 +118,7 @@ class SplitRunTest {
 
     @Test
     void aPartOutOfRangeOrWithoutAStartIsRefused() {
-        assertThatThrownBy(() -> Part.parse("4/3", 1L)).isInstanceOf(BadInputException.class);
-        assertThatThrownBy(() -> Part.parse("1/3", null)).isInstanceOf(BadInputException.class);
+        assertThatThrownBy(() -> BenchPart.parse("4/3", 1L)).isInstanceOf(BadInputException.class);
+        assertThatThrownBy(() -> BenchPart.parse("1/3", null)).isInstanceOf(BadInputException.class);
     }
 }

@@ -224,7 +224,7 @@ public final class FailureDetector implements Liveness {
     }
 
     @Override
-    public void mention(String subject, byte[] value) {
+    public void gossip(String subject, byte[] value) {
         announcements.say(subject, value, false);
     }
 

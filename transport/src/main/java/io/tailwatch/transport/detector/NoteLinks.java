@@ -15,7 +15,7 @@ public interface NoteLinks {
         return false;
     }
 
-    /** See {@code Tripwire.trip}. */
+    /** See {@code DivergenceCheck.trip}. */
     default void trip(String why) {}
 
     default boolean isTripped() {

@@ -1,9 +1,9 @@
 package io.tailwatch.transport.links;
 
+import io.tailwatch.transport.DivergenceCheck;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Handlers;
 import io.tailwatch.transport.NotSentException;
-import io.tailwatch.transport.Tripwire;
 import io.tailwatch.transport.detector.FailureDetector;
 import io.vertx.core.Context;
 import io.vertx.core.net.NetSocket;
@@ -24,7 +24,7 @@ final class Callers implements Connection.Listener {
     private final Hello hello;
     private final Founding founding;
     private final FailureDetector detector;
-    private final Tripwire tripwire;
+    private final DivergenceCheck divergenceCheck;
     private final Handlers handlers;
     private final Map<Connection, Hello> open = new HashMap<>();
     private long lastRefused;
@@ -36,7 +36,7 @@ final class Callers implements Connection.Listener {
         this.links = links;
         founding = links.founding;
         detector = links.detector;
-        tripwire = links.tripwire;
+        divergenceCheck = links.divergenceCheck;
     }
 
     void accept(NetSocket socket) {
@@ -56,8 +56,9 @@ final class Callers implements Connection.Listener {
         if (founding.objectionTo(theirs).isPresent()) {
             if (Objects.equals(theirs.misses(), hello.server())) {
                 // It ran in that cluster before. A stray server, or a cluster that only tries to add it, stops nothing.
-                tripwire.trip("the cluster was founded twice, and server %d counts this one in the other founding"
-                        .formatted(theirs.server()));
+                divergenceCheck.trip(
+                        "the cluster was founded twice, and server %d counts this one in the other founding"
+                                .formatted(theirs.server()));
             }
             return false;
         }

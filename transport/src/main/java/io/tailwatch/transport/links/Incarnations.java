@@ -92,7 +92,7 @@ final class Incarnations {
         var out = new ByteWriter(64);
         replaced.forEach(
                 (server, all) -> writeReplaced(out, server, all, server == self ? TOLD_OF_ITSELF : TOLD_OF_OTHERS));
-        liveness.mention(SUBJECT, out.toArray());
+        liveness.gossip(SUBJECT, out.toArray());
     }
 
     private void save() {

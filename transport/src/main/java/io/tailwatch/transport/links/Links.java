@@ -1,7 +1,7 @@
 package io.tailwatch.transport.links;
 
+import io.tailwatch.transport.DivergenceCheck;
 import io.tailwatch.transport.Member;
-import io.tailwatch.transport.Tripwire;
 import io.tailwatch.transport.detector.FailureDetector;
 import io.tailwatch.transport.detector.NoteLinks;
 import io.vertx.core.Future;
@@ -23,7 +23,7 @@ final class Links implements NoteLinks {
     final FailureDetector detector;
     final Founding founding;
     final Incarnations incarnations;
-    final Tripwire tripwire = new Tripwire();
+    final DivergenceCheck divergenceCheck = new DivergenceCheck();
 
     private final Vertx vertx;
     private final NetClient client;
@@ -87,12 +87,12 @@ final class Links implements NoteLinks {
 
     @Override
     public void trip(String why) {
-        tripwire.trip(why);
+        divergenceCheck.trip(why);
     }
 
     @Override
     public boolean isTripped() {
-        return tripwire.isTripped();
+        return divergenceCheck.isTripped();
     }
 
     /** On any thread. */

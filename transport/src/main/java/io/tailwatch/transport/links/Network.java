@@ -3,6 +3,7 @@ package io.tailwatch.transport.links;
 import com.sun.management.OperatingSystemMXBean;
 import io.tailwatch.model.BadInputException;
 import io.tailwatch.transport.ClusterConfig;
+import io.tailwatch.transport.DivergenceCheck;
 import io.tailwatch.transport.Failures;
 import io.tailwatch.transport.Handlers;
 import io.tailwatch.transport.ListenAddress;
@@ -12,7 +13,6 @@ import io.tailwatch.transport.MemberList;
 import io.tailwatch.transport.NotSentException;
 import io.tailwatch.transport.Peers;
 import io.tailwatch.transport.Topic;
-import io.tailwatch.transport.Tripwire;
 import io.tailwatch.transport.detector.Bridges;
 import io.tailwatch.transport.detector.DetectorTimes;
 import io.tailwatch.transport.detector.FailureDetector;
@@ -184,8 +184,8 @@ public final class Network implements Peers, AutoCloseable {
         return links.founding;
     }
 
-    public Tripwire tripwire() {
-        return links.tripwire;
+    public DivergenceCheck divergenceCheck() {
+        return links.divergenceCheck;
     }
 
     public Liveness liveness() {

@@ -111,7 +111,7 @@ public final class AuthoritySockets extends SSLSocketFactory {
             try {
                 trust.checkServerTrusted(chain, type);
             } catch (CertificateException foreign) {
-                if (besides == null || !Credential.covers(chain[0], besides.host)) {
+                if (besides == null || !TlsCredential.covers(chain[0], besides.host)) {
                     throw foreign;
                 }
                 trusting(besides.chain).checkServerTrusted(chain, type);

@@ -68,7 +68,7 @@ public final class CertificateAuthority {
         certFile = folder.resolve(CERT_FILE);
         key = readKey(folder.resolve(KEY_FILE));
         for (X509Certificate listed : Pem.certificates(certFile)) {
-            if (listed.getPublicKey().getAlgorithm().equals("EC") && Credential.isKeyOf(key, listed)) {
+            if (listed.getPublicKey().getAlgorithm().equals("EC") && TlsCredential.isKeyOf(key, listed)) {
                 cert = listed;
                 return;
             }

@@ -52,7 +52,7 @@ public final class KeyFiles {
     }
 
     /** One consistent reading of the files. */
-    public record Loaded(List<X509Certificate> authorities, Credential own, Optional<Credential> https) {
+    public record Loaded(List<X509Certificate> authorities, TlsCredential own, Optional<TlsCredential> https) {
         public PemTrustOptions trust() {
             try {
                 return new PemTrustOptions().addCertValue(Buffer.buffer(Pem.encode(authorities)));
@@ -63,7 +63,7 @@ public final class KeyFiles {
 
         private List<List<X509Certificate>> chains() {
             return List.of(
-                    authorities, own.chain(), https.map(Credential::chain).orElse(List.of()));
+                    authorities, own.chain(), https.map(TlsCredential::chain).orElse(List.of()));
         }
 
         List<Summary> summaries() {
@@ -91,8 +91,8 @@ public final class KeyFiles {
         this.keys = keys;
         httpsCert = keys.caCert().resolveSibling(HTTPS_CERT);
         httpsKey = keys.caCert().resolveSibling(HTTPS_KEY);
-        loaded =
-                new Loaded(Pem.certificates(keys.caCert()), Credential.read(keys.cert(), keys.key()), Optional.empty());
+        loaded = new Loaded(
+                Pem.certificates(keys.caCert()), TlsCredential.read(keys.cert(), keys.key()), Optional.empty());
         summaries = loaded.summaries();
         reread();
     }
@@ -157,7 +157,7 @@ public final class KeyFiles {
     private Loaded withOwn(Loaded before, List<String> found) {
         try {
             List<X509Certificate> authorities = Pem.certificates(keys.caCert());
-            Credential own = Credential.read(keys.cert(), keys.key());
+            TlsCredential own = TlsCredential.read(keys.cert(), keys.key());
             if (authorities.stream().noneMatch(authority -> Pem.isSignedBy(own.certificate(), authority))) {
                 throw new BadInputException(keys.cert() + " is signed by no authority in " + keys.caCert());
             }
@@ -174,7 +174,7 @@ public final class KeyFiles {
             return new Loaded(before.authorities(), before.own(), Optional.empty());
         }
         try {
-            Credential https = Credential.read(httpsCert, httpsKey);
+            TlsCredential https = TlsCredential.read(httpsCert, httpsKey);
             requireInDate(https, before.https().orElse(before.own()), httpsCert);
             return new Loaded(before.authorities(), before.own(), Optional.of(https));
         } catch (BadInputException e) {
@@ -183,7 +183,7 @@ public final class KeyFiles {
         }
     }
 
-    private static void requireInDate(Credential read, Credential inUse, Path file) {
+    private static void requireInDate(TlsCredential read, TlsCredential inUse, Path file) {
         try {
             if (!read.certificate().equals(inUse.certificate())) {
                 read.certificate().checkValidity();

@@ -35,7 +35,7 @@ class FailureDetectorTest {
         long before = cluster.notes;
         for (byte second = 0; second < 5; second++) {
             byte[] value = {second};
-            cluster.all.forEach(detector -> detector.mention("tick", value));
+            cluster.all.forEach(detector -> detector.gossip("tick", value));
             cluster.time.advance(Duration.ofSeconds(1));
             assertThat(cluster.all)
                     .allMatch(detector -> IntStream.range(0, servers)

@@ -53,13 +53,13 @@ class FoundingTest {
         Network second = startAlone();
         Network first = networks.start(config, config.members().get(1), new Founding("first"));
         await("the report", () -> second.founding().problem().isPresent());
-        assertThat(second.tripwire().isTripped()).as("by a stray server").isFalse();
+        assertThat(second.divergenceCheck().isTripped()).as("by a stray server").isFalse();
 
         networks.start(config, config.members().get(2), new Founding("first"));
         await("its stop", () -> !second.liveness().hasMajority());
-        assertThat(second.tripwire().whenTripped().getNow("")).contains("founded twice");
+        assertThat(second.divergenceCheck().whenTripped().getNow("")).contains("founded twice");
         await("the first goes on", () -> first.liveness().hasMajority());
-        assertThat(first.tripwire().isTripped()).isFalse();
+        assertThat(first.divergenceCheck().isTripped()).isFalse();
     }
 
     @Test
@@ -73,7 +73,7 @@ class FoundingTest {
 
         long until = System.nanoTime() + Duration.ofSeconds(3).toNanos();
         await("some more calls", () -> {
-            assertThat(real.tripwire().isTripped()).isFalse();
+            assertThat(real.divergenceCheck().isTripped()).isFalse();
             return real.founding().problem().isPresent() && System.nanoTime() - until > 0;
         });
     }

@@ -152,7 +152,7 @@ class LivenessTest {
             relays.heal();
         }
         networks.awaitAllUp();
-        liveness(0).mention("mood", new byte[] {7});
+        liveness(0).gossip("mood", new byte[] {7});
         await("the mention", () -> liveness(5).announced(0, "mood").isPresent());
     }
 

@@ -77,7 +77,7 @@ class OldListTest {
         Network other = start(servers.get(1), 4, grown);
 
         await("its stop", () -> !founder.liveness().hasMajority());
-        assertThat(founder.tripwire().whenTripped().getNow("")).contains("before the cluster grew");
+        assertThat(founder.divergenceCheck().whenTripped().getNow("")).contains("before the cluster grew");
         assertThat(founder.liveness().members()).hasSize(1);
         assertThat(other.liveness().hasMajority()).isFalse();
     }

@@ -12,8 +12,8 @@ import com.nimbusds.jose.util.Base64;
 import com.nimbusds.jose.util.X509CertChainUtils;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.model.wire.Json;
-import io.tailwatch.transport.tls.Credential;
 import io.tailwatch.transport.tls.Pem;
+import io.tailwatch.transport.tls.TlsCredential;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPrivateKey;
@@ -37,7 +37,7 @@ public final class ServerPass {
 
     private ServerPass() {}
 
-    public static String issue(Credential own, String toCluster, long nowMillis) {
+    public static String issue(TlsCredential own, String toCluster, long nowMillis) {
         try {
             JWSSigner signer =
                     own.key() instanceof ECPrivateKey key ? new ECDSASigner(key) : new RSASSASigner(own.key());

@@ -3,8 +3,8 @@ package io.tailwatch.gateway.http.connections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailwatch.transport.tls.CertificateAuthority;
-import io.tailwatch.transport.tls.Credential;
 import io.tailwatch.transport.tls.KeyFiles;
+import io.tailwatch.transport.tls.TlsCredential;
 import java.net.Socket;
 import java.security.Principal;
 import java.security.PrivateKey;
@@ -29,7 +29,7 @@ public final class HttpsCertificates extends X509ExtendedKeyManager {
     private final Supplier<String> host;
 
     /** By serial number and chain. A handshake asks for the key after it has chosen, so replaced ones stay: a few kB a renewal. */
-    private final Map<String, Credential> chosen = new ConcurrentHashMap<>();
+    private final Map<String, TlsCredential> chosen = new ConcurrentHashMap<>();
 
     /** @param host the one that clients call, which need not be where the server listens */
     public HttpsCertificates(KeyFiles keys, Supplier<String> host) {
@@ -40,7 +40,7 @@ public final class HttpsCertificates extends X509ExtendedKeyManager {
     @Override
     public @Nullable String chooseEngineServerAlias(String keyType, Principal @Nullable [] issuers, SSLEngine engine) {
         KeyFiles.Loaded now = keys.loaded();
-        Credential credential = now.https()
+        TlsCredential credential = now.https()
                 .filter(_ -> namesCalled(engine).noneMatch(CertificateAuthority.SHARED_NAME::equals))
                 .filter(https -> https.covers(host.get()) || namesCalled(engine).anyMatch(https::covers))
                 .orElse(now.own());

@@ -6,7 +6,7 @@ import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
 import io.tailwatch.gateway.http.request.Replies;
-import io.tailwatch.gateway.http.request.Source;
+import io.tailwatch.gateway.http.request.ReplySource;
 import io.tailwatch.log.PositionLog;
 import io.tailwatch.log.PositionLog.TickPositions;
 import io.tailwatch.log.lease.Tenure;
@@ -168,7 +168,7 @@ abstract class Export {
 
     final void write(byte[] bytes, Runnable next) {
         if (!response.headWritten()) {
-            Source.of(parts).nameIn(response);
+            ReplySource.of(parts).nameIn(response);
             response.setChunked(true)
                     .putHeader("Content-Type", PositionBatchCodec.MEDIA_TYPE)
                     .putHeader("Cache-Control", Replies.UNBUFFERED);

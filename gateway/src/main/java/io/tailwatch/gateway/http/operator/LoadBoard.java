@@ -65,7 +65,7 @@ public final class LoadBoard {
                         / 100.0,
                 now.onTime - before.onTime,
                 now.stale - before.stale);
-        parts.liveness().mention(SUBJECT, Json.write(load));
+        parts.liveness().gossip(SUBJECT, Json.write(load));
     }
 
     /** The loads of the servers that are up. */

@@ -6,7 +6,7 @@ import io.tailwatch.gateway.http.request.Bodies;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
-import io.tailwatch.gateway.http.request.Source;
+import io.tailwatch.gateway.http.request.ReplySource;
 import io.tailwatch.model.Hosts;
 import io.tailwatch.model.wire.Switch;
 import io.tailwatch.roads.RoadGraph;
@@ -70,7 +70,7 @@ public final class SwitchRoutes {
 
     public void edges(RoutingContext request) {
         RoadGraph graph = parts.roads().graph();
-        Source.of(parts).nameIn(request.response());
+        ReplySource.of(parts).nameIn(request.response());
         write(
                 request.response()
                         .putHeader(HttpHeaders.CONTENT_TYPE, "application/octet-stream")

@@ -9,7 +9,7 @@ import io.tailwatch.gateway.http.connections.Connections;
 import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
-import io.tailwatch.gateway.http.request.Source;
+import io.tailwatch.gateway.http.request.ReplySource;
 import io.tailwatch.runtime.Priority;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -99,7 +99,7 @@ public final class QueryFileRoute {
                     429, "this server is already sending its queries " + MOST_AT_ONCE + " times; use another"));
         } else {
             HttpServerResponse response = request.response();
-            Source.of(parts).nameIn(response);
+            ReplySource.of(parts).nameIn(response);
             response.setChunked(true).putHeader("Content-Type", QueryFile.CONTENT_TYPE);
             var source = QueryFile.Source.of(parts.config(), parts.graph());
             long now = parts.liveness().nowMillis();

@@ -6,7 +6,7 @@ import io.tailwatch.gateway.http.request.GatewayParts;
 import io.tailwatch.gateway.http.request.Id;
 import io.tailwatch.gateway.http.request.Numbers;
 import io.tailwatch.gateway.http.request.Refusal;
-import io.tailwatch.gateway.http.request.Source;
+import io.tailwatch.gateway.http.request.ReplySource;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.StandingQuery;
@@ -134,9 +134,9 @@ public final class QueryListing {
                         page.forgottenThrough());
     }
 
-    private CompletableFuture<Source> named(RoutingContext request, CompletableFuture<Void> synced) {
+    private CompletableFuture<ReplySource> named(RoutingContext request, CompletableFuture<Void> synced) {
         return synced.thenApply(_ -> {
-            Source source = Source.of(parts);
+            ReplySource source = ReplySource.of(parts);
             source.nameIn(request.response());
             return source;
         });

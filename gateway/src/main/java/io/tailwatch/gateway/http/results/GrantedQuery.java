@@ -12,7 +12,7 @@ import io.tailwatch.gateway.streams.Format;
 import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.gateway.streams.Subject;
-import io.tailwatch.gateway.streams.Subscription;
+import io.tailwatch.gateway.streams.SubscriptionRequest;
 import io.tailwatch.model.FeedEvent;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.FeedCodec;
@@ -100,7 +100,7 @@ public final class GrantedQuery {
         Search search = new Search(vehicle, last, new CompletableFuture<>());
         OptionalLong from = OptionalLong.of(newest - LISTED_TICKS + 1);
         Optional<Streams.Handle> stream =
-                parts.streams().open(new Subscription(query, Format.BINARY, from, PATIENCE_MILLIS), search);
+                parts.streams().open(new SubscriptionRequest(query, Format.BINARY, from, PATIENCE_MILLIS), search);
         if (stream.isEmpty()) {
             return CompletableFuture.completedFuture(false);
         }

@@ -1,6 +1,6 @@
 package io.tailwatch.gateway.http.results;
 
-import io.tailwatch.control.steering.Warmth;
+import io.tailwatch.control.steering.WarmUpStatus;
 import io.tailwatch.gateway.http.access.Access;
 import io.tailwatch.gateway.http.access.AuditedRequest;
 import io.tailwatch.gateway.http.access.QueryTokens;
@@ -18,7 +18,7 @@ import io.tailwatch.gateway.streams.Format;
 import io.tailwatch.gateway.streams.Sink;
 import io.tailwatch.gateway.streams.Streams;
 import io.tailwatch.gateway.streams.Subject;
-import io.tailwatch.gateway.streams.Subscription;
+import io.tailwatch.gateway.streams.SubscriptionRequest;
 import io.tailwatch.model.Schedule;
 import io.tailwatch.model.wire.ApiNames;
 import io.tailwatch.transport.Drain;
@@ -151,7 +151,8 @@ public final class StreamRoutes {
                 context,
                 sync ? queries.sync().thenApply(_ -> true) : CompletableFuture.completedFuture(true),
                 _ -> start(
-                        new Subscription(subject.get(), format, fromTick, keepAliveMillis, seesVehicleNames(context)),
+                        new SubscriptionRequest(
+                                subject.get(), format, fromTick, keepAliveMillis, seesVehicleNames(context)),
                         context));
     }
 
@@ -161,7 +162,7 @@ public final class StreamRoutes {
         return grant == null || grant.paths();
     }
 
-    private void start(Subscription subscription, RoutingContext context) {
+    private void start(SubscriptionRequest subscription, RoutingContext context) {
         HttpServerRequest request = context.request();
         HttpServerResponse response = request.response();
         if (parts.isStopping()) {
@@ -243,10 +244,10 @@ public final class StreamRoutes {
     private boolean leavesBacklogsToOthers() {
         Liveness liveness = parts.liveness();
         return !parts.config().schedule().manual()
-                && Warmth.of(liveness, parts.self().id()) == Warmth.COLD
+                && WarmUpStatus.of(liveness, parts.self().id()) == WarmUpStatus.COLD
                 && !parts.ready().getAsBoolean()
                 && liveness.members().stream()
-                        .anyMatch(other -> Warmth.of(liveness, other.id()) == Warmth.WARM
+                        .anyMatch(other -> WarmUpStatus.of(liveness, other.id()) == WarmUpStatus.WARM
                                 && Drain.accepts(liveness, other.id(), Drain.Work.CLIENTS));
     }
 

@@ -8,9 +8,9 @@ import io.tailwatch.model.Schedule;
 import io.tailwatch.transport.Member;
 import io.tailwatch.transport.tls.AuthoritySockets;
 import io.tailwatch.transport.tls.CertificateAuthority;
-import io.tailwatch.transport.tls.Credential;
 import io.tailwatch.transport.tls.Keys;
 import io.tailwatch.transport.tls.Pem;
+import io.tailwatch.transport.tls.TlsCredential;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.HttpsURLConnection;
@@ -29,8 +29,8 @@ class ServerPassTest {
     private TestGateway api;
 
     private Keys keys;
-    private Credential own;
-    private Credential strange;
+    private TlsCredential own;
+    private TlsCredential strange;
     private final long now = System.currentTimeMillis();
 
     /** The stranger's certificate is also the cluster's public one. */
@@ -40,8 +40,8 @@ class ServerPassTest {
                 .issue(SERVER, folder.resolve("0.pem"), folder.resolve("0.key"));
         Keys others = CertificateAuthority.create(Files.createDirectory(folder.resolve("other")), "other")
                 .issue(SERVER, folder.resolve("https.pem"), folder.resolve("https.key"));
-        own = Credential.read(keys.cert(), keys.key());
-        strange = Credential.read(others.cert(), others.key());
+        own = TlsCredential.read(keys.cert(), keys.key());
+        strange = TlsCredential.read(others.cert(), others.key());
         Tokens tokens = Tokens.create(folder.resolve("tokens.json"));
         api = new TestGateway(Schedule.MANUAL, TestGateway.TWO_ROADS, keys, tokens, SecurityTest.trusting(others));
         api.cluster.now = now;
@@ -69,7 +69,7 @@ class ServerPassTest {
 
     @Test
     void noOtherPassIsTaken() {
-        var borrowed = new Credential(own.chain(), strange.key(), own.options());
+        var borrowed = new TlsCredential(own.chain(), strange.key(), own.options());
 
         claim(ServerPass.issue(strange, "test", now), "https://b:1").assertRefused(403, "no authority");
         claim(ServerPass.issue(borrowed, "test", now), "https://b:1").assertRefused(403, "not signed");

@@ -4,7 +4,7 @@ import static io.tailwatch.gateway.http.TestGateway.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailwatch.control.steering.Warmth;
+import io.tailwatch.control.steering.WarmUpStatus;
 import io.tailwatch.gateway.http.EventStream;
 import io.tailwatch.gateway.http.FakeCluster;
 import io.tailwatch.gateway.http.TestGateway;
@@ -155,7 +155,7 @@ class LiveStreamsTest {
     void aServerThatIsStartingLeavesLongBacklogsToOneThatIsWarm() throws IOException {
         cluster.ready = false;
         cluster.members.add(new Member(1, "127.0.0.1", 1, 2));
-        Warmth.COLD.announce(cluster);
+        WarmUpStatus.COLD.announce(cluster);
         assertThat(api.stream("/v1/queries/7/results?from=950").next().tick()).isEqualTo(950);
 
         cluster.announce("1 warmth", new byte[] {1});

@@ -1,0 +1,108 @@
+package io.tailwatch.engine.forest;
+
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.paths.Workers;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+
+/**
+ * New {@link PivotClusters} in the making, while the old ones serve. A build costs as much as a whole usual tick, so it takes several
+ * pauses: the first sorts the paths into pivot clusters, and each of the others measures a share of them.
+ *
+ * <p>New centres let other paths through, so a rider's first search of them is nearly a cold one. Both therefore serve for a few ticks, and in
+ * each of those some riders go over.
+ */
+final class PivotClusterBuild {
+    private static final int MOST_LATER_PAUSES = 3;
+    private static final int MOST_SHARED_TICKS = 3;
+
+    /** Each tick of a build's life takes a byte a path. */
+    private static final int LONGEST_LIFE = 40;
+
+    final PivotClusters pivotClusters;
+
+    /** The paths that it has taken, less those that have gone or strayed. */
+    private final BitSet members;
+
+    private final IntArrayList strays = new IntArrayList();
+    private final int laterPauses;
+    private final PathStore paths;
+    private final int sharedTicks;
+    private int pauses;
+
+    /** The tick after which all was measured. */
+    private long readyTick = Long.MAX_VALUE;
+
+    /** Takes every shown path that is not known to jump. */
+    PivotClusterBuild(PathStore paths, PivotClusters pivotClusters, LoosePaths loose, Workers workers) {
+        this.pivotClusters = pivotClusters;
+        this.paths = paths;
+        sharedTicks = sharedTicks(paths);
+        laterPauses = laterPauses(paths);
+        members = paths.shown();
+        loose.clearJumping(members);
+        int[] slots = new int[members.cardinality()];
+        for (int i = 0, slot = members.nextSetBit(0); slot >= 0; slot = members.nextSetBit(slot + 1)) {
+            slots[i++] = slot;
+        }
+        pivotClusters.buildClusters(slots, paths.tick() + laterPauses + life(paths) + sharedTicks, workers);
+    }
+
+    /** Over two thirds of a window, a vehicle at a steady speed has on average a seventh more slack than if its centre moved with it. */
+    private static int life(PathStore paths) {
+        return Math.clamp(paths.window() * 2 / 3, 2, LONGEST_LIFE);
+    }
+
+    private static int laterPauses(PathStore paths) {
+        return Math.clamp(life(paths) / 4, 1, MOST_LATER_PAUSES);
+    }
+
+    private static int sharedTicks(PathStore paths) {
+        return Math.min(life(paths) / 2, MOST_SHARED_TICKS);
+    }
+
+    /** Whether one that starts now would be over when these pivot clusters have served their time. */
+    static boolean isDue(PivotClusters serving, PathStore paths) {
+        return paths.tick() + laterPauses(paths) + sharedTicks(paths) >= serving.lastTick();
+    }
+
+    void removed(int slot) {
+        members.clear(slot);
+    }
+
+    /** Call it once for each later tick. Once the pivot clusters serve, it lists the paths that have strayed from them. */
+    void advance(IntArrayList loose, Workers workers) {
+        int known = strays.size();
+        pivotClusters.advance(strays, workers);
+        if (pauses == laterPauses) {
+            loose.addAll(strays.subList(known, strays.size()));
+        }
+    }
+
+    /** Does one pause's share, and says whether that was the last. Every path that it lacks must then be made loose. */
+    boolean goOn(Workers workers) {
+        if (pauses == laterPauses) {
+            return false;
+        }
+        pivotClusters.measureUpTo((double) ++pauses / laterPauses, strays, workers);
+        readyTick = pauses == laterPauses ? paths.tick() : readyTick;
+        return pauses == laterPauses;
+    }
+
+    /** Whether riders with this lot have gone over. */
+    boolean serves(int lot) {
+        return paths.tick() - Math.floorMod(lot, sharedTicks + 1) > readyTick;
+    }
+
+    /** Whether all will have in the next tick. */
+    boolean isOver() {
+        return paths.tick() - sharedTicks >= readyTick;
+    }
+
+    /** Measures what is left, and returns the paths that are in a pivot cluster. */
+    BitSet finish(Workers workers) {
+        pivotClusters.measureUpTo(1, strays, workers);
+        strays.forEach(members::clear);
+        return members;
+    }
+}

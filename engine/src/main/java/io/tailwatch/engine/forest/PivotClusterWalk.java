@@ -1,0 +1,160 @@
+package io.tailwatch.engine.forest;
+
+import static io.tailwatch.engine.forest.BoxTree.FAN_OUT;
+
+import io.tailwatch.engine.store.Prefetch;
+import io.tailwatch.engine.store.Ranking;
+import io.tailwatch.roads.distance.Field;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/** Goes down the {@link PivotClusters} for one search, and gives it the paths that no lower bound rules out. One thread at a time. */
+final class PivotClusterWalk {
+    /** Opening a node is cheaper than measuring its centre, unless the readings turn out to rule out little. */
+    private static final int NODES_ON_TRUST = 12;
+
+    private final Field field;
+    private final RiderParts rider;
+    private final Ranking ranking;
+    private final Scores scores;
+    private final Leads leads;
+    private final Effort effort;
+    private final Prefetch prefetch = new Prefetch();
+    private final int[] lowerBounds = new int[FAN_OUT];
+
+    /** The entries whose centres are to be measured. */
+    private final IntArrayList waiting = new IntArrayList();
+
+    // For a batch of those.
+    private final int[] batch = new int[Field.BATCH];
+    private final int[] opened = new int[Field.BATCH];
+    private final long[] centres = new long[Field.BATCH];
+    private final long[] reaches = new long[Field.BATCH];
+    private final long[] parked = new long[Field.BATCH];
+
+    private int nodesOnTrust;
+    private boolean warm;
+
+    PivotClusterWalk(Field field, RiderParts rider, Ranking ranking, Scores scores, Leads leads, Effort effort) {
+        this.field = field;
+        this.rider = rider;
+        this.ranking = ranking;
+        this.scores = scores;
+        this.leads = leads;
+        this.effort = effort;
+    }
+
+    /**
+     * Goes as far as it can without the leads.
+     *
+     * @param barIsClose whether the bar will not fall far. Then every entry's turn would come anyway, so none becomes a lead.
+     */
+    void start(PivotClusters pivotClusters, boolean barIsClose) {
+        warm = barIsClose;
+        nodesOnTrust = NODES_ON_TRUST;
+        if (pivotClusters.tree.height() > 0) {
+            take(pivotClusters, Leads.of(pivotClusters.tree.height(), 0));
+            measureCentres(pivotClusters);
+        }
+    }
+
+    /** Follows a lead. Call {@link #measureCentres} after a batch of them. */
+    void take(PivotClusters pivotClusters, int lead) {
+        if (Leads.level(lead) > 0 && nodesOnTrust-- > 0) {
+            openNode(pivotClusters, Leads.level(lead), Leads.entry(lead), -Scores.HIGHEST);
+        } else {
+            waiting.add(lead);
+        }
+    }
+
+    /** Measures the waiting entries' centres, and then those that opening them adds. */
+    void measureCentres(PivotClusters pivotClusters) {
+        for (int done = 0, count; done < waiting.size(); done += count) {
+            effort.stopIfLongAndTold();
+            count = Math.min(Field.BATCH, waiting.size() - done);
+            waiting.getElements(done, batch, 0, count);
+            for (int i = 0; i < count; i++) {
+                PivotClusters.Level level = pivotClusters.level(Leads.level(batch[i]));
+                centres[i] = level.centres()[Leads.entry(batch[i])];
+                reaches[i] = level.reaches()[Leads.entry(batch[i])];
+            }
+            scoreParked(count);
+            int open = 0;
+            for (int i = 0; i < count; i++) {
+                long over = parked[i] - reaches[i] - ranking.bar();
+                opened[open] = i;
+                open += (int) ((over - 1) >>> 63);
+            }
+            long words = 0;
+            for (int n = 0; n < open; n++) {
+                words += pivotClusters.touch(Leads.level(batch[opened[n]]), Leads.entry(batch[opened[n]]));
+            }
+            prefetch.keep(words);
+            for (int n = 0; n < open; n++) {
+                int i = opened[n];
+                if (Leads.level(batch[i]) == 0) {
+                    openPivotCluster(pivotClusters, i);
+                } else {
+                    openNode(pivotClusters, Leads.level(batch[i]), Leads.entry(batch[i]), parked[i]);
+                }
+            }
+        }
+        waiting.clear();
+    }
+
+    private void scoreParked(int count) {
+        field.find(centres, count);
+        field.fromAllTicks(count, parked);
+        effort.lookUp(count, Effort.CENTRE);
+    }
+
+    /** Takes a lower bound for the score of a vehicle parked at the node's centre. */
+    private void openNode(PivotClusters pivotClusters, int level, int node, long parkedLowerBound) {
+        PivotClusters.Level below = pivotClusters.level(level - 1);
+        int bar = rider.units(ranking.bar() + pivotClusters.level(level).slacks()[node], rider.slackFromPoint);
+        int passed = 0;
+        for (int left = pivotClusters.tree.siftBoxes(level, node, rider, bar, lowerBounds, 0);
+                left != 0;
+                left &= left - 1) {
+            int i = Integer.numberOfTrailingZeros(left);
+            int child = node * FAN_OUT + i;
+            long byReadings = rider.decimetres(lowerBounds[i], rider.slackFromPoint) - below.slacks()[child];
+            long byParent = parkedLowerBound - below.toParents()[child] - below.reaches()[child];
+            long lowerBound = Math.max(byReadings, byParent);
+            if (below.slacks()[child] == Slacks.GONE || lowerBound > ranking.bar()) {
+                continue;
+            }
+            if (warm) {
+                passed |= 1 << i;
+            } else {
+                leads.add(lowerBound, Leads.of(level - 1, child));
+            }
+        }
+        effort.spend(Effort.NODE);
+        boolean few = Integer.bitCount(passed) <= nodesOnTrust;
+        for (; passed != 0; passed &= passed - 1) {
+            int lead = Leads.of(level - 1, node * FAN_OUT + Integer.numberOfTrailingZeros(passed));
+            if (few) {
+                take(pivotClusters, lead);
+            } else {
+                waiting.add(lead);
+            }
+        }
+    }
+
+    /** Takes the pivot cluster's place in the batch. */
+    private void openPivotCluster(PivotClusters pivotClusters, int i) {
+        Slacks members = pivotClusters.members;
+        // A member that is gone has a negative slack.
+        long least = Math.max(0, parked[i] - ranking.bar());
+        for (int member = pivotClusters.firstMember(batch[i]), end = pivotClusters.firstMember(batch[i] + 1);
+                member < end;
+                member++) {
+            if (members.of(member) >= least) {
+                long lowerBound = Math.max(parked[i] - members.of(member), scores.need(members.slot(member)));
+                if (lowerBound <= ranking.bar()) {
+                    leads.add(lowerBound, Leads.PATH | members.slot(member));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.tailwatch.engine.forest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailwatch.engine.Seats;
+import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.model.PositionBatch;
+import io.tailwatch.paths.VehiclePath;
+import io.tailwatch.paths.Workers;
+import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.city.CityGenerator;
+import io.tailwatch.roads.distance.Distances;
+import io.tailwatch.roads.distance.RoadIndex;
+import io.tailwatch.roads.distance.RoadIndexes;
+import io.tailwatch.simulator.Scenario;
+import io.tailwatch.simulator.Traffic;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A search measures a node's centre only among many thousands of paths, so the bound itself is checked here. */
+class PivotClustersTest {
+    private static final int VEHICLES = 1500;
+    private static final int WINDOW = 30;
+
+    @Test
+    void everyEntryReachesEveryPathUnderItAndNoPathIsLost() {
+        RoadGraph graph = CityGenerator.generate(3000, 2);
+        RoadIndex roads = RoadIndexes.build(graph);
+        // Riders keep their ids.
+        Traffic traffic = new Traffic(graph, Scenario.FLICKER, VEHICLES, VEHICLES, 2);
+        Seats entries = new Seats(traffic.riders());
+        int[] slots = IntStream.range(0, VEHICLES).toArray();
+        PathStore paths = new PathStore(WINDOW);
+        PivotClusters pivotClusters = new PivotClusters(roads, paths);
+        IntArrayList strays = new IntArrayList();
+        Distances distances = roads.newDistances();
+        for (int tick = 0; tick < WINDOW + 12; tick++) {
+            PositionBatch batch = traffic.next(tick);
+            long[] points = new long[VEHICLES];
+            for (int i = 0; i < VEHICLES; i++) {
+                points[entries.of(batch, i)] = graph.point(batch.edgeIds()[i], batch.offsetsDm()[i]);
+            }
+            load(paths, tick, slots, points);
+            if (tick == WINDOW) {
+                pivotClusters.buildClusters(slots.clone(), tick + 5, Workers.INLINE);
+                pivotClusters.measureUpTo(0.5, strays, Workers.INLINE);
+            } else if (tick > WINDOW) {
+                pivotClusters.advance(strays, Workers.INLINE);
+                pivotClusters.measureUpTo(1, strays, Workers.INLINE);
+                assertThat(checkReaches(pivotClusters, paths, distances) + strays.size())
+                        .isEqualTo(VEHICLES);
+            }
+        }
+        assertThat(pivotClusters.tree.height()).isGreaterThan(2);
+        assertThat(strays.size()).isBetween(1, VEHICLES / 10);
+    }
+
+    private static void load(PathStore paths, int tick, int[] slots, long[] points) {
+        paths.moveTo(tick, Workers.INLINE);
+        for (int slot = 0; tick == 0 && slot < VEHICLES; slot++) {
+            long[] parked = new long[WINDOW];
+            Arrays.fill(parked, points[slot]);
+            paths.add(new VehiclePath(slot, parked, 0));
+        }
+        paths.append(slots, points, tick == 0 ? 0 : VEHICLES);
+        paths.endLoad();
+    }
+
+    /** Returns the number of members. */
+    private static int checkReaches(PivotClusters pivotClusters, PathStore paths, Distances distances) {
+        int members = 0;
+        for (int pivotCluster = 0; pivotCluster < pivotClusters.tree.count(0); pivotCluster++) {
+            for (int member = pivotClusters.firstMember(pivotCluster);
+                    member < pivotClusters.firstMember(pivotCluster + 1);
+                    member++) {
+                if (pivotClusters.members.of(member) == Slacks.GONE) {
+                    continue;
+                }
+                members++;
+                long[] path = paths.path(pivotClusters.members.slot(member)).points();
+                for (int level = 0, entry = pivotCluster;
+                        level <= pivotClusters.tree.height();
+                        level++, entry /= BoxTree.FAN_OUT) {
+                    long centre = pivotClusters.level(level).centres()[entry];
+                    long[] terms = Arrays.stream(path)
+                            .map(point -> distances.between(centre, point))
+                            .toArray();
+                    assertThat(Arrays.stream(terms).sum())
+                            .isLessThanOrEqualTo(
+                                    level == 0
+                                            ? pivotClusters.members.of(member)
+                                            : pivotClusters.level(level).reaches()[entry]);
+                }
+            }
+        }
+        return members;
+    }
+}

@@ -1,0 +1,50 @@
+package io.tailwatch.server;
+
+import io.tailwatch.control.ClusterState;
+import io.tailwatch.log.lease.TickClock;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps a restarted server unready until it has a region again. Whoever restarts servers in turn waits for readiness, and
+ * would otherwise pile the city on those that are yet to restart. Thread-safe.
+ */
+final class ReadinessGate {
+    /** Well over a warm-up and a planned move. A server that gets no region can still serve clients, as when the control group is down. */
+    static final Duration LONGEST = Duration.ofSeconds(45);
+
+    private final int self;
+    private final TickClock clock;
+    private final LongSupplier nanos;
+    private OptionalLong caughtUpNanos = OptionalLong.empty();
+    private volatile boolean over;
+
+    ReadinessGate(int self, TickClock clock, LongSupplier nanos) {
+        this.self = self;
+        this.clock = clock;
+        this.nanos = nanos;
+        // No tick may come in which to move a region, and none is late without it.
+        over = clock.manual();
+    }
+
+    /** From one thread, a few times a second, once the server has caught up. */
+    void review(ClusterState state) {
+        if (caughtUpNanos.isEmpty()) {
+            caughtUpNanos = OptionalLong.of(nanos.getAsLong());
+        }
+        over = over || hasRegion(state) || nanos.getAsLong() - caughtUpNanos.getAsLong() >= LONGEST.toNanos();
+    }
+
+    boolean isOver() {
+        return over;
+    }
+
+    /** A state that is behind the ticks may be from before the restart. */
+    private boolean hasRegion(ClusterState state) {
+        long closed = clock.closed();
+        return state.fixedThrough() >= closed
+                && state.planFor(closed).filter(plan -> plan.includes(self)).isPresent()
+                && !state.withoutRegion().contains(self);
+    }
+}

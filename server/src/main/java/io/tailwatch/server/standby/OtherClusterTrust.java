@@ -1,0 +1,106 @@
+package io.tailwatch.server.standby;
+
+import io.tailwatch.gateway.http.access.ServerPass;
+import io.tailwatch.gateway.http.access.TokenPass;
+import io.tailwatch.gateway.http.tokens.TokenSource;
+import io.tailwatch.gateway.http.tokens.Tokens.Right;
+import io.tailwatch.server.standby.Exchange.Request;
+import io.tailwatch.transport.tls.AuthoritySockets;
+import io.tailwatch.transport.tls.AuthoritySockets.PublicTrust;
+import io.tailwatch.transport.tls.KeyFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which servers of one other cluster this server believes, and what it shows them. Thread-safe. */
+public final class OtherClusterTrust {
+    /** This server's, as they are at each call. A cluster may have neither keys nor tokens. */
+    public record Credentials(
+            @Nullable KeyFiles keys, @Nullable TokenSource tokens, LongSupplier nowMillis) {}
+
+    private record Trust(
+            List<X509Certificate> authorities, @Nullable PublicTrust besides) {
+        AuthoritySockets sockets() {
+            return new AuthoritySockets(authorities, besides);
+        }
+    }
+
+    final String cluster;
+    final List<URI> given;
+
+    private final Credentials own;
+    private final Map<Trust, AuthoritySockets> socketsByTrust = new ConcurrentHashMap<>();
+
+    /** As release 0.5.0 does. */
+    private volatile boolean knowsOnlyTokens;
+
+    /** @param given the addresses that the operator named, and not a request or a reply */
+    public OtherClusterTrust(String cluster, List<String> given, Credentials own) {
+        this.cluster = cluster;
+        this.given = given.stream().map(URI::create).toList();
+        this.own = own;
+    }
+
+    long nowMillis() {
+        return own.nowMillis.getAsLong();
+    }
+
+    Exchange call(URI server, Request request) throws IOException {
+        if (own.keys == null) {
+            String secret = secretFor(request);
+            // A given address may be a load balancer's, or lead to release 0.5.0.
+            return Exchange.begin(
+                    server,
+                    request,
+                    null,
+                    secret == null || given.contains(server)
+                            ? secret
+                            : TokenPass.issue(secret, cluster, server.toString(), nowMillis()));
+        }
+        KeyFiles.Loaded keys = own.keys.loaded();
+        boolean withToken = knowsOnlyTokens;
+        try {
+            return call(server, request, keys, withToken);
+        } catch (Exchange.Refused refused) {
+            if (refused.status != 401 && !(withToken && refused.status == 403)) {
+                throw refused;
+            }
+            try {
+                Exchange exchange = call(server, request, keys, !withToken);
+                knowsOnlyTokens = !withToken;
+                return exchange;
+            } catch (OtherCluster.Silence _) {
+                throw refused;
+            }
+        }
+    }
+
+    private Exchange call(URI server, Request request, KeyFiles.Loaded keys, boolean withToken) throws IOException {
+        return Exchange.begin(
+                server,
+                request,
+                socketsByTrust.computeIfAbsent(trustedAt(server, keys), Trust::sockets),
+                withToken ? secretFor(request) : ServerPass.issue(keys.own(), cluster, nowMillis()));
+    }
+
+    /** Release 0.5.0 shows only its public certificate if that names its host. Anyone can get one for a host of their own. */
+    private Trust trustedAt(URI server, KeyFiles.Loaded keys) {
+        return new Trust(
+                keys.authorities(),
+                keys.https()
+                        .filter(_ -> given.contains(server) && server.getHost() != null)
+                        .map(https ->
+                                new PublicTrust(https.chain(), server.getHost().replaceAll("[\\[\\]]", "")))
+                        .orElse(null));
+    }
+
+    private @Nullable String secretFor(Request request) {
+        Right needed = request.body() == null ? Right.EXPORT : Right.ADMIN;
+        return own.tokens == null ? null : own.tokens.get().secretWith(needed).orElse(null);
+    }
+}
