@@ -122,7 +122,6 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [names-in-results](names-in-results.md) | Where does a result get its names? | At the gateway, from a cache over the shards. A flag from the regions spares numeric fleets every lookup. | Yes |
 | [room-for-streams](room-for-streams.md) | Where do a lost server's subscribers go? | The cluster admits only as many new streams as would fit after a loss | Yes |
 | [five-replicas](five-replicas.md) | How can two lost servers cost no generation and no result? | Five replicas and three copies of each result, if `init` is told to | Yes |
-| [terms](terms.md) | Which words did the code coin, and what are they now? | One script gave classes, identifiers, comments and the manual the field's terms. Its tables translate older entries. | Yes |
 
 ## Faults, starts and memory
 
@@ -210,6 +209,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [country-traffic](country-traffic.md) | How does the simulator drive a country? | Each city that the graph holds gets a city's traffic, and the motorways their own | Yes |
 | [cost-of-leases-and-a-standby](cost-of-leases-and-a-standby.md) | What do leases, generations and a standby cost the everyday city? | Nothing that three runs can show; a standby is 210 ms behind, and two switches lost nothing | A record |
 | [test-lanes](test-lanes.md) | How do an hour's tests run in minutes, with none made late by another? | A JVM for each class, queued on lanes that have their own cores and loopback | Yes |
+| [terms](terms.md) | Which words did the code coin, and what are they now? | One script gave classes, identifiers, comments and the manual the field's terms. Its tables translate older entries. | Yes |
 
 ## Records of runs
 
@@ -228,6 +228,7 @@ class names may be old. Where a later one overturns it, it says so at its top. F
 | [a-country-on-five](a-country-on-five.md) | Do five servers of 4 cores hold a country? | By night, yes. By day nearly, and the search after the close is the limit | Yes |
 | [cost-of-the-fixes-of-0.6.0](cost-of-the-fixes-of-0.6.0.md) | What do the fixes of 0.6.0 cost together? | 2 to 4% more CPU in the median, which is within the noise | A record |
 | [last-runs-of-0.6.0](last-runs-of-0.6.0.md) | What did the last runs of 0.6.0 show? | No loss or wrong answer; the fault test fails on delays | A record |
+| [check-of-names-and-rides](check-of-names-and-rides.md) | Do names, ordered rides and the first-query rule hold under faults? | No loss or wrong answer was found on real servers | Yes |
 
 ## Bugs
 
@@ -732,3 +733,4 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 | [csv-columns-misread](bug-csv-columns-misread.md) | Row names and joined files shifted a CSV file's columns, and a pipe hung its reader | Yes |
 | [ordinary-clients-refused](bug-ordinary-clients-refused.md) | Half-closed checks, large cookies and other collectors were refused | Yes |
 | [kafka-end-loses-a-tie-across-partitions](bug-kafka-end-loses-a-tie-across-partitions.md) | Offsets of different partitions decide between a ride's start and end | No |
+| [last-stream-admitted-twice](bug-last-stream-admitted-twice.md) | Each server can give out the last place for a stream | No |
