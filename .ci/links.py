@@ -1,6 +1,7 @@
 """Fails if a Markdown file under a folder links to a file or heading that the folder lacks.
 
-It also fails if the journal's index leaves out an entry.
+It also fails if an index of the journal leaves out an entry or a folder, if a bug has no status, or if an index
+disagrees with the bugs' statuses.
 """
 
 import re
@@ -8,6 +9,9 @@ import sys
 from pathlib import Path
 
 LINK = re.compile(r"\]\((?![a-z]+:)([^)#\s]*)(?:#([^)\s]*))?\)")
+STATUSES = ("open", "partly fixed", "limit", "fixed", "obsolete")
+STATUS = re.compile(rf"^Status: ({'|'.join(STATUSES)})[.,]", flags=re.MULTILINE)
+INDEX = "README.md"
 
 
 def prose(page: Path) -> str:
@@ -28,17 +32,52 @@ def dead_links(page: Path) -> list[str]:
     return dead
 
 
-def unlisted_entries(journal: Path) -> list[str]:
-    index = journal / "README.md"
-    listed = {name for name, _ in LINK.findall(prose(index))} | {index.name}
-    return [f"{index}: no line for {entry.name}" for entry in sorted(journal.glob("*.md")) if entry.name not in listed]
+def entries(folder: Path) -> list[Path]:
+    return sorted(page for page in folder.glob("*.md") if page.name != INDEX)
+
+
+def unlisted_entries(folder: Path) -> list[str]:
+    index = folder / INDEX
+    if not index.exists():
+        return [f"{index}: missing"]
+    listed = {name for name, _ in LINK.findall(prose(index))}
+    below = sorted({page.relative_to(folder).parts[0] for page in folder.glob("*/**/*.md")})
+    names = [entry.name for entry in entries(folder)] + [f"{name}/{INDEX}" for name in below]
+    unlisted = [f"{index}: no line for {name}" for name in names if name not in listed]
+    return unlisted + [problem for name in below for problem in unlisted_entries(folder / name)]
+
+
+def cells(index: Path, target: str) -> list[str]:
+    """The cells of the index's row for target, or none if it has no row."""
+    rows = [line.strip("| ").split(" | ") for line in prose(index).splitlines() if line.startswith("|")]
+    return next((row for row in rows if row[0].endswith(f"]({target})")), [])
+
+
+def wrong_statuses(area: Path) -> list[str]:
+    wrong = []
+    statuses = []
+    for bug in entries(area):
+        found = STATUS.search(prose(bug))
+        if not found:
+            wrong.append(f"{bug}: no line such as 'Status: fixed.', with one of: {', '.join(STATUSES)}")
+            continue
+        statuses.append(found[1])
+        row = cells(area / INDEX, bug.name)
+        if row and not row[-1].startswith(found[1]):
+            wrong.append(f"{area / INDEX}: {bug.name} says that its status is '{found[1]}'")
+    counts = [str(statuses.count(status)) for status in STATUSES]
+    if not wrong and cells(area.parent / INDEX, f"{area.name}/{INDEX}")[-len(counts):] != counts:
+        wrong.append(f"{area.parent / INDEX}: the row of {area.name} should end with | {' | '.join(counts)} |")
+    return wrong
 
 
 def main(root: Path) -> None:
     pages = [*root.glob("*.md"), *root.glob("docs/**/*.md"), *root.glob("journal/**/*.md")]
-    dead = [link for page in sorted(pages) for link in dead_links(page)] + unlisted_entries(root / "journal")
-    if dead or not pages:
-        sys.exit("\n".join(dead) or f"{root} has no pages")
+    problems = [link for page in sorted(pages) for link in dead_links(page)] + unlisted_entries(root / "journal")
+    for index in sorted(root.glob(f"journal/bugs/*/{INDEX}")):
+        problems += wrong_statuses(index.parent)
+    if problems or not pages:
+        sys.exit("\n".join(problems) or f"{root} has no pages")
 
 
 main(Path(sys.argv[1]))

@@ -1,6 +1,6 @@
 # Does a heap that is full of both queries and positions run out?
 
-Two entries left that open: the [table's limit](bug-queries-larger-than-the-heap.md) and the [replicas' room](bug-log-larger-than-the-heap.md) do not know of each other. A third asked whether [a heap that is touched early](a-settled-heap.md) outgrows its machine.
+Two entries left that open: the [table's limit](bugs/memory/queries-larger-than-the-heap.md) and the [replicas' room](bugs/memory/log-larger-than-the-heap.md) do not know of each other. A third asked whether [a heap that is touched early](a-settled-heap.md) outgrows its machine.
 
 One server on the manual clock, with 16 excluded ids in each query:
 

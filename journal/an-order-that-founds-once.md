@@ -6,7 +6,7 @@ after all disks are lost, or the wrong ones are mounted, the servers look exactl
 | Option | Against it |
 | --- | --- |
 | Found whenever every founder is empty | The second run founds a second history |
-| The command records the founding in its folder | A job's folder is read-only, or a copy that goes with it. [That guess has failed before](bug-fresh-configuration-founds.md). |
+| The command records the founding in its folder | A job's folder is read-only, or a copy that goes with it. [That guess has failed before](bugs/operations/fresh-configuration-founds.md). |
 | The order expires, an hour after `init` say | It founds twice within the hour, and not at all after a slow rollout |
 | The order names the disks' random ids | Safe, but a person must copy them from running servers into the job |
 | **The order names a time** | A server that starts late needs a new order |
@@ -14,7 +14,7 @@ after all disks are lost, or the wrong ones are mounted, the servers look exactl
 A server takes the order only from that time on, and only if its process had started by then. It keeps it in memory. The founding therefore follows the time, and any empty disk after it has a later process, which refuses.
 Both tests use the server's own clock, so the job's does not matter. To found twice, every founder's clock would have to go back to before the time.
 
-**Who names the time.** Up to 0.6.0 it was `found --at`, and a job that [computed it anew](bug-computed-order-founds-again.md) defeated all this. Now `init --found-at` writes it into `config.json`, where computing it does no harm.
+**Who names the time.** Up to 0.6.0 it was `found --at`, and a job that [computed it anew](bugs/operations/computed-order-founds-again.md) defeated all this. Now `init --found-at` writes it into `config.json`, where computing it does no harm.
 The servers read it themselves, so a job's `found` only waits and reports. At a terminal `found` still asks, and orders with the present time.
 
 No server agrees before the configured time, whoever orders. Otherwise that order would outlive the founding, and found again on disks that were emptied before it came.

@@ -4,7 +4,7 @@
 
 Prediction is only worth its code if it beats what a user could assemble from a spatial index and a router. The goal was
 10 times less CPU. We also wanted a number for the source papers' idea, which the design had rejected on reasoning alone.
-A weak rival proves nothing, so we profiled each and kept whatever made it cheaper. [Another entry](figures-of-the-parts.md#baselines) has the final runs.
+A weak rival proves nothing, so we profiled each and kept whatever made it cheaper. [Another entry](runs/figures-of-the-parts.md#baselines) has the final runs.
 
 **The goal is narrowly missed.** The first engine was 6.6 to 7.6 times cheaper on the city. [Searching together](searching-together.md)
 and a quieter machine brought that to between 8.5 and 10: the first engine gave 8.4 in one span of ten ticks on that machine. Seeds 61 to 63 gave

@@ -36,7 +36,7 @@ Only the first was built. Such paths cannot move, so their holder answers for th
 So a region that holds one always lacks a shard, and the old rule keeps it out of every exact result. Two regions can hold one vehicle with different scores for a tick, so a merge that is not whole drops the worse entry.
 
 The list fades: at 10 m/s a follower in another shard gains 75 m of mean distance in half a minute. `rider_silent_ticks` says so. It counts from the last tick that was read, so it can be too high, but never too low.
-A rider whose region died with its shard [was served later](bug-empty-list-without-shard-and-region.md).
+A rider whose region died with its shard [was served later](bugs/results/empty-list-without-shard-and-region.md).
 
 ## Silence
 

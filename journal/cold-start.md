@@ -3,7 +3,7 @@
 > **Partly overturned.** Drafts and backfills are gone: see [the-present](the-present.md).
 
 When a whole fleet began at once on new servers and a new client, up to 50 ticks were stale and millions of positions late.
-[That failed the largest scaling runs](scaling.md#still-open).
+[That failed the largest scaling runs](runs/scaling.md#still-open).
 
 All runs here were on one shared AMD EPYC machine: five servers with TLS, each held to 2 cores, and `bench` to 4 others. The load
 average was 15 to 114, and two runs of the same code could differ threefold, so only neighbouring runs compare. On a quiet machine the city

@@ -20,7 +20,7 @@ Only the last was built.
 | --- | --- | --- | --- |
 | `Proof` | Whom to ask, the fence, the leap, deletion, the stop | `FenceFinder` | Yes |
 | `Moves` | Feeding, seats, drops, handovers | `ReplicaMover` | Yes |
-| `Upkeep` | When files are tried again, and whether they or the disk are at fault | `ReplicaKeeper` | [Only later](bug-former-voters-proved-a-snapshot.md) |
+| `Upkeep` | When files are tried again, and whether they or the disk are at fault | `ReplicaKeeper` | [Only later](bugs/replication/former-voters-proved-a-snapshot.md) |
 
 Each lists its states and legal moves in one enum, and throws at any other move.
 

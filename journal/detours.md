@@ -4,7 +4,7 @@
 
 With [drafts](drafts.md), the median tick on 40 servers took 29 ms, but 7 ticks of 70 took over 100 and one took 901. That one had 24
 incomplete results, 705 positions were late, and a healthy server was evicted. An earlier entry had left such ticks
-[unexplained](scaling.md).
+[unexplained](runs/scaling.md).
 
 A log line for each step of each tick showed one to three regions whose reads ended 200 to 700 ms late, while the others' were
 on time, from the same shards. No collector pause was over 43 ms. Heartbeats showed the same few *pairs* of servers missing each

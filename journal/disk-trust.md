@@ -1,6 +1,6 @@
 # Trusting a disk
 
-Since 0.4.0 no disk is taken at its word: see [the rolled-back volume](bug-rolled-back-disk.md) and [the second founding](bug-founded-twice.md). The rules below are those up to 0.3.0.
+Since 0.4.0 no disk is taken at its word: see [the rolled-back volume](bugs/replication/rolled-back-disk.md) and [the second founding](bugs/operations/founded-twice.md). The rules below are those up to 0.3.0.
 
 ## The problem
 

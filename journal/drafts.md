@@ -60,7 +60,7 @@ between rows; [detours.md](detours.md) has the one that removed the long tail.
 | 5 × 4 | `48c4e29` | 1% | 31 | 61 | 534 |
 
 So stragglers cost about 15 ms and a quarter more matching, and the result is still over twice as quick as without drafts. One run on 40 × 2
-with 1% had a median of 48 ms; its tail was spoilt by [the load generator](scaling.md#the-load-generator).
+with 1% had a median of 48 ms; its tail was spoilt by [the load generator](runs/scaling.md#the-load-generator).
 
 Where drafts lose: each tick has a second round of messages between shards and regions, and a recovery map that comes while a draft is
 held waits up to 250 ms for the seal.

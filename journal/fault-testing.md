@@ -129,7 +129,7 @@ a backfill makes two or three ticks a second. Seconds to recover, two runs each,
 | Ten times the optimising compiler's thresholds | 34, 29 | 40, 35 |
 | `CICompilerCount=2`, which these servers have anyway | 39, 32 | 40, 35 |
 
-None was kept. The last row shows the noise, matching's low priority is what keeps [an overloaded server](scaling.md#overload-fed-itself) from being evicted,
+None was kept. The last row shows the noise, matching's low priority is what keeps [an overloaded server](runs/scaling.md#overload-fed-itself) from being evicted,
 and higher thresholds would slow a real cluster's start.
 
 Two thirds of each backfill were for one subscriber that went 58 ticks back, and all live streams waited behind it. We first left that alone, as

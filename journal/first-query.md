@@ -1,7 +1,7 @@
 # A change with no version reaches only its id's first query
 
 **Problem.** A delayed copy of a change has the same bytes as a new change. Release 0.6.0 told them apart with three guesses: whether the sender had hung up, whether the process had paused, and whether the table still showed an earlier query.
-The table kept that for 120 ticks in a busy cluster. [Two forms stayed open](bug-plain-copy-undoes-a-later-change.md), and [a restore forgot every end](bug-force-forgot-recent-ends.md).
+The table kept that for 120 ticks in a busy cluster. [Two forms stayed open](bugs/queries/plain-copy-undoes-a-later-change.md), and [a restore forgot every end](bugs/restores/force-forgot-recent-ends.md).
 
 **Rule.** The cluster keeps a row for each id for an hour after its end, and one for each feed that was ended. `FirstQueryRule` reads them inside the transition, so nothing can come between the check and the change.
 

@@ -5,7 +5,7 @@
 | Option | Against it |
 | --- | --- |
 | Recover from the survivor | The two lost servers may alone hold acknowledged positions |
-| Trust a disk that restarts | It may have been rolled back: see [the pause and the death](bug-pause-then-death-stops-a-majority.md) |
+| Trust a disk that restarts | It may have been rolled back: see [the pause and the death](bugs/replication/pause-then-death-stops-a-majority.md) |
 | **Five replicas, if `init` is told to** | Two thirds more disk, and five servers at least |
 
 Five servers on three cores, with 5,000 vehicles, 50 queries and a window of 20. Two were killed together, early in 60 measured ticks. One run each:

@@ -1,6 +1,7 @@
 # What the Kafka sink does with positions that have no outcome yet
 
-> The pause at 16 MB, and `expired` for a position in doubt, are overturned by [bug-kafka-arrears](bug-kafka-arrears.md).
+> **Partly overturned.** The sink pauses no partition, and writes dead letters itself: see [kafka-sink-thread](kafka-sink-thread.md).
+> The pause at 16 MB, and `expired` for a position in doubt, are overturned by [a bug's fix](bugs/kafka/kafka-arrears.md).
 
 ## A shard without a leader
 

@@ -3,7 +3,7 @@
 **Problem.** Two ways of Connect's made timely positions late.
 
 - A sink that was paused and resumed in an outage went back to work 56 s after the cluster had returned. Connect clears a task's timeout before each poll, and a pause or a resume ends that poll without a call of `put`. The task had paused its partitions for lack of room, so no record woke it before the next flush. The example's flush of 1 s hid this from every test.
-- Before each commit, Connect waits for every dead letter [on the task's thread](bug-kafka-dead-letter-topic-away.md).
+- Before each commit, Connect waits for every dead letter [on the task's thread](bugs/kafka/kafka-dead-letter-topic-away.md).
 
 Only the chosen options were built. The others were reasoned out from Connect's source.
 

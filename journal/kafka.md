@@ -1,7 +1,7 @@
 # Kafka in and out
 
 > The topic of names and marks, and the carrying of positions, are overturned by [kafka-without-state](kafka-without-state.md).
-> What a task holds in an outage, and its giving up of positions as `unknown`, are overturned by [kafka-arrears](kafka-arrears.md). How it skips, orders rides and resumes is overturned by [skipped-records](bug-kafka-skipped-records.md), [revived-ride](bug-kafka-revived-ride.md) and [false-changes](bug-kafka-false-changes.md).
+> What a task holds in an outage, and its giving up of positions as `unknown`, are overturned by [kafka-arrears](kafka-arrears.md). How it skips, orders rides and resumes is overturned by [skipped-records](bugs/kafka/kafka-skipped-records.md), [revived-ride](bugs/kafka/kafka-revived-ride.md) and [false-changes](bugs/kafka/kafka-false-changes.md).
 
 **Problem.** Joining a fleet's Kafka topics to Tailwatch took 114 lines of glue. Ids were UUIDs, times were milliseconds, and after an outage the consumer stayed late for another 30 s.
 Kafka Connect already does offsets, scaling, converters and dead letters, so the answer is three connectors on the Java client. The options below were reasoned out, and only the chosen ones were built.

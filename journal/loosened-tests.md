@@ -21,7 +21,7 @@ These are the verdicts of an independent check by a model that wrote none of the
 | The simulation's limit on a repair (c7c39ca2) | 2 s was wrong, and still fails seed 22 of the disk faults. The protocol's own waits add up to 4.2 s, so 4.5 s stays. |
 | Damaged files as a fault (747566ac) | Right. The excuse ends at that limit, which fails the run. |
 | The rewind's 504 (0e539153) | The old form was wrong: it dropped messages and told the checker of no fault. Its one seed happens to pass today. The excuse is that of any 1 s fault, and stays. |
-| `PositionCheck.cannotTell` | It covers only ticks that a successor lacks or cannot compare, and lacking recent ones without a fault fails the run. The rest is [the system's fault](bug-successor-lacks-earlier-ticks.md). Read. |
+| `PositionCheck.cannotTell` | It covers only ticks that a successor lacks or cannot compare, and lacking recent ones without a fault fails the run. The rest is [the system's fault](bugs/standby/successor-lacks-earlier-ticks.md). Read. |
 | `RecoveryCheck` | Right. It waits only where `RenewalCheck` forbids an exact result, plus ten ticks. A renewal in any but four named faults fails the run. Read. |
 | Time to settle (17f424cd) | Right. Only a process that relapsed gets its 160 s of rest. Read. |
 | `FullRegionTest` (fd775dc8) | Its heap is back at 2,000,000. |
@@ -30,7 +30,7 @@ These are the verdicts of an independent check by a model that wrote none of the
 | `PlantedBugsTest` (cd1e5c59) | Ordinary seed 121 catches the bug again, so both kinds of seed must. The search may go to seed 2,000, since any change of a protocol reshuffles them. |
 | `HttpClusterTest.nothingGoesOutInPlainHttp…` | The old "other customer" had a certificate for the very host, as a renewal has. The new form adds another host and another issuer. |
 | `PipelineTest`, skipping | It is asserted where the backlog is certain, and passed-over records now need their outcomes. Read. |
-| `ChaseTest`, "saves most of each tick" | Deleted with no successor for that half. [The system fails it](bug-kafka-slightly-slow-task-goes-to-the-end.md). |
+| `ChaseTest`, "saves most of each tick" | Deleted with no successor for that half. [The system fails it](bugs/kafka/kafka-slightly-slow-task-goes-to-the-end.md). |
 | `RollbackTest`, the missed expiry | Restored. The server must now stop and keep its files, since the rule that let it join could erase a shard. |
 
 A second such check read these against 9273aba3. None needed restoring.
@@ -49,7 +49,7 @@ These two were checked by a model that wrote neither change.
 
 | Test | Verdict |
 | --- | --- |
-| `RidesIntakeTest.aStartThatWasRefusedForThatSupersedesNothing` (134e662c) | It was wrong. With one sink, it required a dead letter for an end that was older than its feed's latest record and had no query to end. Its two successors have two feeds, and check the queries. All four of their cases fail if sinks heed each other's marks, and three if a start does not wait. Neither old nor new covered [redelivery](bug-kafka-refused-start-ran-later.md). |
+| `RidesIntakeTest.aStartThatWasRefusedForThatSupersedesNothing` (134e662c) | It was wrong. With one sink, it required a dead letter for an end that was older than its feed's latest record and had no query to end. Its two successors have two feeds, and check the queries. All four of their cases fail if sinks heed each other's marks, and three if a start does not wait. Neither old nor new covered [redelivery](bugs/kafka/kafka-refused-start-ran-later.md). |
 | `changesThatAServerHoldsLeaveConnectionsForPositions` (9b042175) | As strict in what it catches. It holds as many changes, and now goes through the public client. Its limit of 20 s became the class's 120 s, but the server never lets go, and with one router for both it times out. |
 
 A third read later changes to `EnlistedStandbyTest`, `SimulatedOther`, `SwitchSeedsTest`, `BackupCommandTest`, `ArchiveCommandTest`, `ArchiverFixture` and `KeepingEvidenceTest`. Each is as strict as before.
@@ -59,12 +59,12 @@ A fourth found `ReplicationTest` stricter, and `SimulatedGroup` and the simulati
 
 | Fix | Without it |
 | --- | --- |
-| [A fleet on one point](bug-fleet-on-one-point-exhausted-the-heap.md) | All three tests fail. |
-| [A short stall](bug-resume-in-a-short-stall.md) | Both tests fail. No test of streams needed the gateway to end the stream. `StalledResumeTest` now does. |
-| [An empty list](bug-empty-list-without-shard-and-region.md) | Its test fails. |
-| [A lossy server](bug-lossy-server-keeps-its-work.md) | The first test fails. The second guards against false alarms, so it passes. |
-| [A cold server](bug-backlog-held-up-on-a-cold-server.md) | `LargeEventsTest` fails. The tests of the two refusals could only hang, and now time out. Sharing a batch by weight had no test, and now has `aNewFeedsSmallBacklogIsOneBatchAlsoBesideSingleQueries`. |
-| [A skipped query](bug-stream-skipped-to-a-replacement.md) | Its test fails. So does the new one of the refusal, `aStreamFromBeforeTheQueriesOfTwoRidersGetsNeither`. |
+| [A fleet on one point](bugs/memory/fleet-on-one-point-exhausted-the-heap.md) | All three tests fail. |
+| [A short stall](bugs/results/resume-in-a-short-stall.md) | Both tests fail. No test of streams needed the gateway to end the stream. `StalledResumeTest` now does. |
+| [An empty list](bugs/results/empty-list-without-shard-and-region.md) | Its test fails. |
+| [A lossy server](bugs/failover/lossy-server-keeps-its-work.md) | The first test fails. The second guards against false alarms, so it passes. |
+| [A cold server](bugs/results/backlog-held-up-on-a-cold-server.md) | `LargeEventsTest` fails. The tests of the two refusals could only hang, and now time out. Sharing a batch by weight had no test, and now has `aNewFeedsSmallBacklogIsOneBatchAlsoBesideSingleQueries`. |
+| [A skipped query](bugs/results/stream-skipped-to-a-replacement.md) | Its test fails. So does the new one of the refusal, `aStreamFromBeforeTheQueriesOfTwoRidersGetsNeither`. |
 
 ## A delay that the checker missed
 
@@ -87,7 +87,7 @@ A model that wrote none of the product read the changed and deleted tests. Those
 | --- | --- |
 | `ReuseCheck` | It was wrong to take a query to stand after an end that was never settled. But the new form passed a change that took effect and was never answered. One that is still unsettled after the 60 s for a recovery now breaks `UNSETTLED_CHANGE`. |
 | `RidesIntakeTest.aSinkWithANewNameOrFeedRevivesNoRide` | It still applies, and is restored. |
-| `RideHistoryTest`, across partitions | It still applies, and is restored in `RidesIntakeTest`. [Its tie fails](bug-kafka-end-loses-a-tie-across-partitions.md). |
+| `RideHistoryTest`, across partitions | It still applies, and is restored in `RidesIntakeTest`. [Its tie fails](bugs/kafka/kafka-end-loses-a-tie-across-partitions.md). |
 | `RideHistoryTest`, offsets before producers' clocks, and the timestamps of `SinkSeedsTest` | Looser by design, as the changelog says. Of a ride's records without a `time`, a later one with an earlier timestamp now loses. |
 
 Six tests named one seed each, and all six passed with their fixes switched off. The five of `SeedsTest` are deleted. Each test below fails without its fix.

@@ -3,7 +3,7 @@
 **Problem.** An independent check, by a model that wrote none of the product, found six faults in the map. The worst was a wrong answer. An agent left a rider for 90 s,
 the rider then fell silent for 70 s, and the agent came back. The banner had the true last time, over the path from the first visit, up to 560 m out. The others: an alarm with no
 name over another rider's incident, an alarm lost by a reload in an outage, one rider's "OLD" line under the next one's name, a list wiped by Watch in an outage, and a
-count that stopped. Five earlier entries (`bug-map-*`) had each patched one such case.
+count that stopped. Five earlier entries (in [bugs/live-map](bugs/live-map/README.md)) had each patched one such case.
 
 **Cause.** What the page knew lay in three places: a verdict that held the alarm as finished words, a sighting, and the drawn page itself. Words cannot go on counting, and what only
 the page holds is lost or left behind when the rider changes. The words also took it that time, list and path were from one moment. They are not: results are kept for 60 ticks and each looks a

@@ -62,4 +62,4 @@ A table of 400,000 UUIDs takes 67 bytes of heap a name, and counts 72. It logs 2
 
 Twenty servers once collapsed on eight cores, and `bench` then listed about 600 queries that were due results and got none. `bench` stopped adding queries when its positions ended, though it was by then 13 ticks behind. It still expected their results. A relay that holds up one addition gave the same lines, and `BenchCommandTest` has it. Freezing the server did not, since the positions then waited too.
 
-The checker's [`WRONG_QUERIES`](last-runs-of-0.6.0.md) can come from a run that ends before a change is settled. It took a query whose `DELETE` had timed out to stand for ever. A planted history gave that breach; the run's own history was not read again.
+The checker's [`WRONG_QUERIES`](runs/last-runs-of-0.6.0.md) can come from a run that ends before a change is settled. It took a query whose `DELETE` had timed out to stand for ever. A planted history gave that breach; the run's own history was not read again.

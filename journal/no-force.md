@@ -1,6 +1,6 @@
 # No force
 
-**Problem.** `switch --force` lost acknowledged positions: a tick or two if the old site had died, and 30 in a cut ([entry](bug-force-loses-what-was-not-copied.md)). It could also [undo a change that results had shown](bug-force-undoes-a-change-that-was-shown.md).
+**Problem.** `switch --force` lost acknowledged positions: a tick or two if the old site had died, and 30 in a cut ([entry](bugs/standby/force-loses-what-was-not-copied.md)). It could also [undo a change that results had shown](bugs/standby/force-undoes-a-change-that-was-shown.md).
 Two rounds of fixes had added a lease between the clusters, receipts for changes, and a rule for half-copied batches. Both losses stayed, because an owner acknowledges before its standby has a copy.
 
 ## Options

@@ -72,4 +72,4 @@ Two floods still got past: one from a program that was known already, and one fo
 | With the bound of 4 MiB, and `Backlogs` | 96%; 92% in a second run, with 0.3% of the fleet's positions lost | 100% | 100% |
 | By the mean | 100%, the latest 160 ms after its close | | |
 
-**What is left.** A known program that changes its ids without sending more is not paced. A sender that changes its headers has [an entry of its own](bug-flood-with-changing-headers.md).
+**What is left.** A known program that changes its ids without sending more is not paced. A sender that changes its headers has [an entry of its own](bugs/memory/flood-with-changing-headers.md).

@@ -1,7 +1,7 @@
 # The cluster orders an id's changes by their time
 
 **Problem.** Kafka delivers records again, and out of order across producers. The rides sink kept its own marks in a topic to stop an old start from reviving a ride. Those marks and the cluster's table could disagree,
-after [an end over HTTP](bug-kafka-redelivery-after-an-end-over-http.md), [a forgotten ride](bug-kafka-forgotten-rides.md) or a restore. Each fix was a special case in the connector.
+after [an end over HTTP](bugs/kafka/kafka-redelivery-after-an-end-over-http.md), [a forgotten ride](bugs/kafka/kafka-forgotten-rides.md) or a restore. Each fix was a special case in the connector.
 
 **Rule.** A change carries its own time, `as_of`, and the id's [row](first-query.md) keeps the newest. A start applies only if it is newer than the row, and an end if it is no older.
 Forgetting a row raises its feed's *floor* to the row's time, and no start at or below the floor applies. So every change that the cluster has answered stays covered by a row or a floor, and no copy of it can ever have an effect.

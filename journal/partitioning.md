@@ -135,7 +135,7 @@ the scatter of 170 ms of CPU on shared hosts. Whole processes differ by machine 
 three new clusters, while others took about 200. Matching is 8% of that, so no region map can level it. Moving shard leaders and relay turns
 away from slow machines could, and has not been tried.
 
-Equal counts were measured on such machines only [before drafts](scaling.md): a busiest of 9.9, 12.8 core-seconds and a p99 of 171 ms,
+Equal counts were measured on such machines only [before drafts](runs/scaling.md): a busiest of 9.9, 12.8 core-seconds and a p99 of 171 ms,
 against 12.1 and 142 for equal cost on the same code. A repeat was lost when I stopped its servers too soon.
 
 ## Choices made by reasoning

@@ -38,7 +38,7 @@ Seconds from the start.
 | Those thresholds, with the made-up traffic | 4.8 | 31.3; all but one by 22.9 | 25 | 34 | 37 |
 | A first round of 80 ticks, replay before the election, an archive of classes; three runs on other machines, with two bugs (below) | 4.4, 4.2, 3.9 | 23.2, 15.0, 14.7 | not read | 29, 22, 27 | never |
 
-A later run of f0d3899 on other machines, in [the fault matrix](fault-matrix.md), was worse than these: 90% saved after 23 s, and 90% on time after 53. On five of 4 cores, with 120 ticks of log, one run of a5ccec8 saved 99% after 15 s, and had 90% on time after 34 s.
+A later run of f0d3899 on other machines, in [the fault matrix](runs/fault-matrix.md), was worse than these: 90% saved after 23 s, and 90% on time after 53. On five of 4 cores, with 120 ticks of log, one run of a5ccec8 saved 99% after 15 s, and had 90% on time after 34 s.
 **Both goals are missed.** Its shards led after 14 s, the first read took 4 s, and the first search came 8 s after that. Its start on new servers had 15 stale ticks, 6 of them by over a tenth.
 
 - **Made-up traffic cost 7 to 11 s of saving.** Nice 4 still leaves it a third of a core, and it filled the compiler's queue. Without any, the vector loops were

@@ -1,5 +1,7 @@
 # Query changes that come late
 
+> **Partly overturned.** The checks for a hang-up and for a pause are gone. A change with no version reaches only its id's first query: see [first-query](first-query.md).
+
 ## The problem
 
 A client that hears nothing for 200 ms repeats a change on another server, and goes on to its next. The paused server then wakes and

@@ -103,7 +103,7 @@ On separate machines, one run a row. No sample was wrong; a dash is a check that
 | Ten cities, 79% saved | 12 × 4 | An earlier commit | 2.3% | 930 / 1,180 | 4.2 / 24.6 | All 20 | – |
 | Clean, one killed after 54 of 360 ticks | 3 × 2 | New | 14.7%, then 6.8% | 926 / 4,686 | 0.5 / 2.5 | All 60 | – |
 
-- The runs on 40 and 100 servers are in [the fault matrix](fault-matrix.md).
+- The runs on 40 and 100 servers are in [the fault matrix](runs/fault-matrix.md).
 - Of the 12 stale ticks in the two long everyday runs, 5 were the first after a handover.
 - On those three small servers, whose hosts took a tenth of the cores, the old build and then the new were played again without a kill. Neither had recovered from its start after 100 ticks.
 - Starts may have got worse. In one, a healthy server was marked down in the third tick, and 30% of results stayed incomplete until the next turn of the epoch.

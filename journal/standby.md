@@ -23,7 +23,7 @@ A lost site could not be survived at all. The new cluster should follow the old 
 | Who drives a switch? | One order to the standby, repeated | A command that talks to both clusters | The command has no state, so killing it needs no case. The simulation runs the same code. |
 | How do changes of queries come? | A poll twice a tick, and every 20 ms once the handover is due | A long poll | A tick's queries are fixed 1.5 ticks before its close, so only the handover is in a hurry. |
 | Who may save in a tick? | The shard's leader lets in either copies or clients, by its own view | The gateway's check alone | On the way back, a gateway with an old view would have a follower acknowledge a client's position. |
-| How long to wait for T − 1? | [Until an operator ends it](bug-successor-lacks-earlier-ticks.md) | Two ticks, or 5 s | Waiting costs the ticks of the wait. Giving up costs 118. |
+| How long to wait for T − 1? | [Until an operator ends it](bugs/standby/successor-lacks-earlier-ticks.md) | Two ticks, or 5 s | Waiting costs the ticks of the wait. Giving up costs 118. |
 | A tick before T that the successor cannot tell | `expired`; its results `incomplete` | 503, or relays | Behind a load balancer that has dropped the old cluster, a sender or subscriber would be stuck on the past and lose the present. Relays were not built, since a switch met its goal without them. |
 | Deadlines while following | The schedule's | Counted from its own seals | With a lag of a tenth of a tick, every tick is searched anyway. |
 
@@ -62,4 +62,4 @@ The price is that while a whole cluster answers 503, a body goes to up to eight 
 - I expected the successor to keep promise 3 for the last 60 ticks. It has only the results that it computed itself, so that holds only on the same map and window, and for the ticks since it became whole.
 - **`incident` refused rides across a takeover that was 2 s late**, and across any to a much shorter close delay. The held ticks were sealed at once, which marks them as leapt over. Excusing every leap from a first tick
   would hide a rollback to before the takeover, so a leader that has led since then seals them one by one.
-- **[Two owners after force](bug-two-owners-after-force.md).**
+- **[Two owners after force](bugs/standby/two-owners-after-force.md).**

@@ -4,7 +4,7 @@
 
 A replay of 150 small ticks took 12 s on 4 cores, and over a minute with seven servers on 2. A profile was flat: no method of ours
 mattered. The time went on each JVM loading, interpreting and compiling the same 8,000 classes, and on a close's round trips for every
-tick. The figures that followed are in [interfaces.md](interfaces.md#on-one-small-machine).
+tick. The figures that followed are in [interfaces.md](runs/interfaces.md#on-one-small-machine).
 
 All runs here were on 4 cores of a shared host whose speed varied by up to half within minutes, so only neighbouring runs compare.
 

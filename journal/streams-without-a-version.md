@@ -1,7 +1,7 @@
 # Which query a stream means if it names no version
 
 **Problem.** A stream's request has an id and perhaps a tick. The gateway searched the id's remembered queries for the one that the tick suggested, and refused if two riders were near it. Each fix added a case.
-Three faults were still open: [an opening id got 404](bug-opening-id-after-a-rebooking.md), [a resume passed to an earlier rider after a restore](bug-resume-after-a-restore.md), and so did a feed.
+Three faults were still open: [an opening id got 404](bugs/results/opening-id-after-a-rebooking.md), [a resume passed to an earlier rider after a restore](bugs/restores/resume-after-a-restore.md), and so did a feed.
 An independent review showed the last on a real server: `exact` results changed their rider, with no `started`.
 
 **Rule.** With no version, a stream or a token reaches only its id's first query. The control state knows which that is, so nothing is searched for.

@@ -27,7 +27,7 @@ Each row is one run on 40 × 2 separate machines with the everyday city, in tick
 | 6e69c171 | Placement | 6.5, and 1.5 when replicas were rebuilt | 1.8 | 5 |
 | ee2da575 | [A silent zone is lost at once](slipping-clocks.md), and all survivors inherit | 6.2 | 4.4 | not run |
 
-[The scorecard's runs](scorecard-of-0.3.0.md) have the final figures.
+[The scorecard's runs](runs/scorecard-of-0.3.0.md) have the final figures.
 
 Positions were saved from the first of these on. What was left was the regions: 26 servers must load a third of all paths, and search every moved query afresh, with
 a third fewer cores.

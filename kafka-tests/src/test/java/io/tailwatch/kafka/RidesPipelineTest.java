@@ -97,7 +97,7 @@ final class RidesPipelineTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-kafka-transaction-expired.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/kafka/kafka-transaction-expired.md", withExceptions = AssertionError.class)
     void aSourceOutwaitsAnOutageOfItsTopicThatIsLongerThanATransaction() throws Exception {
         try (Topic before = kafka.read("away")) {
             kafka.connect(

@@ -168,7 +168,7 @@ class RidesIntakeTest {
 
     @Test
     @ExpectedToFail(
-            value = "journal/bug-kafka-end-loses-a-tie-across-partitions.md",
+            value = "journal/bugs/kafka/kafka-end-loses-a-tie-across-partitions.md",
             withExceptions = AssertionError.class)
     void andAnEndFollowsAStartOfTheSameTimestamp() throws InterruptedException {
         write(2, "start", now, "");

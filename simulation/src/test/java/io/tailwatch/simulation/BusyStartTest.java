@@ -17,7 +17,9 @@ class BusyStartTest {
     private static final int COLLECTION_MILLIS = 750;
 
     @Test
-    @ExpectedToFail(value = "journal/bug-backlog-held-up-on-a-cold-server.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/results/backlog-held-up-on-a-cold-server.md",
+            withExceptions = AssertionError.class)
     void serversThatStartTogetherAndStandStillInTurnHoldUpNoStream() {
         Simulation.Outcome outcome = Simulation.run(new Scenario(1, 5, 3, 12, false, 10, (crew, injector) -> {
             crew.world.run(8000);

@@ -148,7 +148,9 @@ class SickServerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-lossy-server-keeps-its-work.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/failover/lossy-server-keeps-its-work.md",
+            withExceptions = AssertionError.class)
     void alsoIfItKeepsPausingForAMoment() {
         requireALossyServerToDrain(true);
     }
@@ -263,7 +265,9 @@ class SickServerTest {
 
     /** A real server's first tick with riders took up to 20 times the usual CPU. */
     @Test
-    @ExpectedToFail(value = "journal/bug-rolling-restart-costs-ticks.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/failover/rolling-restart-costs-ticks.md",
+            withExceptions = AssertionError.class)
     void aRestartCostsNoTickThoughItsCodeIsColdWhenItGetsARegion() {
         for (int seed = 1; seed <= 10; seed++) {
             assertThat(ticksLostToAColdRestart(seed)).isEmpty();
@@ -291,7 +295,9 @@ class SickServerTest {
 
     /** The limit is the fault test's. */
     @Test
-    @ExpectedToFail(value = "journal/bug-rolling-restart-costs-ticks.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/failover/rolling-restart-costs-ticks.md",
+            withExceptions = AssertionError.class)
     void aLostZoneCostsABusyClusterTwoTicksAtMost() {
         for (int seed = 1; seed <= 30; seed++) {
             assertThat(ticksLostWhenBusy(seed, true))

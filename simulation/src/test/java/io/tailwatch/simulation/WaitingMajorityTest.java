@@ -18,7 +18,9 @@ class WaitingMajorityTest {
     private static final double UNTIL_CURED = 600_000;
 
     @Test
-    @ExpectedToFail(value = "journal/bug-pause-then-death-stops-a-majority.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/replication/pause-then-death-stops-a-majority.md",
+            withExceptions = AssertionError.class)
     void twoOfThreeGoOnIfOneDiesAsAnotherWakesFromALongPause() {
         assertThat(holds(3, (crew, injector) -> {
                     int leader = crew.cluster.consensus.leaderOf(Groups.CONTROL);
@@ -56,7 +58,7 @@ class WaitingMajorityTest {
 
     @Test
     @ExpectedToFail(
-            value = "journal/bug-sick-disk-then-death-stops-a-majority.md",
+            value = "journal/bugs/replication/sick-disk-then-death-stops-a-majority.md",
             withExceptions = AssertionError.class)
     void twoOfThreeGoOnIfOneDiesBeforeAnothersDiskWorksAgain() {
         assertThat(holds(3, (crew, injector) -> {
@@ -70,7 +72,9 @@ class WaitingMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-majority-waits-after-a-power-cut.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/replication/majority-waits-after-a-power-cut.md",
+            withExceptions = AssertionError.class)
     void twoOfThreeResumeAfterAPowerCut() {
         assertThat(holds(3, (crew, injector) -> {
                     cutPowerAndLeaveOneOff(crew, injector);
@@ -80,7 +84,9 @@ class WaitingMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-majority-waits-after-a-power-cut.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/replication/majority-waits-after-a-power-cut.md",
+            withExceptions = AssertionError.class)
     void orIfOneHasRunThroughout() {
         assertThat(holds(3, (crew, injector) -> {
                     restartOneFollowerAsTheOtherDies(crew, injector);
@@ -101,7 +107,9 @@ class WaitingMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-renewal-strands-saved-positions.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/replication/renewal-strands-saved-positions.md",
+            withExceptions = AssertionError.class)
     void aShardsPositionsCanBeReadAfterAPowerCutThatOneOfFiveDoesNotSurvive() {
         assertThat(holds(5, (crew, injector) -> {
                     cutPowerAndLeaveOneOff(crew, injector);
@@ -111,7 +119,9 @@ class WaitingMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-leases-lengthen-outages.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/replication/leases-lengthen-outages.md",
+            withExceptions = AssertionError.class)
     void aShardThatReturnsAfterItsLeaseCostsNoMoreExactResults() {
         assertThat(holds(3, (crew, injector) -> {
                     injector.inject(Fault.SILENT_SHARD, 33_000);
@@ -122,7 +132,9 @@ class WaitingMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-leases-lengthen-outages.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/replication/leases-lengthen-outages.md",
+            withExceptions = AssertionError.class)
     void shardsGoOnSavingThroughALongOutageOfTheControlGroup() {
         assertThat(holds(3, (crew, injector) -> {
                     injector.inject(Fault.SILENT_CONTROL, UNTIL_CURED);

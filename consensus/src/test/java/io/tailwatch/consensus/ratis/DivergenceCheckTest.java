@@ -72,7 +72,9 @@ class DivergenceCheckTest {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(value = "journal/bug-disks-that-go-back-together.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/replication/disks-that-go-back-together.md",
+            withExceptions = AssertionError.class)
     void disksThatAllGoBackShowThatSomethingWasLost() throws IOException {
         try (var cluster = new TestCluster(folder, 3, 1, TestCluster.WHOLE_LOG)) {
             begin(cluster);

@@ -176,7 +176,9 @@ class FoundedOnceTest {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(value = "journal/bug-disks-that-go-back-together.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/replication/disks-that-go-back-together.md",
+            withExceptions = AssertionError.class)
     void suchAFounderDoesNotPassForTheClusterUntilItIsCalled() throws IOException {
         try (var cluster = new TestCluster(folder, 1, 1, TestCluster.WHOLE_LOG)) {
             cluster.startAll();

@@ -116,7 +116,7 @@ class TrailSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-long-search-never-finishes.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/results/long-search-never-finishes.md", withExceptions = AssertionError.class)
     void aSearchThatNeedsTheTimeOfTwoTicksFinishesWithinTen() {
         JumpingFleet fleet = new JumpingFleet();
         AtomicInteger batches = new AtomicInteger();

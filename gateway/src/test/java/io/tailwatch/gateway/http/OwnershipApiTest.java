@@ -83,7 +83,9 @@ class OwnershipApiTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-successor-lacks-earlier-ticks.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/standby/successor-lacks-earlier-ticks.md",
+            withExceptions = AssertionError.class)
     void aPositionFromBeforeTheCopiesStillGetsAFinalAnswer() {
         cluster.book.tenure = STANDBY.copying("old", 1000, 990, true, null).succeeding(1001);
 

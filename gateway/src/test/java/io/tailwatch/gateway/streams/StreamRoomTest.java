@@ -145,7 +145,7 @@ class StreamRoomTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-last-stream-admitted-twice.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/results/last-stream-admitted-twice.md", withExceptions = AssertionError.class)
     void onlyOneServerGivesOutTheLastPlace() {
         start("---", 1);
         servers.forEach(server -> server.places.set(2 * MOST / 3));

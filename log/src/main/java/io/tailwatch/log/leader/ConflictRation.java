@@ -28,7 +28,7 @@ import java.util.function.Predicate;
  *
  * <p>There is room for one account a vehicle. Past that, a sender's lightest accounts are folded into its <i>baseline</i>,
  * which has spent as much as any of them, and stands for all its vehicles that have none. So no ration is renewed, and
- * no sender pays for another's conflicts. See journal/bug-rations-not-charged.md.
+ * no sender pays for another's conflicts. See journal/bugs/memory/rations-not-charged.md.
  */
 final class ConflictRation {
     /** Twice what a device needs that reports ten times a second, so that its backlog drains too. */

@@ -141,7 +141,7 @@ class HealingCutTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-resume-in-a-short-stall.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/results/resume-in-a-short-stall.md", withExceptions = AssertionError.class)
     void andForALongerOne() {
         stores.get(1).add(new RegionView(TICK, 0, RegionMap.even(2, new int[] {1, 3})), List.of(), true, true);
         advanceTo(5000);

@@ -22,13 +22,13 @@ class StrangersTest {
     private static final int GAP_DM = 5 * STEP_DM;
 
     @Test
-    @ExpectedToFail(value = "journal/bug-results-locate-strangers.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/security/results-locate-strangers.md", withExceptions = AssertionError.class)
     void aScoreDoesNotSayHowFarBehindTheStrangerIs() {
         assertThat(lastResult(Measure.SAME_TICK).scoresDm()[0] / WINDOW).isNotEqualTo(GAP_DM);
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-results-locate-strangers.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/security/results-locate-strangers.md", withExceptions = AssertionError.class)
     void norDoesALag() {
         assertThat(lastResult(Measure.TRAIL).lagTicks()[0] * STEP_DM).isNotEqualTo(GAP_DM);
     }

@@ -49,7 +49,9 @@ class LastTicksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-successor-lacks-earlier-ticks.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/standby/successor-lacks-earlier-ticks.md",
+            withExceptions = AssertionError.class)
     void oneOfTheTwoTakesPositionsThroughALongCut() {
         cutAtTheHandover(60_000);
         sites.world.run(30_000);

@@ -26,7 +26,9 @@ class EvenSkewTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-allowed-skew-and-a-lost-zone.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/clocks/allowed-skew-and-a-lost-zone.md",
+            withExceptions = AssertionError.class)
     void sixServersOutliveAZone() {
         var cluster = afterACut(6, 220, (from, to) -> Math.abs(from - to) == 3 && from % 3 != 2);
 

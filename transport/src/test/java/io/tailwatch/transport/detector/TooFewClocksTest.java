@@ -11,7 +11,7 @@ class TooFewClocksTest {
     private static final long HOUR_NANOS = Duration.ofHours(1).toNanos();
 
     @Test
-    @ExpectedToFail(value = "journal/bug-too-few-clocks.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/clocks/too-few-clocks.md", withExceptions = AssertionError.class)
     void twoOfThreeStartThoughOneOfTheirClocksIsWrong() {
         var cluster = new SteppedDetectors(3, 1);
         cluster.ended.add(2);
@@ -25,7 +25,7 @@ class TooFewClocksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-too-few-clocks.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/clocks/too-few-clocks.md", withExceptions = AssertionError.class)
     void aServerAloneDoesNotFollowALeapOfItsClocks() {
         var cluster = new SteppedDetectors(1, 1);
         cluster.wallErrors[0] = HOUR_NANOS;

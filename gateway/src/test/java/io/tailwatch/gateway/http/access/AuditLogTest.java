@@ -532,7 +532,9 @@ class AuditLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-reads-without-an-audit-line.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/security/reads-without-an-audit-line.md",
+            withExceptions = AssertionError.class)
     void noResultIsReadWithoutALine() throws IOException {
         try (TestGateway api = new TestGateway(Schedule.MANUAL)) {
             Files.createFile(api.parts.auditFolder());

@@ -168,7 +168,7 @@ class FloodsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-flood-with-changing-headers.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/memory/flood-with-changing-headers.md", withExceptions = AssertionError.class)
     void aFloodThatUsesEachSetOfHeadersTwiceIsRefusedToo() throws InterruptedException {
         serveTheFleetForAWhile();
         int read = 0;

@@ -1,0 +1,20 @@
+# Bugs: queries
+
+Adding, replacing and ending queries and feeds. [The list of areas](../README.md) explains each status.
+
+| Entry | What went wrong | Status |
+| --- | --- | --- |
+| [feed-end-left-a-repeated-query](feed-end-left-a-repeated-query.md) | Ending a feed succeeded, and left a query whose `PUT` had just been repeated | fixed |
+| [feed-listing-left-out-booked-queries](feed-listing-left-out-booked-queries.md) | A feed's listing left out the queries that were yet to start | fixed |
+| [feeds-end-refused-another-feeds-addition](feeds-end-refused-another-feeds-addition.md) | Ending one feed refused an addition to another | fixed |
+| [feeds-end-reported-none](feeds-end-reported-none.md) | Ending a feed reported that it had ended no query | fixed |
+| [largest-addition-was-refused](largest-addition-was-refused.md) | The largest valid request to add queries got 503, and a feed's name could be half a character | fixed |
+| [long-close-delay-forgot-rides](long-close-delay-forgot-rides.md) | With a long close delay, a ride was forgotten before its ticks closed | fixed |
+| [plain-copy-undoes-a-later-change](plain-copy-undoes-a-later-change.md) | A copy of a change that names no version undid a later change | fixed |
+| [refused-addition-started-later](refused-addition-started-later.md) | A delayed copy of an addition that had been refused started its queries | fixed |
+| [refused-replacement-took-effect](refused-replacement-took-effect.md) | A refused replacement took effect later | fixed |
+| [replacement-left-a-gap](replacement-left-a-gap.md) | A replacement with a later start ended the running query at once | fixed |
+| [replacement-revived-a-ride](replacement-revived-a-ride.md) | Replacing a query that had ended started it again | fixed |
+| [run-out-query-was-replaced](run-out-query-was-replaced.md) | Replacing a query that had run out gave 200 if the body was its own | fixed |
+| [second-replacement-left-a-gap](second-replacement-left-a-gap.md) | A second replacement within one tick left a ride without results | fixed |
+| [upgraded-queries-shared-a-version](upgraded-queries-shared-a-version.md) | After an upgrade, one added version named two riders' queries | fixed |
