@@ -20,3 +20,4 @@ Each entry has what one build measured, and is not updated. [Performance](../../
 | [cost-of-the-fixes-of-0.6.0](cost-of-the-fixes-of-0.6.0.md) | What do the fixes of 0.6.0 cost together? | 2 to 4% more CPU in the median, which is within the noise |
 | [last-runs-of-0.6.0](last-runs-of-0.6.0.md) | What did the last runs of 0.6.0 show? | No loss or wrong answer; the fault test fails on delays |
 | [check-of-names-and-rides](check-of-names-and-rides.md) | Do names, ordered rides and the first-query rule hold under faults? | No loss or wrong answer was found on real servers |
+| [the-city-with-names](the-city-with-names.md) | What do names cost the city, and do numbers cost more than before? | A third to two thirds more CPU with names, and none with numbers |
