@@ -25,7 +25,7 @@ One run on two lanes, beside other work on the machine's other 24 cores:
 | The static checks, which are the longest job | 285 |
 | The longest class, `PipelineTest` | 209 |
 
-That suggested a little over ten minutes on eight lanes. But with all 32 virtual cores busy, classes that only compute took half as long again. A JVM for each class costs little: 146 classes took two seconds or less.
+That suggested a little over ten minutes on eight lanes. But with all 32 virtual cores busy, classes that only compute took half as long again. The whole of `.ci/run`, in a fresh clone on eight lanes, took 859 s for 4,188 tests. A JVM for each class costs little: 146 classes took two seconds or less.
 `PipelineTest` has since become eight classes, of 71 s at most.
 
 ## Wrong guesses
