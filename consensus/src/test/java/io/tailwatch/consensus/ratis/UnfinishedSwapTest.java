@@ -105,6 +105,7 @@ class UnfinishedSwapTest {
             cluster.unmute(LEAVER);
             cluster.start(restarted);
             cluster.start(proposer);
+            retireTheLeaver(cluster);
 
             cluster.commit(SHARD, 1, 8);
             await(
@@ -133,6 +134,7 @@ class UnfinishedSwapTest {
                 cluster.stop(1 - proposer, LEAVER, JOINER);
                 DurableFiles.deleteTree(cluster.disk(proposer));
                 cluster.startAll();
+                retireTheLeaver(cluster);
             }
             await("the end of its lead", () -> {
                 Replica replica = cluster.get(LEAVER).keeper(SHARD).replica();
@@ -164,7 +166,7 @@ class UnfinishedSwapTest {
                 }
                 return to == JOINER && append.hasServerRequest() && isHeld.get();
             });
-            cluster.all().forEach(server -> server.place(Set.of(LEAVER), Set.of()));
+            retireTheLeaver(cluster);
             await("an acknowledged batch", isHeld::get);
             long acknowledged = lastIndexAt(cluster, JOINER);
             long term = cluster.get(0).replica(SHARD).info().getCurrentTerm();
@@ -182,6 +184,11 @@ class UnfinishedSwapTest {
             assertThat(cluster.tally(JOINER, SHARD).count()).isEqualTo(30);
             assertThat(cluster.get(JOINER).replica(SHARD).last().getTerm()).isEqualTo(term);
         }
+    }
+
+    /** A server that restarts must be told again, as the control log would tell it. Otherwise it swaps the joiner out. */
+    private static void retireTheLeaver(TestCluster cluster) {
+        cluster.all().forEach(server -> server.place(Set.of(LEAVER), Set.of()));
     }
 
     private static long lastIndexAt(TestCluster cluster, int server) {
@@ -203,7 +210,7 @@ class UnfinishedSwapTest {
                 }
                 return false;
             });
-            cluster.all().forEach(server -> server.place(Set.of(LEAVER), Set.of()));
+            retireTheLeaver(cluster);
             await("the joint voters", atItsVote::isDone);
 
             assertThat(doubtIn(atItsVote.join(), cluster, JOINER)).isNotEqualTo(Doubt.LOST);
@@ -233,7 +240,7 @@ class UnfinishedSwapTest {
         cluster.commit(SHARD, 3, 8);
         cluster.awaitWhole(SHARD, 0, 1, LEAVER);
         cluster.lose((to, request) -> notesProposalOfSwap(request) && to != LEAVER);
-        cluster.all().forEach(server -> server.place(Set.of(LEAVER), Set.of()));
+        retireTheLeaver(cluster);
         await("the joint voters at the leaver", () -> {
             Replica replica = cluster.get(LEAVER).keeper(SHARD).replica();
             return replica != null && !replica.keepsVoter(LEAVER);
