@@ -164,7 +164,9 @@ class UnfinishedSwapTest {
                         && append.getPreviousLog().getIndex() > 0) {
                     isHeld.compareAndSet(false, lastIndexAt(cluster, JOINER) > 0);
                 }
-                return to == JOINER && append.hasServerRequest() && isHeld.get();
+                // A leader that has given the joiner up for a moment would answer that it may delete its files.
+                return isHeld.get()
+                        && (to == JOINER ? append.hasServerRequest() : isOf(Messenger.Kind.STATUS, request));
             });
             retireTheLeaver(cluster);
             await("an acknowledged batch", isHeld::get);
@@ -266,11 +268,15 @@ class UnfinishedSwapTest {
         return true;
     }
 
+    private static boolean isOf(Messenger.Kind kind, byte[] request) {
+        return request.length >= Messenger.HEADER
+                && request[0] == Arrays.binarySearch(Messenger.Kind.values(), kind)
+                && Messenger.group(request) == SHARD;
+    }
+
     /** An empty one for any other request. */
     private static AppendEntriesRequestProto appendIn(byte[] request) {
-        if (request.length < Messenger.HEADER
-                || request[0] != Arrays.binarySearch(Messenger.Kind.values(), Messenger.Kind.APPEND)
-                || Messenger.group(request) != SHARD) {
+        if (!isOf(Messenger.Kind.APPEND, request)) {
             return AppendEntriesRequestProto.getDefaultInstance();
         }
         try {
