@@ -399,6 +399,8 @@ paths:
                   as_of: {$ref: '#/components/schemas/AsOf'}
                   feed: {type: string, default: default}
                   end: {type: boolean, default: false}
+                  partition: {type: integer, format: int64, minimum: 0, description: Of the caller's queue. It goes with `offset`.}
+                  offset: {type: integer, format: int64, minimum: 0, description: 'Among changes with one `as_of` and `partition`, the highest is the newest.'}
       responses:
         '200':
           description: One entry for each change, in the same order.

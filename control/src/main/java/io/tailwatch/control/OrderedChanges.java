@@ -7,6 +7,7 @@ import io.tailwatch.model.Change;
 import io.tailwatch.model.ChangeOutcome;
 import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.StandingQuery;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts and ends that are ordered by their {@code as_of}. A start applies only if it is newer than its id's row, and
- * an end if it is no older. Every change that is seen, and not turned away for lack of room, stays covered by a row or
+ * an end if it is no older. Within one time and partition, the higher offset is the newer. Every change that is seen, and not turned away for lack of room, stays covered by a row or
  * by its feed's floor. So no copy of it can apply later. See journal/ordered-changes.md.
  */
 final class OrderedChanges {
@@ -100,7 +101,7 @@ final class OrderedChanges {
                 Row row = Objects.requireNonNull(draft.row(query.id()));
                 if (row.asOf() < command.asOf()) {
                     draft.queries = draft.queries.changing(query, query.restated(query.names(), command.asOf()));
-                    date(query.id(), Row.NO_NAME, command.feed(), command.asOf(), false);
+                    date(query.id(), Row.NO_NAME, command.feed(), command.asOf(), null, false);
                 }
             }
         }
@@ -123,12 +124,12 @@ final class OrderedChanges {
     }
 
     /** Gives the id's own row a change's time. The time that it had in another feed must still reach that feed's floor. */
-    private void date(long id, long fingerprint, String feed, long asOf, boolean isEnd) {
+    private void date(long id, long fingerprint, String feed, long asOf, @Nullable Sequence sequence, boolean isEnd) {
         Row row = Objects.requireNonNullElseGet(draft.row(id), () -> Row.blank(id, Row.Use.NONE));
         if (row.hasTime() && !row.feed().equals(feed)) {
             draft.rows = draft.rows.withOther(id, Row.NO_NAME, row.feed(), row.asOf());
         }
-        draft.rows = draft.rows.keeping(row.named(fingerprint).at(feed, asOf, isEnd));
+        draft.rows = draft.rows.keeping(row.named(fingerprint).at(feed, asOf, sequence, isEnd));
         draft.noteChange(id);
     }
 
@@ -151,6 +152,7 @@ final class OrderedChanges {
     private final class Attempt {
         private final long id;
         private final long asOf;
+        private final @Nullable Sequence sequence;
         private final @Nullable Query query;
         private final long fingerprint;
         private final @Nullable Row row;
@@ -162,6 +164,7 @@ final class OrderedChanges {
         Attempt(Change change) {
             id = change.id();
             asOf = change.asOf();
+            sequence = change.sequence();
             query = change.query();
             fingerprint = Row.fingerprintOf(change.name());
             row = draft.row(id);
@@ -181,7 +184,7 @@ final class OrderedChanges {
             if (isRepeat()) {
                 return applied();
             }
-            if (row != null && (asOf < row.asOf() || (asOf == row.asOf() && (row.ended() || query != null)))) {
+            if (row != null && (asOf < row.asOf() || (asOf == row.asOf() && !winsTheTie(row)))) {
                 return superseded();
             }
             if (standing != null && !standing.feed().equals(feed)) {
@@ -194,13 +197,20 @@ final class OrderedChanges {
             return query == null ? end() : start(query);
         }
 
+        /** An end wins, unless its own partition says otherwise. */
+        private boolean winsTheTie(Row tied) {
+            return Sequence.areComparable(sequence, tied.sequence())
+                    ? Sequence.follows(sequence, tied.sequence())
+                    : query == null && (!tied.ended() || (tied.sequence() != null && standing == null));
+        }
+
         /** Only then does the row prove that an end is no older than the query that stands. */
         private boolean hasOwnTime() {
             return standing == null || standing.asOf() != StandingQuery.NO_TIME;
         }
 
         private boolean isRepeat() {
-            if (row == null || row.asOf() != asOf || !row.orders(feed)) {
+            if (row == null || row.asOf() != asOf || !row.orders(feed) || winsTheTie(row)) {
                 return false;
             }
             return query == null
@@ -220,7 +230,9 @@ final class OrderedChanges {
             } else {
                 requireRoomForNewRow();
             }
-            date(id, fingerprint, feed, asOf, true);
+            // Else two partitions' copies could end and start the id in turn.
+            boolean isFinal = row != null && row.asOf() == asOf && !Sequence.areComparable(sequence, row.sequence());
+            date(id, fingerprint, feed, asOf, isFinal ? null : sequence, true);
             return applied();
         }
 
@@ -237,7 +249,7 @@ final class OrderedChanges {
             } else {
                 begin(wanted);
             }
-            date(id, fingerprint, feed, asOf, false);
+            date(id, fingerprint, feed, asOf, sequence, false);
             return applied();
         }
 

@@ -4,6 +4,7 @@ import io.tailwatch.model.Change;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -28,6 +29,10 @@ final class QueryCodec {
 
     private static final int DELETED = 1;
     private static final int TIMED = 2;
+
+    // The flags of a change.
+    private static final int STARTS = 1;
+    private static final int SEQUENCED = 2;
 
     private static final Measure[] MEASURES = Measure.values();
 
@@ -145,7 +150,11 @@ final class QueryCodec {
     void write(Change change, ByteWriter out) {
         writeTime(change.asOf(), out);
         Query query = change.query();
-        out.unsigned(query == null ? 0 : 1);
+        Sequence sequence = change.sequence();
+        out.unsigned((query == null ? 0 : STARTS) | (sequence == null ? 0 : SEQUENCED));
+        if (sequence != null) {
+            out.unsigned(sequence.partition()).unsigned(sequence.offset());
+        }
         if (query == null) {
             out.unsigned(change.id());
             writeName(change.name(), out);
@@ -160,11 +169,13 @@ final class QueryCodec {
         QueryCodec codec = new QueryCodec();
         for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
             long time = codec.readTime(in);
-            if (in.unsigned() == 0) {
-                changes.add(new Change(in.unsigned(), readName(in), codec.readFeed(in), time, null));
+            int flags = in.unsignedInt();
+            Sequence sequence = (flags & SEQUENCED) == 0 ? null : new Sequence(in.unsigned(), in.unsigned());
+            if ((flags & STARTS) == 0) {
+                changes.add(new Change(in.unsigned(), readName(in), codec.readFeed(in), time, null, sequence));
             } else {
                 Query query = codec.read(in);
-                changes.add(new Change(query.id(), query.names().query(), query.feed(), time, query));
+                changes.add(new Change(query.id(), query.names().query(), query.feed(), time, query, sequence));
             }
         }
         return changes;

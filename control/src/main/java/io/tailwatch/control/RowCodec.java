@@ -1,5 +1,6 @@
 package io.tailwatch.control;
 
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
@@ -16,6 +17,7 @@ final class RowCodec {
     private static final int ENDED = 1 << 4;
     private static final int NAMED = 1 << 5;
     private static final int TIMED = 1 << 6;
+    private static final int SEQUENCED = 1 << 7;
 
     private static final Row.Use[] USES = Row.Use.values();
 
@@ -28,6 +30,8 @@ final class RowCodec {
     private long fingerprint;
     private long asOf;
     private int feed;
+    private long partition;
+    private long offset;
 
     RowCodec(byte[] bytes) {
         in = new ByteReader(bytes);
@@ -41,12 +45,15 @@ final class RowCodec {
         long id = 0;
         long keptUntil = 0;
         long asOf = 0;
+        Sequence before = new Sequence(0, 0);
         for (Row row : rows) {
+            Sequence sequence = row.sequence();
             out.unsigned(row.use().ordinal()
                             | (row.firstForgotten() ? FIRST_FORGOTTEN : 0)
                             | (row.ended() ? ENDED : 0)
                             | (row.fingerprint() == Row.NO_NAME ? 0 : NAMED)
-                            | (row.hasTime() ? TIMED : 0))
+                            | (row.hasTime() ? TIMED : 0)
+                            | (sequence == null ? 0 : SEQUENCED))
                     .signed(row.id() - id)
                     .signed(row.keptUntil() - keptUntil);
             id = row.id();
@@ -61,6 +68,10 @@ final class RowCodec {
                 if (known < 0) {
                     feeds.add(row.feed());
                 }
+            }
+            if (sequence != null) {
+                out.signed(sequence.partition() - before.partition()).signed(sequence.offset() - before.offset());
+                before = sequence;
             }
         }
         ByteWriter texts = new ByteWriter(16 * feeds.size()).unsigned(feeds.size());
@@ -92,6 +103,10 @@ final class RowCodec {
             asOf += in.signed();
             feed = in.unsignedInt();
         }
+        if ((flags & SEQUENCED) != 0) {
+            partition += in.signed();
+            offset += in.signed();
+        }
         return true;
     }
 
@@ -108,6 +123,7 @@ final class RowCodec {
                 fingerprint,
                 isTimed ? feeds().get(feed) : QueryBook.ANY_FEED,
                 isTimed ? asOf : StandingQuery.NO_TIME,
+                (flags & SEQUENCED) == 0 ? null : new Sequence(partition, offset),
                 (flags & ENDED) != 0,
                 keptUntil);
     }

@@ -22,10 +22,15 @@ import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.QueryNames;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.testkit.Clashes;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +84,43 @@ class OrderedChangesTest {
                 .extracting(StandingQuery::addedVersion)
                 .doesNotHaveDuplicates()
                 .allMatch(version -> version <= log.state.version());
+    }
+
+    @Test
+    void withinOneTimeAndPartitionTheHighestOffsetDecidesInAnyOrderAndAfterARestore() {
+        Random random = new Random(1);
+        for (int ride = 0; ride < 200; ride++) {
+            List<Change> written = new ArrayList<>();
+            for (int offset = 0; offset < 4; offset++) {
+                Change change =
+                        random.nextBoolean() ? end("" + ride, NOW) : start("" + ride, "" + random.nextInt(2), NOW);
+                written.add(change.at(new Sequence(ride % 3, 5_000_000L * ride + offset)));
+            }
+            Query last = written.getLast().query();
+            for (int delivery = 0; delivery < 2; delivery++) {
+                Collections.shuffle(written, random);
+                log.change(NOW, written.toArray(Change[]::new));
+                log.state = log.restored().state;
+                assertThat(Rides.standing(log, ride).map(StandingQuery::query)).isEqualTo(Optional.ofNullable(last));
+            }
+        }
+    }
+
+    @Test
+    void anEndOfAnotherPartitionWinsATieForGoodWhateverTheOffsets() {
+        Random random = new Random(2);
+        for (int ride = 0; ride < 100; ride++) {
+            List<Change> written = new ArrayList<>(List.of(
+                    end("" + ride, NOW).at(new Sequence(0, 5)),
+                    start("" + ride, "1", NOW).at(new Sequence(0, 9_000_000)),
+                    end("" + ride, NOW).at(ride % 2 == 0 ? new Sequence(1, 2) : null)));
+            Collections.shuffle(written, random);
+            log.change(NOW, written.toArray(Change[]::new));
+            for (Change again : written) {
+                log.change(NOW, again);
+                assertThat(Rides.standing(log, ride)).isEmpty();
+            }
+        }
     }
 
     @Test

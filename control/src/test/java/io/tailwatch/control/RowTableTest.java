@@ -2,6 +2,7 @@ package io.tailwatch.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.wire.ByteReader;
 import io.tailwatch.model.wire.ByteWriter;
 import java.util.List;
@@ -23,7 +24,13 @@ class RowTableTest {
         Row row = Row.blank(id, use).named(random.nextBoolean() ? Row.NO_NAME : random.nextLong());
         row = random.nextBoolean()
                 ? row
-                : row.at("feed " + random.nextInt(3), random.nextLong(Long.MAX_VALUE), random.nextBoolean());
+                : row.at(
+                        "feed " + random.nextInt(3),
+                        random.nextLong(Long.MAX_VALUE),
+                        random.nextBoolean()
+                                ? null
+                                : new Sequence(random.nextLong(Long.MAX_VALUE), random.nextLong(Long.MAX_VALUE)),
+                        random.nextBoolean());
         return (random.nextBoolean() ? row : row.forgettingFirst()).keptAfter(random.nextInt(1000));
     }
 

@@ -1,5 +1,6 @@
 package io.tailwatch.kafka;
 
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.wire.Json;
 import java.time.Duration;
 import java.util.List;
@@ -36,11 +37,18 @@ interface OldState {
             boolean ends,
             long millis,
             boolean stated,
+            String topic,
+            int partition,
             long offset,
             @Nullable Long rank,
             @Nullable Sink sink,
             @Nullable Long refusedMillis,
-            @Nullable Long nanos) {}
+            @Nullable Long nanos) {
+        @Nullable
+        Sequence sequence() {
+            return stated ? null : RideRecord.sequence(topic, partition, offset);
+        }
+    }
 
     record Sink(String feed) {}
 

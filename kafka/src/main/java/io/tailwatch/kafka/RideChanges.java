@@ -95,7 +95,8 @@ final class RideChanges implements AutoCloseable {
             if (isTaken && attempt.awaitsId) {
                 continue;
             }
-            Change change = changeOf(attempt, isTaken ? null : found, time.schedule());
+            Change change =
+                    changeOf(attempt, isTaken ? null : found, time.schedule()).at(attempt.ride.sequence());
             sent.add(new Sent(i, change, found));
             if (!isTaken && (found == null || change.asOf() >= found.asOf)) {
                 Query started = change.query();

@@ -6,6 +6,7 @@ import io.tailwatch.model.Measure;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.Sequence;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -18,21 +19,29 @@ import org.jspecify.annotations.Nullable;
  * A record that starts or ends a ride. Each id is a name or a plain number.
  *
  * @param asOf Unix nanoseconds, by which the cluster orders it among the ride's records. Each delivery has the same.
+ * @param sequence null if it states its time
  * @param rider null for an end
  */
-record RideRecord(String id, long asOf, @Nullable String rider, int k, Measure measure, List<String> exclude) {
+record RideRecord(
+        String id,
+        long asOf,
+        @Nullable Sequence sequence,
+        @Nullable String rider,
+        int k,
+        Measure measure,
+        List<String> exclude) {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** A time that is further ahead would hide the ride's later records. */
     static final Duration MOST_CLOCK_ERROR = Duration.ofHours(1);
 
-    static RideRecord end(String id, long asOf) {
-        return new RideRecord(id, asOf, null, 0, Measure.SAME_TICK, List.of());
+    static RideRecord end(String id, long asOf, @Nullable Sequence sequence) {
+        return new RideRecord(id, asOf, sequence, null, 0, Measure.SAME_TICK, List.of());
     }
 
-    /** For a record that states no time. Its whole offset is added, as nanoseconds: any remainder would wrap, and swap two records. */
-    static long asOf(long timestampMillis, long offset) {
-        return AsOf.of(Instant.ofEpochMilli(timestampMillis).plusNanos(offset));
+    /** For a record that states no time, since a start and its end often share a timestamp. */
+    static Sequence sequence(String topic, int partition, long offset) {
+        return new Sequence(Names.number("topic " + topic + " partition " + partition), offset);
     }
 
     boolean ends() {
@@ -72,8 +81,8 @@ record RideRecord(String id, long asOf, @Nullable String rider, int k, Measure m
         List<String> inItsOrder = exclude.stream()
                 .sorted(Comparator.comparingInt(one -> running.exclude().indexOf(Names.number(one))))
                 .toList();
-        Query query =
-                new RideRecord(id, asOf, rider, k, measure, inItsOrder).query(running.feed(), running.untilTick());
+        Query query = new RideRecord(id, asOf, sequence, rider, k, measure, inItsOrder)
+                .query(running.feed(), running.untilTick());
         return query.named(running.names()).equals(running) ? query : null;
     }
 
@@ -95,8 +104,11 @@ record RideRecord(String id, long asOf, @Nullable String rider, int k, Measure m
             }
             String id = settings.field("ride").id(source);
             long asOf = asOf(source);
+            Sequence sequence = settings.field("time").isIn(source)
+                    ? null
+                    : sequence(record.originalTopic(), record.originalKafkaPartition(), record.originalKafkaOffset());
             if (ends) {
-                return end(id, asOf);
+                return end(id, asOf, sequence);
             }
             List<String> exclude =
                     settings.field("exclude").ids(source).stream().distinct().toList();
@@ -107,6 +119,7 @@ record RideRecord(String id, long asOf, @Nullable String rider, int k, Measure m
             return new RideRecord(
                     id,
                     asOf,
+                    sequence,
                     settings.field("rider").id(source),
                     k.isIn(source) ? k.whole(source, 1, Query.MAX_K) : settings.getInt(RidesSink.K),
                     measure(source),
@@ -121,7 +134,7 @@ record RideRecord(String id, long asOf, @Nullable String rider, int k, Measure m
                 if (written == null) {
                     throw new BadInputException("the record has neither a time nor a timestamp");
                 }
-                return RideRecord.asOf(written, source.record().originalKafkaOffset());
+                return AsOf.of(Instant.ofEpochMilli(written));
             }
             long asOf = AsOf.of(time.instant(source));
             if (written != null && asOf / NANOS_PER_MILLI - written > MOST_CLOCK_ERROR.toMillis()) {

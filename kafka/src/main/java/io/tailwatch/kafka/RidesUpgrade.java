@@ -8,6 +8,7 @@ import io.tailwatch.model.ChangeOutcome;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.WireQuery;
 import java.net.URLEncoder;
@@ -51,17 +52,17 @@ final class RidesUpgrade {
                 .thenComparingLong(OldState.Mark::offset);
 
         static Past of(OldState.Mark mark) {
-            long asOf = mark.stated()
-                    ? TimeUnit.MILLISECONDS.toNanos(mark.millis()) + Objects.requireNonNullElse(mark.nanos(), 0L)
-                    : RideRecord.asOf(mark.millis(), mark.offset());
+            long asOf = TimeUnit.MILLISECONDS.toNanos(mark.millis()) + Objects.requireNonNullElse(mark.nanos(), 0L);
             return new Past(mark, asOf, false);
         }
 
         Past and(Past other) {
             Past later = ORDER.compare(other.latest, latest) > 0 ? other : this;
             Past earlier = ORDER.compare(other.latest, latest) > 0 ? this : other;
-            // An end wins a tie.
-            long least = earlier.asOf + (earlier.latest.ends() && !later.latest.ends() ? 1 : 0);
+            boolean losesATie = earlier.latest.ends()
+                    && !later.latest.ends()
+                    && !Sequence.follows(later.latest.sequence(), earlier.latest.sequence());
+            long least = earlier.asOf + (losesATie ? 1 : 0);
             return new Past(later.latest, Math.max(later.asOf, least), later.isSettled);
         }
 
@@ -180,14 +181,8 @@ final class RidesUpgrade {
 
         List<Change> changes() {
             List<Change> changes = new ArrayList<>();
-            ofRunning.forEach((id, past) -> changes.add(
-                    past.latest.ends()
-                            ? end(past)
-                            : Change.start(
-                                    named(Objects.requireNonNull(running.get(id)), past.latest.id()),
-                                    // A start that is delivered again may differ from the query, and must then replace
-                                    // it.
-                                    AsOf.instant(past.asOf - (past.isSettled ? 0 : 1)))));
+            ofRunning.forEach((id, past) ->
+                    changes.add(past.latest.ends() ? end(past) : start(Objects.requireNonNull(running.get(id)), past)));
             // A settled start without a query was refused, or its ride was ended over HTTP.
             ofOthers.values().stream()
                     .filter(past -> (past.latest.ends() || past.isSettled) && !isBelowTheFloor(past))
@@ -195,8 +190,21 @@ final class RidesUpgrade {
             return changes;
         }
 
+        /** A start that is delivered again may differ from the query, and must then replace it. So this comes just before it. */
+        private Change start(Query query, Past past) {
+            Query named = named(query, past.latest.id());
+            Sequence sequence = past.latest.sequence();
+            if (past.isSettled) {
+                return Change.start(named, AsOf.instant(past.asOf)).at(sequence);
+            }
+            return sequence == null || sequence.offset() == 0
+                    ? Change.start(named, AsOf.instant(past.asOf - 1))
+                    : Change.start(named, AsOf.instant(past.asOf))
+                            .at(new Sequence(sequence.partition(), sequence.offset() - 1));
+        }
+
         private Change end(Past past) {
-            return Change.end(past.latest.id(), feed, AsOf.instant(past.asOf));
+            return Change.end(past.latest.id(), feed, AsOf.instant(past.asOf)).at(past.latest.sequence());
         }
 
         private Query named(Query query, String ride) {

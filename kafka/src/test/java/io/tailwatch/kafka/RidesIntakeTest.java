@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class RidesIntakeTest {
@@ -167,9 +166,6 @@ class RidesIntakeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/kafka/kafka-end-loses-a-tie-across-partitions.md",
-            withExceptions = AssertionError.class)
     void andAnEndFollowsAStartOfTheSameTimestamp() throws InterruptedException {
         write(2, "start", now, "");
         write(1, "start", now, "");

@@ -6,6 +6,7 @@ import io.tailwatch.model.Change;
 import io.tailwatch.model.ChangeOutcome;
 import io.tailwatch.model.ChangeReceipt;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.Json;
 import io.tailwatch.model.wire.WireQuery;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class StubQueries {
     record Reply(int status, Object body) {}
 
-    private record Row(@Nullable String name, long asOf, boolean ended) {}
+    private record Row(
+            @Nullable String name, long asOf, @Nullable Sequence sequence, boolean ended) {}
 
     private final Map<Long, StandingQuery> running = new HashMap<>();
     private final Map<Long, Row> rows = new HashMap<>();
@@ -52,7 +54,7 @@ final class StubQueries {
 
     synchronized void endOverHttp(long id) {
         running.remove(id);
-        rows.computeIfPresent(id, (same, row) -> new Row(row.name, row.asOf, true));
+        rows.computeIfPresent(id, (same, row) -> new Row(row.name, row.asOf, row.sequence, true));
     }
 
     /** As an hour later. */
@@ -97,18 +99,29 @@ final class StubQueries {
                             asOf)
                     : Change.start(
                             Json.MAPPER.convertValue(json, WireQuery.class).toQuery(), asOf);
-            receipts.add(ChangeReceipt.refused(change.id(), apply(change, tick), "the stub says so"));
+            Sequence sequence = json.has("offset")
+                    ? new Sequence(
+                            json.required("partition").asLong(),
+                            json.required("offset").asLong())
+                    : null;
+            receipts.add(ChangeReceipt.refused(change.id(), apply(change.at(sequence), tick), "the stub says so"));
         }
         return new Reply(200, receipts);
     }
 
     private ChangeOutcome apply(Change change, long tick) {
         long id = change.id();
-        Row row = rows.getOrDefault(id, new Row(null, StandingQuery.NO_TIME, true));
+        Row row = rows.getOrDefault(id, new Row(null, StandingQuery.NO_TIME, null, true));
         StandingQuery before = running.get(id);
         Query query = change.query();
         if (row.name != null && change.name() != null && !row.name.equals(change.name())) {
-            rows.put(id, new Row(row.name, row.ended ? Math.max(row.asOf, change.asOf()) : row.asOf, row.ended));
+            rows.put(
+                    id,
+                    new Row(
+                            row.name,
+                            row.ended ? Math.max(row.asOf, change.asOf()) : row.asOf,
+                            row.sequence,
+                            row.ended));
             return ChangeOutcome.NAME_TAKEN;
         }
         if (before != null && !before.query().feed().equals(change.feed())) {
@@ -118,7 +131,13 @@ final class StubQueries {
         boolean isStanding = query != null
                 && before != null
                 && before.query().named(query.names()).equals(query);
-        if (change.asOf() < row.asOf || (change.asOf() == row.asOf && query != null && !isStanding)) {
+        boolean isTied = change.asOf() == row.asOf;
+        boolean byOffset = Sequence.areComparable(change.sequence(), row.sequence);
+        boolean winsATie = byOffset ? Sequence.follows(change.sequence(), row.sequence) : query == null;
+        if (isTied && !winsATie && (query == null ? row.ended : isStanding)) {
+            return ChangeOutcome.APPLIED;
+        }
+        if (change.asOf() < row.asOf || (isTied && !winsATie)) {
             return ChangeOutcome.SUPERSEDED;
         }
         if (query == null) {
@@ -135,7 +154,9 @@ final class StubQueries {
         } else {
             running.put(id, new StandingQuery(query, tick + 1, query.untilTick(), ++version, change.asOf()));
         }
-        rows.put(id, new Row(change.name(), change.asOf(), query == null));
+        rows.put(
+                id,
+                new Row(change.name(), change.asOf(), isTied && !byOffset ? null : change.sequence(), query == null));
         return ChangeOutcome.APPLIED;
     }
 }

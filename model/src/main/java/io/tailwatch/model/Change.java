@@ -10,13 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param name the id's, if it is not a plain number
  * @param asOf Unix nanoseconds
  * @param query the one to start, or null for an end
+ * @param sequence null if the caller has only its time
  */
 public record Change(
         long id,
         @Nullable String name,
         String feed,
         long asOf,
-        @Nullable Query query) {
+        @Nullable Query query,
+        @Nullable Sequence sequence) {
+    public Change(long id, @Nullable String name, String feed, long asOf, @Nullable Query query) {
+        this(id, name, feed, asOf, query, null);
+    }
+
     public static Change start(Query query, Instant asOf) {
         return new Change(query.id(), query.names().query(), query.feed(), AsOf.of(asOf), query);
     }
@@ -28,6 +34,10 @@ public record Change(
 
     public static Change end(long id, String feed, Instant asOf) {
         return new Change(id, null, feed, AsOf.of(asOf), null);
+    }
+
+    public Change at(@Nullable Sequence inQueue) {
+        return new Change(id, name, feed, asOf, query, inQueue);
     }
 
     public boolean isEnd() {

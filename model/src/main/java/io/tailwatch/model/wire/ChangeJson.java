@@ -5,6 +5,7 @@ import io.tailwatch.model.AsOf;
 import io.tailwatch.model.Change;
 import io.tailwatch.model.Names;
 import io.tailwatch.model.Query;
+import io.tailwatch.model.Sequence;
 
 /** A change as a request states it. */
 public final class ChangeJson {
@@ -19,6 +20,10 @@ public final class ChangeJson {
                         .put("feed", change.feed())
                         .put("end", true)
                 : Json.MAPPER.valueToTree(WireQuery.stated(query));
+        Sequence sequence = change.sequence();
+        if (sequence != null) {
+            json.put("partition", sequence.partition()).put("offset", sequence.offset());
+        }
         return json.put(ApiNames.AS_OF, AsOf.format(change.asOf()));
     }
 }

@@ -14,6 +14,7 @@ import io.tailwatch.model.Change;
 import io.tailwatch.model.Measure;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.QueryNames;
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ApiNames;
 import java.io.IOException;
@@ -80,6 +81,8 @@ final class QueryParser {
     private long untilTick = Query.FOREVER;
     private OptionalLong asOf = OptionalLong.empty();
     private boolean isEnd;
+    private long partition = -1;
+    private long offset = -1;
 
     /** Reads the fields of one object. */
     private QueryParser(JsonParser json, boolean isChange) {
@@ -171,12 +174,20 @@ final class QueryParser {
             known = required("query", StatedIds.one("query", id, idText, idName));
             if (first == null) {
                 long time = asOf.orElseThrow(() -> new Refusal(400, "as_of is missing"));
-                return new Valid(new Change(known.number(), known.name(), feed, time, isEnd ? null : query(known)));
+                return new Valid(
+                        new Change(known.number(), known.name(), feed, time, isEnd ? null : query(known), sequence()));
             }
         } catch (Refusal mistake) {
             first = first == null ? mistake : first;
         }
         return new Invalid(known, String.valueOf(first.getMessage()));
+    }
+
+    private @Nullable Sequence sequence() {
+        if ((partition < 0) != (offset < 0)) {
+            throw new Refusal(400, "give both partition and offset, or neither");
+        }
+        return offset < 0 ? null : new Sequence(partition, offset);
     }
 
     /** Returns the first mistake. */
@@ -220,16 +231,21 @@ final class QueryParser {
                 case "as_of" -> asOf = time();
                 // A listed query has it, and can be posted as it is.
                 case "added_version" -> whole(name, 0, Long.MAX_VALUE, 0);
-                default -> {
-                    if (!isChange || !name.equals("end")) {
-                        throw new Refusal(
-                                400,
-                                "a query has no field " + Numbers.quote(name)
-                                        + "; it takes query, rider, k, measure, feed, exclude, from_tick, until_tick and as_of");
-                    }
-                    isEnd = Numbers.flag(name, scalar(name));
-                }
+                default -> readFieldOfChange(name);
             }
+        }
+    }
+
+    private void readFieldOfChange(String name) throws IOException {
+        switch (isChange ? name : "") {
+            case "end" -> isEnd = Numbers.flag(name, scalar(name));
+            case "partition" -> partition = whole(name, 0, Long.MAX_VALUE, partition);
+            case "offset" -> offset = whole(name, 0, Long.MAX_VALUE, offset);
+            default ->
+                throw new Refusal(
+                        400,
+                        "a query has no field " + Numbers.quote(name)
+                                + "; it takes query, rider, k, measure, feed, exclude, from_tick, until_tick and as_of");
         }
     }
 

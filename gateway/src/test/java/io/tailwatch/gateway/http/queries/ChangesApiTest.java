@@ -10,6 +10,7 @@ import io.tailwatch.model.Change;
 import io.tailwatch.model.ChangeOutcome;
 import io.tailwatch.model.Query;
 import io.tailwatch.model.Schedule;
+import io.tailwatch.model.Sequence;
 import io.tailwatch.model.StandingQuery;
 import io.tailwatch.model.wire.ChangeJson;
 import io.tailwatch.model.wire.Json;
@@ -30,7 +31,8 @@ class ChangesApiTest {
     void whatTheClientWritesIsWhatTheClusterGets() {
         List<Change> changes = List.of(
                 Change.start(Query.of("ride", "ann", 3), Instant.ofEpochSecond(1_800_000_000, 1)),
-                Change.end("ride", "default", Instant.ofEpochSecond(1_800_000_001)),
+                Change.end("ride", "default", Instant.ofEpochSecond(1_800_000_001))
+                        .at(new Sequence(Long.MAX_VALUE, 0)),
                 Change.end(8, "other", Instant.EPOCH));
 
         String body = new String(Json.write(changes.stream().map(ChangeJson::of).toList()), UTF_8);
@@ -59,6 +61,16 @@ class ChangesApiTest {
                 .containsSubsequence(
                         "as_of is missing", "k must be", "with a zone", "rider is missing", "query must be");
         assertThat(api.cluster.book.timed).map(Change::id).containsExactly(6L);
+    }
+
+    @Test
+    void anOffsetNeedsItsPartition() {
+        JsonNode receipts = api.send("POST", "/v1/changes", "[{'query':1,'end':true,'as_of':1,'offset':4}]")
+                .json();
+
+        assertThat(receipts.findValuesAsText("detail")).containsExactly("give both partition and offset, or neither");
+        api.send("PUT", "/v1/queries/1", "{'rider':5,'as_of':1,'partition':0,'offset':4}")
+                .assertRefused(400, "no field");
     }
 
     @Test
