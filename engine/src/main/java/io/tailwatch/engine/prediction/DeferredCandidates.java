@@ -4,6 +4,7 @@ import io.tailwatch.engine.store.Prefetch;
 import io.tailwatch.engine.store.SlotKeys;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.ToIntBiFunction;
 
 /** The paths under a watch's threshold that are not tracked, each with a lower bound that holds while the key does. */
 final class DeferredCandidates {
@@ -74,6 +75,11 @@ final class DeferredCandidates {
         int slot = SlotKeys.slot(keys[number]);
         keys[number] = PROMOTED;
         return slot;
+    }
+
+    /** Takes a filter of so many {@link SlotKeys}, which says how many it has kept. */
+    void keep(ToIntBiFunction<long[], Integer> filter) {
+        size = filter.applyAsInt(keys, size);
     }
 
     void dropAbove(long threshold) {

@@ -2,8 +2,11 @@ package io.tailwatch.engine.prediction;
 
 import io.tailwatch.engine.store.MemoryBudget;
 import io.tailwatch.engine.store.PathStore;
+import io.tailwatch.engine.store.Rider;
 import io.tailwatch.engine.store.SlotKeys;
+import io.tailwatch.roads.Point;
 import io.tailwatch.roads.distance.RoadIndex;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
@@ -15,7 +18,7 @@ import java.util.function.IntSupplier;
 /**
  * Paths that no lower bound from means can tell apart, such as thousands of phones that jitter over one spot. Its <em>members</em> are
  * laid out tick by tick, so that a rider's {@link HotspotTally} can score them all at about a nanosecond a term. Searches add members,
- * from any thread, so they must {@link #read} it under its lock. Only a load takes any away, and then all of them.
+ * from any thread, so they must {@link #read} it under its lock. Only a load takes any away.
  */
 final class Hotspot {
     /** It keeps so many ticks that have left the window, for riders that have missed some. */
@@ -28,13 +31,19 @@ final class Hotspot {
     /** It takes at most about one part in so many of the budget. */
     private static final int BUDGET_PARTS = 4;
 
-    /** So many are added between two looks at its size. */
+    /** At least so many are added between two looks at its size. */
     private static final int ADDED_TOGETHER = 32;
+
+    /** A path is <em>packed</em> on an edge with so many. */
+    private static final int PATHS_AN_EDGE = 24;
+
+    /** The members are numbered anew when one in so many has been removed. */
+    private static final int MEMBERS_PER_GAP = 4;
 
     /** Members that have left the spot stay members. So once it is so many windows old, it starts afresh if it doubles or is full. */
     private static final int WINDOWS_TO_GROW = 4;
 
-    private final RoadIndex roads;
+    private final RoadIndex index;
     private final PathStore paths;
     private final MemoryBudget budget;
     private final int window;
@@ -49,19 +58,24 @@ final class Hotspot {
     /** By slot, one more than its member's number. */
     private int[] members = {};
 
+    /** By a member's number in the generation before, its number now or {@link #NONE}. Empty if it has started afresh since. */
+    private int[] renumbered = {};
+
+    private HotspotRoads roads;
     private volatile long usedTick;
     private int removed;
     private long tick;
     private long age;
     private int grownSize;
     private long generation;
-    private long bytes;
+    private volatile long bytes;
 
-    Hotspot(RoadIndex roads, PathStore paths, MemoryBudget budget) {
-        this.roads = roads;
+    Hotspot(RoadIndex index, PathStore paths, MemoryBudget budget) {
+        this.index = index;
         this.paths = paths;
         this.budget = budget;
         window = paths.window();
+        roads = new HotspotRoads(index.graph(), window);
     }
 
     /** Call it after every load, before any slot is used again. */
@@ -72,34 +86,56 @@ final class Hotspot {
             return;
         }
         age += passed;
+        dropRemoved();
         if (passed < 0 || passed > 1 || isSpent()) {
             clear();
-        } else {
-            dropRemoved();
-            if (passed > 0) {
-                HotspotTick newest = new HotspotTick(roads);
-                slots.forEach(slot -> newest.add(slot == NONE ? 0 : paths.latest(slot)));
-                ticks.addFirst(newest);
-                ticks.subList(Math.min(ticks.size(), window + LEFT_TICKS), ticks.size())
-                        .clear();
-            }
+        } else if (passed > 0) {
+            moveOn();
         }
         charge();
+    }
+
+    private void moveOn() {
+        if (removed > slots.size() / MEMBERS_PER_GAP) {
+            closeGaps();
+        }
+        roads.tidy();
+        long[] points = new long[slots.size()];
+        Arrays.setAll(points, member -> slotOf(member) == NONE ? Point.NONE : paths.latest(slotOf(member)));
+        ticks.addFirst(new HotspotTick(roads, index.landmarks()));
+        ticks.getFirst().addAll(points);
+        ticks.subList(Math.min(ticks.size(), window + LEFT_TICKS), ticks.size()).clear();
+    }
+
+    private void closeGaps() {
+        renumbered = new int[slots.size()];
+        for (int member = 0, kept = 0; member < renumbered.length; member++) {
+            renumbered[member] = slotOf(member) == NONE ? NONE : kept++;
+        }
+        slots.removeIf((int slot) -> slot == NONE);
+        for (int member = 0; member < slots.size(); member++) {
+            members[slotOf(member)] = member + 1;
+        }
+        ticks.forEach(each -> each.renumber(renumbered));
+        removed = 0;
+        generation++;
     }
 
     private boolean isSpent() {
         boolean grown = age > (long) WINDOWS_TO_GROW * window;
         grownSize = grown ? grownSize : slots.size();
         return tick - usedTick > LEFT_TICKS
-                || removed > slots.size() - slots.size() / 4
+                || removed == slots.size()
                 || bytes > 2 * (budget.limit() / BUDGET_PARTS)
-                || (grown && (!hasRoom() || slots.size() > 2 * grownSize));
+                || (grown && (room() <= 0 || roads.isFull() || slots.size() > 2 * grownSize));
     }
 
     private void clear() {
         ticks.clear();
         slots = new IntArrayList();
         members = IntArrays.EMPTY_ARRAY;
+        renumbered = IntArrays.EMPTY_ARRAY;
+        roads = new HotspotRoads(index.graph(), window);
         removed = 0;
         age = 0;
         generation++;
@@ -114,58 +150,118 @@ final class Hotspot {
         }
     }
 
-    /** Makes members of the paths of some {@link SlotKeys}, as far as there is room. */
-    void enlist(long[] keys) {
-        if (!hasStrangers(keys)) {
-            return;
+    /**
+     * Makes members of the paths of some {@link SlotKeys} that are packed, if at least so many are. A bystander would be work for every
+     * tally. Says whether there were enough.
+     */
+    boolean enlistPacked(long[] keys, int count, int least) {
+        if (count < least) {
+            return false;
         }
+        IntArrayList packed = new IntArrayList();
+        if (read(() -> listPacked(keys, count, packed)) < least) {
+            return false;
+        }
+        enlist(packed);
+        return true;
+    }
+
+    /** It goes by the middle of the window, which is on the spot both while a hotspot forms and while it breaks up. */
+    private int listPacked(long[] keys, int count, IntArrayList packed) {
+        int[] listed = new int[count];
+        Arrays.setAll(listed, i -> SlotKeys.slot(keys[i]));
+        long[] points = new long[count];
+        paths.points(listed, count, window / 2, points);
+        Int2IntOpenHashMap sharing = new Int2IntOpenHashMap();
+        for (long point : points) {
+            sharing.addTo(Point.edge(point), 1);
+        }
+        for (int i = 0; i < count; i++) {
+            boolean isPacked = sharing.get(Point.edge(points[i])) >= PATHS_AN_EDGE || isAmongMembers(points[i], window / 2);
+            if (isPacked && paths.holds(listed[i])) {
+                packed.add(listed[i]);
+            }
+        }
+        return packed.size();
+    }
+
+    private boolean isAmongMembers(long point, int indexInWindow) {
+        return !ticks.isEmpty()
+                && ticks.get(window - 1 - indexInWindow).isTogether()
+                && roads.stretchOf(point) != HotspotRoads.ELSEWHERE;
+    }
+
+    /** The share of its window that the rider has spent among the members. It is 0 unless the middle is. */
+    double shareAmongMembers(Rider rider) {
+        if (isEmpty()) {
+            return 0;
+        }
+        long[] points = new long[window];
+        rider.copy(0, window, points, 0);
+        return (double) read(() -> {
+                    int among = 0;
+                    for (int i = isAmongMembers(points[window / 2], window / 2) ? 0 : window; i < window; i++) {
+                        among += isAmongMembers(points[i], i) ? 1 : 0;
+                    }
+                    return among;
+                })
+                / window;
+    }
+
+    /** Makes members of some paths that are held, as far as there is room. */
+    void enlist(IntArrayList some) {
         long stamp = lock.writeLock();
         try {
-            for (int i = 0; i < keys.length && hasRoom(); i++) {
-                if (isStranger(SlotKeys.slot(keys[i]))) {
-                    add(SlotKeys.slot(keys[i]));
-                }
+            int[] strangers =
+                    some.intStream().filter(slot -> memberAt(slot) == NONE).distinct().toArray();
+            for (int done = 0, count; done < strangers.length && room() > 0; done += count) {
+                count = Math.min(strangers.length - done, room());
+                add(Arrays.copyOfRange(strangers, done, done + count));
+                charge();
             }
-            charge();
         } finally {
             lock.unlockWrite(stamp);
         }
     }
 
-    private boolean hasStrangers(long[] keys) {
-        return read(() -> Arrays.stream(keys).anyMatch(key -> isStranger(SlotKeys.slot(key))) ? 1 : 0) > 0;
-    }
-
-    private boolean isStranger(int slot) {
-        return memberAt(slot) == NONE && paths.holds(slot);
-    }
-
-    private void add(int slot) {
-        if (slot >= members.length) {
-            members = Arrays.copyOf(members, paths.slotCount());
+    /** From the middle outwards, so that the roads follow a crowd that drifts. */
+    private void add(int[] some) {
+        while (ticks.size() < window) {
+            ticks.add(new HotspotTick(roads, index.landmarks()));
         }
-        for (int back = 0; back < window; back++) {
-            if (back == ticks.size()) {
-                ticks.add(new HotspotTick(roads));
+        long[] points = new long[some.length];
+        for (int step = 0; step < window; step++) {
+            int at = window / 2 + (step % 2 == 0 ? step / 2 : -1 - step / 2);
+            paths.points(some, some.length, at, points);
+            if (step == 0) {
+                Arrays.stream(points).forEach(roads::add);
             }
-            ticks.get(back).add(paths.point(slot, window - 1 - back));
+            ticks.get(window - 1 - at).addAll(points);
         }
-        slots.add(slot);
-        members[slot] = slots.size();
-        if (slots.size() % ADDED_TOGETHER == 1) {
-            charge();
+        members = IntArrays.ensureCapacity(members, paths.slotCount());
+        for (int slot : some) {
+            slots.add(slot);
+            members[slot] = slots.size();
         }
     }
 
-    private boolean hasRoom() {
-        return slots.size() < MOST_MEMBERS && bytes < budget.limit() / BUDGET_PARTS;
+    /** How many members may be added at once. */
+    private int room() {
+        long free = budget.limit() / BUDGET_PARTS - bytes;
+        long fitting = Math.max(ADDED_TOGETHER, free / ((long) window * HotspotTick.MOST_BYTES_PER_MEMBER));
+        return free <= 0 ? 0 : (int) Math.min(MOST_MEMBERS - slots.size(), fitting);
     }
 
     private void charge() {
         long held = ticks.stream().mapToLong(HotspotTick::bytes).sum()
-                + (long) Integer.BYTES * (members.length + slots.elements().length);
+                + (ticks.isEmpty() ? 0 : roads.bytes())
+                + (long) Integer.BYTES * (members.length + renumbered.length + slots.elements().length);
         budget.take(held - bytes);
         bytes = held;
+    }
+
+    boolean isEmpty() {
+        return bytes == 0;
     }
 
     /** The methods below are for such work alone. */
@@ -178,9 +274,10 @@ final class Hotspot {
         }
     }
 
-    /** Or {@link #NONE}. */
+    /** Or {@link #NONE}. Without the lock, it may say so of a member that has just come. */
     int memberAt(int slot) {
-        return slot < members.length ? members[slot] - 1 : NONE;
+        int[] seen = members;
+        return slot < seen.length ? seen[slot] - 1 : NONE;
     }
 
     /** Or {@link #NONE}. */
@@ -198,7 +295,16 @@ final class Hotspot {
         return ticks.get((int) (tick - someTick));
     }
 
-    /** Counts the times that it has lost its members. */
+    HotspotRoads roads() {
+        return roads;
+    }
+
+    /** What {@link #generation} gave the members of the one before, if it knows. Else it is empty. */
+    int[] renumbered() {
+        return renumbered;
+    }
+
+    /** Counts the times that its members' numbers have changed. */
     long generation() {
         return generation;
     }

@@ -7,27 +7,19 @@ import java.util.Arrays;
 
 /**
  * One rider's running sums of {@link HotspotTerms} for the first members of the {@link Hotspot}, which it <em>covers</em>. A sum is a
- * lower bound for the member's score, and is that score if the two have kept near each other. A tick adds one term to each, and takes
+ * lower bound for the member's score, and is that score if the member has kept to the hotspot's roads. A tick adds one term to each, and takes
  * one off.
  */
 final class HotspotTally {
-    /** Few sums are as low as the bar, so they are passed over so many at a time. */
-    private static final int SKIPPED = 128;
-
     private final Hotspot hotspot;
     private final PathStore paths;
     private final Rider rider;
-    private final long generation;
 
     /** The rider's window at that tick. */
     private final long[] points;
 
-    /** See {@link HotspotTerms#measuredDm}. It stays as it was when a tick was first added, and is 0 before. */
-    private final int[] measuredDm;
-
+    private long generation;
     private long tick;
-
-    /** A term has 16 bits, and no window is long enough to fill the rest. */
     private int[] sums = {};
 
     HotspotTally(Indexes indexes, Rider rider) {
@@ -35,7 +27,6 @@ final class HotspotTally {
         hotspot = indexes.hotspot;
         paths = indexes.paths;
         generation = hotspot.generation();
-        measuredDm = new int[paths.window()];
         points = new long[paths.window()];
         readRider();
     }
@@ -48,6 +39,9 @@ final class HotspotTally {
     /** Moves on to the loaded tick. False if it cannot, and is then of no more use. */
     boolean catchUp(HotspotTerms terms) {
         long passed = paths.tick() - tick;
+        if (generation == hotspot.generation() - 1 && hotspot.renumbered().length > 0) {
+            renumber(hotspot.renumbered());
+        }
         if (generation != hotspot.generation()
                 || sums.length == 0
                 || passed < 0
@@ -55,11 +49,19 @@ final class HotspotTally {
             return false;
         }
         add(terms, 0, (int) passed, 0, -1);
-        System.arraycopy(measuredDm, (int) passed, measuredDm, 0, points.length - (int) passed);
-        Arrays.fill(measuredDm, points.length - (int) passed, points.length, 0);
         readRider();
         add(terms, points.length - (int) passed, points.length, 0, 1);
         return true;
+    }
+
+    private void renumber(int[] numbers) {
+        int kept = 0;
+        for (int member = 0; member < sums.length; member++) {
+            sums[kept] = sums[member];
+            kept += ~numbers[member] >>> 31;
+        }
+        sums = Arrays.copyOf(sums, kept);
+        generation++;
     }
 
     /** For some ticks of the rider's window, and the members from one on. */
@@ -67,19 +69,32 @@ final class HotspotTally {
         hotspot.read(() -> {
             for (int index = from; index < to; index++) {
                 HotspotTick members = hotspot.at(tick + 1 - points.length + index);
-                measuredDm[index] = measuredDm[index] == 0 ? HotspotTerms.measuredDm(members) : measuredDm[index];
-                terms.add(points[index], members, measuredDm[index], firstMember, sums.length, sign, sums);
+                terms.add(points[index], hotspot.roads(), members, firstMember, sums.length, sign, sums);
             }
             return 0;
         });
     }
 
-    /** Covers the paths of some {@link SlotKeys}, as far as the hotspot has room. */
-    void cover(HotspotTerms terms, long[] keys) {
-        hotspot.enlist(keys);
+    /** Covers all members, and takes those out of the deferred candidates. */
+    void cover(HotspotTerms terms, DeferredCandidates deferred) {
         int known = sums.length;
-        sums = Arrays.copyOf(sums, hotspot.read(hotspot::size));
-        add(terms, 0, sums.length > known ? points.length : 0, known, 1);
+        int size = hotspot.read(hotspot::size);
+        if (size > known) {
+            sums = Arrays.copyOf(sums, size);
+            add(terms, 0, points.length, known, 1);
+            deferred.keep(this::dropCovered);
+        }
+    }
+
+    /** How many of the slots it would cover. */
+    static int membersAmong(Hotspot hotspot, int[] slots, int count) {
+        return hotspot.read(() -> {
+            int members = 0;
+            for (int i = 0; i < count; i++) {
+                members += ~hotspot.memberAt(slots[i]) >>> 31;
+            }
+            return members;
+        });
     }
 
     /** Keeps the {@link SlotKeys} of the paths that it does not cover, and returns their number. */
@@ -119,7 +134,7 @@ final class HotspotTally {
     }
 
     /** Negative if the path is not covered. */
-    private int lowerBoundOf(int slot) {
+    int lowerBoundOf(int slot) {
         int member = hotspot.memberAt(slot);
         return member == Hotspot.NONE || member >= sums.length ? -1 : sums[member];
     }
@@ -131,25 +146,25 @@ final class HotspotTally {
     int list(long bar, long[] keys) {
         return hotspot.read(() -> {
             int count = 0;
-            for (int from = 0; from < sums.length; from += SKIPPED) {
-                int to = Math.min(sums.length, from + SKIPPED);
-                for (int member = least(from, to) > bar ? to : from; member < to; member++) {
-                    int slot = sums[member] > bar ? Hotspot.NONE : hotspot.slotOf(member);
-                    if (slot != Hotspot.NONE && !paths.isHidden(slot)) {
-                        keys[count++] = SlotKeys.of(sums[member], slot);
-                    }
+            int[] all = sums;
+            int highest = Math.clamp(bar, -1, Integer.MAX_VALUE);
+            for (int member = firstAtMost(highest, all, 0); member < all.length; member = firstAtMost(highest, all, member + 1)) {
+                int slot = hotspot.slotOf(member);
+                if (slot != Hotspot.NONE && !paths.isHidden(slot)) {
+                    keys[count++] = SlotKeys.of(all[member], slot);
                 }
             }
             return count;
         });
     }
 
-    private int least(int from, int to) {
-        int least = Integer.MAX_VALUE;
-        for (int member = from; member < to; member++) {
-            least = Math.min(least, sums[member]);
+    private static int firstAtMost(int highest, int[] sums, int from) {
+        for (int member = from; member < sums.length; member++) {
+            if (sums[member] <= highest) {
+                return member;
+            }
         }
-        return least;
+        return sums.length;
     }
 
     int size() {

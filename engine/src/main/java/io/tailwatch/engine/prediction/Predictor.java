@@ -43,6 +43,8 @@ public final class Predictor {
     /** A cold watch guesses no more than this many steps. */
     private static final int MAX_COLD_STEPS = 60;
 
+    public final HotspotBounds hotspotBounds;
+
     private final long stepDm;
     private final long farthest;
     private final Predicate<Rider> jumps;
@@ -65,7 +67,9 @@ public final class Predictor {
         Distances distances = indexes.roads.newDistances();
         reader = new TermReader(indexes, distances);
         Sketcher sketcher = new Sketcher(indexes);
-        forecaster = new Forecaster(indexes, sketcher, new HotspotTerms(indexes, distances), allowance);
+        HotspotTerms terms = new HotspotTerms(indexes, distances);
+        hotspotBounds = new HotspotBounds(indexes, terms);
+        forecaster = new Forecaster(indexes, sketcher, terms, allowance);
         promoter = new Promoter(indexes, sketcher, reader);
     }
 
@@ -136,7 +140,7 @@ public final class Predictor {
 
     /** Between ticks, tries a forecast that is not ordinary under the newest index, so that the next tick need not. */
     public boolean tryAgain(Forecast forecast) {
-        forecast.dropPredictions();
+        forecast.dropCandidates();
         return predict(forecast, forecast.above(forecast.expected, RISE)) != null;
     }
 

@@ -86,7 +86,7 @@ final class Costs {
         Forecast forecast = tracker.forecast;
         ForestCursor cursor = tracker.cursor;
         int count = cursor == null ? forecast.trackedCount() : cursor.keptCount();
-        float upkeep = cursor == null ? upkeep(forecast, horizon) : cursor.nanos();
+        float upkeep = cursor == null ? upkeep(forecast, horizon) : cursor.nanos() + TALLIED * forecast.tallied();
         float each = cursor == null ? TRACKED : 0;
         if (tracker.rider.slot() != Engine.ABSENT) {
             costs[tracker.rider.slot()] += upkeep;
