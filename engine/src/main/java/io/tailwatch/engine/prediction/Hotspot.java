@@ -26,6 +26,9 @@ final class Hotspot {
 
     static final int NONE = -1;
 
+    /** Reading so many windows takes as long as adding them to a tally. */
+    static final int FEW_NEWCOMERS = 16;
+
     private static final int MOST_MEMBERS = 1 << 17;
 
     /** It takes at most about one part in so many of the budget. */
@@ -69,6 +72,7 @@ final class Hotspot {
     private int grownSize;
     private long generation;
     private volatile long bytes;
+    private volatile long tallyNanos;
 
     Hotspot(RoadIndex index, PathStore paths, MemoryBudget budget) {
         this.index = index;
@@ -151,15 +155,15 @@ final class Hotspot {
     }
 
     /**
-     * Makes members of the paths of some {@link SlotKeys} that are packed, if at least so many are. A bystander would be work for every
-     * tally. Says whether there were enough.
+     * Makes members of the paths of some {@link SlotKeys} that are among the members, and of those that are packed if there are at least
+     * so many. A bystander would be work for every tally, and its roads would bring others. Says whether there are new members.
      */
     boolean enlistPacked(long[] keys, int count, int least) {
-        if (count < least) {
+        if (count < (isEmpty() ? least : FEW_NEWCOMERS)) {
             return false;
         }
         IntArrayList packed = new IntArrayList();
-        if (read(() -> listPacked(keys, count, packed)) < least) {
+        if (read(() -> listPacked(keys, count, least, packed)) < FEW_NEWCOMERS) {
             return false;
         }
         enlist(packed);
@@ -167,18 +171,19 @@ final class Hotspot {
     }
 
     /** It goes by the middle of the window, which is on the spot both while a hotspot forms and while it breaks up. */
-    private int listPacked(long[] keys, int count, IntArrayList packed) {
+    private int listPacked(long[] keys, int count, int least, IntArrayList packed) {
         int[] listed = new int[count];
         Arrays.setAll(listed, i -> SlotKeys.slot(keys[i]));
         long[] points = new long[count];
         paths.points(listed, count, window / 2, points);
         Int2IntOpenHashMap sharing = new Int2IntOpenHashMap();
-        for (long point : points) {
-            sharing.addTo(Point.edge(point), 1);
+        for (int i = 0; count >= least && i < count; i++) {
+            sharing.addTo(Point.edge(points[i]), 1);
         }
+        boolean founds = sharing.values().intStream().filter(n -> n >= PATHS_AN_EDGE).sum() >= Math.max(least, count / 2);
         for (int i = 0; i < count; i++) {
-            boolean isPacked = sharing.get(Point.edge(points[i])) >= PATHS_AN_EDGE || isAmongMembers(points[i], window / 2);
-            if (isPacked && paths.holds(listed[i])) {
+            boolean isPacked = founds && sharing.get(Point.edge(points[i])) >= PATHS_AN_EDGE;
+            if ((isPacked || isAmongMembers(points[i], window / 2)) && paths.holds(listed[i])) {
                 packed.add(listed[i]);
             }
         }
@@ -198,14 +203,15 @@ final class Hotspot {
         }
         long[] points = new long[window];
         rider.copy(0, window, points, 0);
-        return (double) read(() -> {
-                    int among = 0;
-                    for (int i = isAmongMembers(points[window / 2], window / 2) ? 0 : window; i < window; i++) {
-                        among += isAmongMembers(points[i], i) ? 1 : 0;
-                    }
-                    return among;
-                })
-                / window;
+        return (double) read(() -> isAmongMembers(points[window / 2], window / 2) ? ticksAmongMembers(points) : 0) / window;
+    }
+
+    private int ticksAmongMembers(long[] points) {
+        int among = 0;
+        for (int i = 0; i < window; i++) {
+            among += isAmongMembers(points[i], i) ? 1 : 0;
+        }
+        return among;
     }
 
     /** Makes members of some paths that are held, as far as there is room. */
@@ -258,6 +264,22 @@ final class Hotspot {
                 + (long) Integer.BYTES * (members.length + renumbered.length + slots.elements().length);
         budget.take(held - bytes);
         bytes = held;
+        tallyNanos = ticks.stream().limit(window).mapToLong(HotspotTick::tallyNanos).sum();
+    }
+
+    int membersAmong(int[] some, int count) {
+        return read(() -> {
+            int found = 0;
+            for (int i = 0; i < count; i++) {
+                found += ~memberAt(some[i]) >>> 31;
+            }
+            return found;
+        });
+    }
+
+    /** About what it takes to start a tally. */
+    long tallyNanos() {
+        return tallyNanos;
     }
 
     boolean isEmpty() {

@@ -86,17 +86,6 @@ final class HotspotTally {
         }
     }
 
-    /** How many of the slots it would cover. */
-    static int membersAmong(Hotspot hotspot, int[] slots, int count) {
-        return hotspot.read(() -> {
-            int members = 0;
-            for (int i = 0; i < count; i++) {
-                members += ~hotspot.memberAt(slots[i]) >>> 31;
-            }
-            return members;
-        });
-    }
-
     /** Keeps the {@link SlotKeys} of the paths that it does not cover, and returns their number. */
     int dropCovered(long[] keys, int count) {
         return hotspot.read(() -> {

@@ -24,7 +24,9 @@ final class HotspotTick {
     private static final int SHARING = 3;
 
     /** The members are together while one in so many is on the hotspot's roads. */
-    private static final int TOGETHER = 3;
+    private static final int TOGETHER = 2;
+
+    private static final int SETUP_NANOS = 300;
 
     /** By member: its stretch's number, above its offset there. It is 0 for a stray. */
     final IntArrayList places = new IntArrayList();
@@ -113,6 +115,11 @@ final class HotspotTick {
         }
         strays.replaceAll((int member) -> numbers[member]);
         strays.removeIf((int member) -> member == Hotspot.NONE);
+    }
+
+    /** About what it takes to add this tick to a tally. */
+    long tallyNanos() {
+        return SETUP_NANOS + (isTogether() ? places.size() * 2L / 3 : 0) + 2L * strays.size();
     }
 
     long bytes() {

@@ -43,8 +43,8 @@ public final class Predictor {
     /** A cold watch guesses no more than this many steps. */
     private static final int MAX_COLD_STEPS = 60;
 
-    public final HotspotBounds hotspotBounds;
-
+    private final Indexes indexes;
+    private final HotspotTerms terms;
     private final long stepDm;
     private final long farthest;
     private final Predicate<Rider> jumps;
@@ -59,6 +59,7 @@ public final class Predictor {
 
     /** With a negative distance it predicts nothing. */
     public Predictor(Indexes indexes, long farthestDm, Predicate<Rider> jumps, Allowance allowance) {
+        this.indexes = indexes;
         this.allowance = allowance;
         this.jumps = jumps;
         Horizon horizon = indexes.horizon;
@@ -67,8 +68,7 @@ public final class Predictor {
         Distances distances = indexes.roads.newDistances();
         reader = new TermReader(indexes, distances);
         Sketcher sketcher = new Sketcher(indexes);
-        HotspotTerms terms = new HotspotTerms(indexes, distances);
-        hotspotBounds = new HotspotBounds(indexes, terms);
+        terms = new HotspotTerms(indexes, distances);
         forecaster = new Forecaster(indexes, sketcher, terms, allowance);
         promoter = new Promoter(indexes, sketcher, reader);
     }
@@ -136,6 +136,11 @@ public final class Predictor {
             forecast.giveUp();
         }
         return found;
+    }
+
+    /** For one search of the forest, by a forecast that has been given up. */
+    public HotspotBounds boundsFor(Forecast forecast) {
+        return new HotspotBounds(indexes, terms, forecast);
     }
 
     /** Between ticks, tries a forecast that is not ordinary under the newest index, so that the next tick need not. */

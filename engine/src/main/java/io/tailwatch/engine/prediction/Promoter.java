@@ -23,6 +23,9 @@ final class Promoter {
     /** After so many more than k have been read, least lower bound first, the bar is near its last value. */
     private static final int SAMPLE = 128;
 
+    /** So many more than 2k tell well enough whether a tally would be cheaper. */
+    private static final int FIRST_SAMPLE = 24;
+
     /** So many sketches are fetched at once. */
     private static final int FETCHED = 128;
 
@@ -134,11 +137,13 @@ final class Promoter {
         LongHeapPriorityQueue queue = new LongHeapPriorityQueue(reached, count);
         alone[0] = forecast;
         while (canEnter(queue, tracked)) {
+            if (tracked.size() > FIRST_SAMPLE + 2 * forecast.question.k
+                    && forecast.mayAskForTally()
+                    && wouldPass(forecast.trackedWorthATally(), forecast, queue.size())) {
+                forecast.askForTally();
+                return;
+            }
             if (tracked.size() > SAMPLE + forecast.question.k) {
-                if (forecast.mayAskForTally() && wouldPass(forecast.trackedWorthATally(), forecast, queue.size())) {
-                    forecast.askForTally();
-                    return;
-                }
                 if (wouldPass(
                         forecast.mostTracked(Math.min(forecast.threshold, tracked.bar())), forecast, queue.size())) {
                     forecast.crowded = true;

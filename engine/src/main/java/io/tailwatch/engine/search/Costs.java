@@ -60,7 +60,7 @@ final class Costs {
         return costs;
     }
 
-    /** See {@link Watch#extraNanos}. A rider in a dense crowd is predicted, and may yet cost more than any in the forest. */
+    /** See {@link Watch#extraNanos}. A rider in a dense crowd is predicted, and may yet cost more than any in the forest, above all in a region that is new to it. */
     static int extraNanos(Tracker tracker, Horizon horizon) {
         ForestCursor cursor = tracker.cursor;
         if (tracker.brokenOff) {
@@ -70,7 +70,7 @@ final class Costs {
             return cursor.nanos();
         }
         float nanos = upkeep(tracker.forecast, horizon) + TRACKED * tracker.forecast.trackedCount();
-        return nanos > MOST_ORDINARY + MOST_ORDINARY_A_MATCH * tracker.forecast.question.k ? (int) nanos : 0;
+        return tracker.forecast.tallied() > 0 || nanos > MOST_ORDINARY + MOST_ORDINARY_A_MATCH * tracker.forecast.question.k ? (int) nanos : 0;
     }
 
     private static float upkeep(Forecast forecast, Horizon horizon) {

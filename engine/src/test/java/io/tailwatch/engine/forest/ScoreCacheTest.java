@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.engine.Seats;
 import io.tailwatch.engine.store.Allowance;
+import io.tailwatch.engine.store.CrowdBounds;
 import io.tailwatch.engine.store.PathStore;
 import io.tailwatch.engine.store.Question;
 import io.tailwatch.engine.store.Rider;
@@ -70,13 +71,13 @@ class ScoreCacheTest {
             for (int slot = 0; slot < cursors.size(); slot++) {
                 if (isSearched(slot, tick)) {
                     cursors.get(slot).question.rider.follow(slot, Rider.NO_POINTS, tick - 1);
-                    search.run(cursors.get(slot), Scores.HIGHEST);
+                    search.run(cursors.get(slot), Scores.HIGHEST, CrowdBounds.NONE);
                 }
             }
             paths.fillRings(Workers.INLINE);
             forest.settle(false, Workers.INLINE);
             // A second search of one tick starts from what the first left.
-            cursors.subList(0, 10).forEach(cursor -> search.run(cursor, Scores.HIGHEST));
+            cursors.subList(0, 10).forEach(cursor -> search.run(cursor, Scores.HIGHEST, CrowdBounds.NONE));
             for (int slot = 0; slot < cursors.size(); slot++) {
                 if (isSearched(slot, tick)) {
                     checked +=

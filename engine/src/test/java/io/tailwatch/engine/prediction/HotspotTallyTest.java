@@ -11,15 +11,17 @@ import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.GraphBuilder;
 import io.tailwatch.roads.Point;
 import io.tailwatch.roads.RoadGraph;
+import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.Distances;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
 import io.tailwatch.testkit.OddGraphs;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,7 +44,7 @@ class HotspotTallyTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 5, 60})
     void lowerBoundsAreScoresOnASpot(int window) {
-        int lengthDm = HotspotTick.LONGEST + 2000;
+        int lengthDm = HotspotRoads.LONGEST + 500;
         GraphBuilder road = new GraphBuilder();
         int middle = road.addNode(1, 0, 0.01);
         road.addEdge(0, road.addNode(0, 0, 0), middle, lengthDm);
@@ -55,11 +57,55 @@ class HotspotTallyTest {
                 () -> Point.of(
                         random.nextInt(2),
                         random.nextBoolean()
-                                ? lengthDm - random.nextInt(4000)
-                                : HotspotTick.LONGEST + random.nextInt(-1, 3)));
+                                ? lengthDm - random.nextInt(400)
+                                : HotspotRoads.LONGEST + random.nextInt(-1, 3)));
+    }
+
+    /** Each of its ways round is the shortest between some two points. */
+    @Test
+    void lowerBoundsAreScoresOnAnEdgeWithAShortcut() {
+        GraphBuilder road = new GraphBuilder();
+        int west = road.addNode(0, 0, 0);
+        int east = road.addNode(1, 0, 0.0001);
+        road.addEdge(0, west, east, 1000);
+        road.addEdge(1, west, east, 150);
+        SplittableRandom random = new SplittableRandom(1);
+        check(road.build(), 9, true, () -> Point.of(0, random.nextInt(1001)));
+    }
+
+    @Test
+    void lowerBoundsAreScoresForARiderThatIsFarAway() {
+        RoadGraph town = CityGenerator.generate(1000, 1);
+        SplittableRandom random = new SplittableRandom(1);
+        check(town, 12, true, (slot, _) -> pointOn(town, slot == 0 ? random.nextInt(town.edgeCount()) : 0, random));
+    }
+
+    /** All scatter for a few ticks in every twenty, and one point in ten is anywhere. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 30})
+    void noLowerBoundPassesTheScoreAsMembersMeetAndPart(int window) {
+        RoadGraph town = CityGenerator.generate(1000, 1);
+        SplittableRandom random = new SplittableRandom(window);
+        check(town, window, false, (_, tick) -> {
+            boolean astray = Math.floorMod(tick, 20) < 3 || random.nextInt(10) == 0;
+            return pointOn(town, random.nextInt(astray ? town.edgeCount() : 4), random);
+        });
+    }
+
+    private static long pointOn(RoadGraph graph, int edge, SplittableRandom random) {
+        return Point.of(edge, random.nextInt(Math.min(graph.lengthDm(edge), HotspotRoads.LONGEST) + 1));
+    }
+
+    private interface Points {
+        long of(int slot, int tick);
     }
 
     private static void check(RoadGraph graph, int window, boolean exact, LongSupplier points) {
+        check(graph, window, exact, (_, _) -> points.getAsLong());
+    }
+
+    /** The rider has slot 0, and is no member. */
+    private static void check(RoadGraph graph, int window, boolean exact, Points points) {
         RoadIndex roads = RoadIndexes.build(graph);
         Distances distances = roads.newDistances();
         PathStore paths = new PathStore(window);
@@ -71,6 +117,8 @@ class HotspotTallyTest {
         HotspotTally tally = null;
         long[] terms = new long[window];
         int continued = 0;
+        int renumbered = 0;
+        long generation = 0;
         int lastTick = 2 * window + 60;
         for (int tick = 0, vehicles = 0; tick <= lastTick + Hotspot.LEFT_TICKS + 1; tick++) {
             paths.moveTo(tick, Workers.INLINE);
@@ -78,12 +126,17 @@ class HotspotTallyTest {
             if (paths.holds(leaver)) {
                 paths.remove(leaver);
             }
+            int now = tick;
             int[] stayers = held(paths);
             paths.append(
-                    stayers, LongStream.generate(points).limit(stayers.length).toArray(), stayers.length);
+                    stayers,
+                    Arrays.stream(stayers).mapToLong(slot -> points.of(slot, now)).toArray(),
+                    stayers.length);
             while (paths.pathCount() < PATHS) {
-                paths.add(new VehiclePath(
-                        vehicles++, LongStream.generate(points).limit(window).toArray(), 0));
+                int vehicle = vehicles++;
+                long[] path = new long[window];
+                Arrays.setAll(path, i -> points.of(vehicle, now + 1 - window + i));
+                paths.add(new VehiclePath(vehicle, path, 0));
             }
             indexes.update(paths.endLoad(), Workers.INLINE);
             if (tick > lastTick || random.nextInt(3) == 0 || tick % 20 > 16) {
@@ -92,11 +145,14 @@ class HotspotTallyTest {
             rider.follow(0, Rider.NO_POINTS, tick);
             if (tally != null && tally.catchUp(hotspotTerms)) {
                 continued++;
+                renumbered += indexes.hotspot.generation() == generation ? 0 : 1;
             } else {
                 tally = new HotspotTally(indexes, rider);
             }
-            int[] slots = held(paths);
-            tally.cover(hotspotTerms, Arrays.stream(slots).asLongStream().toArray());
+            generation = indexes.hotspot.generation();
+            int[] slots = Arrays.stream(held(paths)).skip(1).toArray();
+            indexes.hotspot.enlist(IntArrayList.wrap(slots));
+            tally.cover(hotspotTerms, new DeferredCandidates());
             long[] keys = new long[tally.size()];
             keys = Arrays.copyOf(keys, tally.list(Long.MAX_VALUE, keys));
             assertThat(Arrays.stream(keys).mapToInt(SlotKeys::slot).sorted().toArray())
@@ -115,6 +171,7 @@ class HotspotTallyTest {
             assertThat(budget.used()).isPositive();
         }
         assertThat(continued).isGreaterThan(10);
+        assertThat(renumbered).as("times that it outlived its members' numbers").isPositive();
         assertThat(budget.used()).as("held by an idle hotspot").isZero();
     }
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailwatch.engine.Engine;
 import io.tailwatch.engine.Watch;
+import io.tailwatch.engine.prediction.Predictor;
 import io.tailwatch.model.PositionBatch;
 import io.tailwatch.model.Query;
+import io.tailwatch.paths.Workers;
 import io.tailwatch.roads.city.CityGenerator;
 import io.tailwatch.roads.distance.RoadIndex;
 import io.tailwatch.roads.distance.RoadIndexes;
@@ -14,12 +16,15 @@ import io.tailwatch.simulator.Scenario;
 import io.tailwatch.simulator.Traffic;
 import io.tailwatch.simulator.WrongPlace;
 import io.tailwatch.simulator.oracle.Oracle;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Thousands of phones on one spot, as it fills the window, stays and breaks up. */
 class HotspotTest {
@@ -37,6 +42,42 @@ class HotspotTest {
     void equalsTheOracle(int seed, double radius, double speed) {
         Traffic traffic = traffic(seed, radius, speed);
         new Trial(TOWN, WINDOW, traffic.riders(), seed).run(62, traffic::next);
+    }
+
+    /** Its riders jump as it forms and breaks up, and with a negative reach nothing takes them out of the forest. */
+    @ParameterizedTest
+    @CsvSource({"1, 150, 0", "2, 10, 0", "3, 20, 9"})
+    void equalsTheOracleInTheForest(int seed, double radius, double speed) {
+        Traffic traffic = traffic(seed, radius, speed);
+        new Trial(TOWN, WINDOW, traffic.riders(), seed, true).run(62, traffic::next);
+    }
+
+    /** Every tick, a tenth of the phones change region. Reading each newcomer's window would take over ten times as many. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void phonesThatKeepArrivingCostFewDistances(boolean inTheForest) {
+        Traffic traffic = traffic(6, 150, 0);
+        TwoRegions regions = new TwoRegions(TOWN, WINDOW, inTheForest ? -1 : Predictor.FARTHEST_DM, Long.MAX_VALUE);
+        Engine engine = regions.engine(0);
+        long[] riders = traffic.riders();
+        LongSet staying = LongSet.of(riders);
+        List<Watch> watches = Arrays.stream(riders)
+                .mapToObj(rider -> engine.watch(10, new long[] {rider}))
+                .toList();
+        SplittableRandom random = new SplittableRandom(1);
+        int settledTick = 30;
+        int ticks = 10;
+        long lookups = 0;
+        for (int tick = 0; tick < settledTick + ticks; tick++) {
+            lookups = tick == settledTick ? engine.lookups() : lookups;
+            regions.advance(traffic.next(tick), _ -> false);
+            regions.migrate(vehicle -> !staying.contains(vehicle) && random.nextInt(10) == 0);
+            IntStream.range(0, riders.length)
+                    .filter(i -> regions.owner(riders[i]) == 0)
+                    .forEach(i -> watches.get(i).search(engine.slotOf(riders[i]), Watch.NO_LIMIT));
+            engine.plan(Workers.INLINE, () -> false);
+        }
+        System.out.println("LOOKUPS " + inTheForest + " " + (engine.lookups() - lookups) / ticks / riders.length);
     }
 
     @Test
