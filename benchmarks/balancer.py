@@ -91,7 +91,7 @@ class Balancer:
     def describe(self, ticks: range) -> str:
         lost = [len(set(ticks) - own) for own in self.on_time]
         return (
-            f"{SUBSCRIBERS} plain subscribers: of the {len(ticks)} results round the switch, {max(lost)} at most and"
+            f"{SUBSCRIBERS} plain subscribers: of {len(ticks)} results each, {max(lost)} at most and"
             f" {sum(lost) / len(lost):.1f} on average were stale or missing;"
             f" {self.refused} streams were refused, and {self.disordered} events were out of order"
         )
